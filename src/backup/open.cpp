@@ -48,6 +48,7 @@ void prepareNewWalk(Planner& run, const std::string& reason) {
   BackupState& state = run.state;
   forgetSavedFiles(run.stage);
   state.rescan_reason = reason;
+  state.list = {};
   state.relist = {};
   beginLook(run);
   state.rolling.due = state.rolling.looking = {};
@@ -112,6 +113,7 @@ void openBackupRun(Planner& run) {
   if (!reason && state.base && base.facts.revision < kNamesRevision)
     reason = "the last snapshot was made by an older release, and may lack names";
   if (!reason && !full && parameters.changes) reason = flawOfList(run);
+  state.list = {.in_look = state.closing.goes_on && parameters.changes && !flawOfList(run)};
   // A lasting log would fill up on the nights that follow a list.
   const ChangeLog* log = context.source.changeLog();
   const bool uses_log = !parameters.changes || ((reason || full) && log != nullptr && !log->persistent());

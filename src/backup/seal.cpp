@@ -205,10 +205,10 @@ void stageSnapshot(Planner& run) {
   if (state.base && !saw_all) snapshot.facts.trust.all_xattrs &= context.base(state).facts.trust.all_xattrs;
   // Only a rescan finds all that was lost with what has been salvaged.
   const bool salvaged = counter(stage.counters, kSalvagedCounter) > 0;
-  if (!salvaged) describeList(run, snapshot.facts);
   const Bytes logs = salvaged ? Bytes() : resumeLogs(state);
   BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
   describePending(run, snapshot, resume);
+  if (!salvaged) describeList(run, snapshot);
   if (!resume.logs.empty()) snapshot.facts.log_seen = seenInLogs(state);
   snapshot.resume = encode(resume);
   // What is carried over serves only a run that starts from the log, or from a list.

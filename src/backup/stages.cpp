@@ -38,6 +38,7 @@ bool has(Planner& run) {
 }
 bool fromLog(Planner& run) { return run.state.mode == BackupMode::kLog; }
 bool fromList(Planner& run) { return run.state.mode == BackupMode::kList; }
+bool hasListInLook(Planner& run) { return run.state.list.in_look; }
 bool walks(Planner& run) { return !fromLog(run); }
 bool lacksBase(Planner& run) { return !run.state.base; }
 bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.info().trust.frozen(); }
@@ -103,7 +104,8 @@ const Row kStages[] = {
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/mark all",       .shown = "walk", .due = marksAllUnseen, .reads = {kCatalog}, .plan = planMarkingAll},
-  {.id = "walk/find owed",      .shown = "walk", .due = goesOn, .reads = {kCatalog}, .plan = planFindingOwed},
+  {.id = "walk/find owed",      .shown = "walk", .due = goesOn, .reads = {kCatalog}, .plan = planFindingOwed,
+                                .jumps = {{hasListInLook, "list/carry"}}},
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},
   {.id = "walk/flatten",        .shown = "walk", .due = lacksBase, .plan = flattenCatalog, .repeats = true},
   {.id = "walk/damaged",        .shown = "walk", .due = fromLog, .plan = planStoreAgain, .chores = kReading,
@@ -187,9 +189,11 @@ const Row kStages[] = {
                                 .finish = endUnsavedPaths},
   {.id = "list/survey",         .shown = "walk", .due = owesSurvey, .reads = {kCatalog, kVisitsTable, kWalkedTable},
                                 .plan = planSurvey, .jumps = {{has<kHintsTable>, "list/resolve"}}},
-  {.id = "list/partly saved",   .shown = "walk", .due = listNamesExcluded, .reads = {kCatalog},
+  {.id = "list/partly saved",   .shown = "walk", .due = mayHaveLostUnsavedLinks, .reads = {kCatalog},
                                 .plan = planPartlySavedFiles, .chores = kReading},
-  {.id = "list/later",          .shown = "walk", .chores = kPostponedWork},
+  {.id = "list/failed",         .shown = "walk", .due = failedInLook, .reads = {kCatalog, kUnlistedTable},
+                                .plan = planFailedHints, .finish = endHints, .jumps = {{goesOn, "walk/tree"}}},
+  {.id = "list/later",          .shown = "walk", .chores = kPostponedWork, .finish = endPostponedHints},
   {.id = "list/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
                                 .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted},
   {.id = "list/mend",           .shown = "walk", .due = has<kOrphanTable>, .reads = {kCatalog}, .plan = planMending,

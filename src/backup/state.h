@@ -5,6 +5,7 @@
 #include "backup/catchup/state.h"
 #include "backup/closing/state.h"
 #include "backup/list/change_list.h"
+#include "backup/list/state.h"
 #include "backup/relist/state.h"
 #include "backup/rolling/turns.h"
 #include "backup/walk/state.h"
@@ -78,6 +79,7 @@ struct BackupState {
   Time catch_up_began;
   RoundsState rounds;
   CatchUpState catch_up;
+  ListState list;
   RelistState relist;
   ClosingState closing;
   RollingState rolling;

@@ -47,7 +47,7 @@ constexpr TableId kDamagedTable = 24;
 constexpr TableId kNextRoundTable = 26;
 // id -> (empty): directories that the rounds so far have listed.
 constexpr TableId kEnteredTable = 28;
-// A path -> (empty): those of a list of changes that may not lead to a saved name (backup/list/unsaved_links.h).
+// A directory's path, NUL, a name -> (empty): hints that may not lead to a saved name (backup/list/unsaved_links.h).
 constexpr TableId kUnsavedPathsTable = 31;
 // id -> encode(ObjectSummary) (backup/summaries.h).
 constexpr TableId kSummaryTable = 32;

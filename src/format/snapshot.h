@@ -84,7 +84,7 @@ struct RunFacts {
   std::vector<Attributes> parents;  // of the directories above the source's root, the nearest first
   std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
   uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
-  bool late_token = false;      // `list_token` was taken after the view was made, and no list covers the time between
+  bool late_token = false;      // it may lack changes from before `list_token` that only a rescan will find
   uint64_t revision = 0;        // of the rules that the names were found by; a run that has newer ones is a rescan
   Bytes birth;                  // these two are SourceInfo's
   Bytes server;

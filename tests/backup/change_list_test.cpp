@@ -1,8 +1,7 @@
 // Nights from a list of changes.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/fixture.h"
+#include "backup/lister.h"
 #include "backup/night.h"
 #include "backup/rolling/rolling.h"
 #include "support/mounted_source.h"
@@ -12,107 +11,6 @@ namespace {
 
 using Ids = Trust::Ids;
 using testing::HasSubstr;
-// By path: a file's contents and group, or a directory's mtime.
-using Tree = std::map<Bytes, Bytes>;
-
-std::map<Bytes, ObjectId> pathsOf(const MemoryFilesystem& filesystem) {
-  std::map<Bytes, ObjectId> paths{{".", kRoot}};
-  // A path sorts before those below it.
-  for (const auto& [path, id] : paths) {
-    for (const auto& [name, child] : filesystem.find(id)->children) paths[path + '/' + name] = child;
-  }
-  return paths;
-}
-
-Bytes describe(const Attributes& attributes, const Contents& contents) {
-  return fmt::format("{} {} {}", contents.bytes, attributes.gid, attributes.mtime.nanoseconds);
-}
-
-Tree liveTree(const MemoryFilesystem& filesystem) {
-  Tree tree;
-  for (const auto& [path, id] : pathsOf(filesystem)) {
-    const MemoryFilesystem::Object& object = *filesystem.find(id);
-    tree[path] = describe(object.attributes, MemoryFilesystem::contents(id, object.version, object.attributes.size));
-  }
-  return tree;
-}
-
-Tree storedTree(MemorySite& site, const SnapshotInfo& info) {
-  SnapshotRows rows(site.repository, info);
-  Tree tree;
-  std::map<Bytes, ObjectId> paths{{".", rows.root}};
-  for (const auto& [path, id] : paths) {
-    tree[path] = describe(rows.records.at(id).attributes, rows.contents[id]);
-    for (auto row = rows.names.lower_bound({id}); row != rows.names.end() && row->first.parent == id; ++row) {
-      paths[path + '/' + row->first.name] = row->second.id;
-    }
-  }
-  return tree;
-}
-
-// The filesystem's times are good only to the second.
-ChangeList parse(MemorySite& site, const Bytes& text) {
-  constexpr size_t kPiece = 4093;
-  size_t at = 0;
-  const auto read = [&] { return text.substr(std::min(std::exchange(at, at + kPiece), text.size()), kPiece); };
-  sleepFor(1s);
-  ChangeList list = readChangeList(read, *site.store, site.repository.sealer(), "list");
-  sleepFor(1s);
-  return list;
-}
-
-// The program outside Sheaf. Events give the paths as they were at each change, and a difference tonight's path of each
-// object that has changed.
-class Lister {
- public:
-  Lister(MemorySite& site, bool events, bool below) : site_(site), events_(events), below_(below) {}
-
-  void change(const ChurnMix& mix) {
-    const auto objects = site_.filesystem.objects();
-    const auto before = pathsOf(site_.filesystem);
-    site_.filesystem.change(mix);
-    const auto after = pathsOf(site_.filesystem);
-    for (const auto& [path, id] : before) {
-      const bool lost = !after.contains(path) || after.at(path) != id;
-      if (lost && hasChanged(objects, id)) lines_ += "look " + path + '\n';
-    }
-    for (const auto& [path, id] : after) {
-      if (!hasChanged(objects, id) && before.contains(path)) continue;
-      // What comes in from outside has not changed itself.
-      const bool arrived = !before.contains(path) || before.at(path) != id;
-      if (arrived && !hasChanged(objects, id)) continue;
-      changed_[id] |= arrived && below_;
-      if (arrived || site_.filesystem.find(id)->attributes.gid != objects.at(id).attributes.gid ||
-          site_.filesystem.find(id)->attributes.type != FileType::kDirectory) {
-        lines_ += (arrived && below_ ? "below " : "look ") + path + '\n';
-      }
-    }
-  }
-
-  void take() {
-    if (!events_) lines_.clear();
-    for (const auto& [path, id] : pathsOf(site_.filesystem)) {
-      if (!events_ && changed_.contains(id)) lines_ += (changed_.at(id) ? "below " : "look ") + path + '\n';
-    }
-    site_.parameters.changes = parse(site_, fmt::format("from {}\n{}end {}\n", night_, lines_, night_ + 1));
-    ++night_;
-    lines_.clear();
-    changed_.clear();
-  }
-
- private:
-  bool hasChanged(const std::map<ObjectId, MemoryFilesystem::Object>& before, ObjectId id) const {
-    const MemoryFilesystem::Object* now = site_.filesystem.find(id);
-    return now == nullptr || !before.contains(id) || before.at(id).attributes != now->attributes;
-  }
-
-  MemorySite& site_;
-  bool events_;
-  bool below_;
-  int night_ = 0;
-  Bytes lines_;
-  std::map<ObjectId, bool> changed_;  // whether it has moved
-};
 
 TEST(ChangeList, ANightOnAStillTreeIsExactAndSoIsTheNightAfterALiveOne) {
   const char* wanted = std::getenv("SHEAF_SEEDS");  // NOLINT(concurrency-mt-unsafe)
@@ -228,18 +126,6 @@ TEST(ChangeList, ADirectoryWhoseOldParentMovedAfterTheListIsNotLost) {
   });
 }
 
-// Follows the list, which is the one after the last.
-SnapshotInfo follow(MemorySite& site, std::string_view lines) {
-  const std::string from = site.parameters.changes ? site.parameters.changes->next : "";
-  site.parameters.changes = parse(site, fmt::format("from {}\n{}end {}x\n", from, lines, from));
-  return site.backUp().info;
-}
-
-void expectExact(MemorySite& site, const SnapshotInfo& info) {
-  EXPECT_EQ(std::pair(info.mode, info.verdict), std::pair(BackupMode::kList, Verdict::kComplete));
-  EXPECT_EQ(storedTree(site, info), liveTree(site.filesystem));
-}
-
 TEST(ChangeList, AFileThatIsRenamedOverAnotherIsFoundByItsDirectory) {
   onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Ids::kByPath);
@@ -322,6 +208,21 @@ TEST(ChangeList, AnErrorOnTheWayLosesNoHint) {
       follow(site, "look a/b/c/0\n");
       filesystem.failing = [](ObjectId) { return false; };
       expectExact(site, follow(site, ""));
+    });
+  }
+}
+
+TEST(ChangeList, AnErrorLeavesNoDirectoryAsItWas) {
+  for (int failing = 0; failing < 30; ++failing) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mountViews(site);
+      const ObjectId named = makeFiles(filesystem, {kRoot, "named"}, 1);
+      const ObjectId above = makeFiles(filesystem, {kRoot, "above"}, 1);
+      follow(site, "");
+      for (const ObjectId directory : {named, above}) filesystem.remove({directory, "0"});
+      filesystem.failing = [&, calls = 0](ObjectId) mutable { return calls++ == failing; };
+      const SnapshotInfo info = follow(site, "look named\nlook above/0\n");
+      if (info.verdict == Verdict::kComplete) expectExact(site, info);
     });
   }
 }
@@ -445,7 +346,7 @@ TEST(ChangeList, AFileWhoseExcludedLinkIsNamedIsReadOrPendingWhereverTheRunClose
         site.parameters.excludes = {"/b"};
         const ObjectId directory = writeThroughLink(site, Ids::kStable);
         if (gone) filesystem.remove({directory, "link"});
-        site.make_source = [](MemoryFilesystem& view) { return makeMountedSource(view, Ids::kStable, {true}); };
+        mountViews(site);
         site.parameters.changes = parse(site, "from xx\nlook b/link\nend xxx\n");
         const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
         verdict = info.verdict;
@@ -455,7 +356,6 @@ TEST(ChangeList, AFileWhoseExcludedLinkIsNamedIsReadOrPendingWhereverTheRunClose
   }
 }
 
-// A known issue.
 TEST(ChangeList, OneIsFollowedAfterANightThatWasCut) {
   onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Ids::kStable);
@@ -464,8 +364,7 @@ TEST(ChangeList, OneIsFollowedAfterANightThatWasCut) {
     site.parameters.changes = parse(site, "from x\nbelow drop\nend xx\n");
     const SnapshotInfo cut = Night(site, {.begin = 20}).run([] {});
     ASSERT_EQ(std::pair(cut.mode, cut.verdict), std::pair(BackupMode::kList, Verdict::kIncomplete));
-    const BackupMode mode = follow(site, "").mode;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mode, BackupMode::kList), "mode");
+    expectExact(site, follow(site, ""));
   });
 }
 

@@ -61,6 +61,8 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id)) {
     // To be moved or removed is no error. The look is unproved for it.
     putNote(step, {.reason = Note::kUnlisted, .id = task.id, .error = ENOENT, .is_error = false});
+    // If only an error or a mount was in the way, no list will name it.
+    if (walk.state.list.in_look) step.put(kLateHintsTable, hintKey(*path, Hint::kBelow), {});
     return lose(walk, task.id, step);
   }
   takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
@@ -230,6 +232,8 @@ bool isWorthAnotherLook(const BackupState& state, Duration left) {
   const Look& look = state.closing.look;
   if (state.closing.blind) return true;
   if (!state.closing.goes_on || state.result.pending > 0) return false;
+  // The next list leads on from here. A second run on the same view would use up the hints that are for the next view.
+  if (state.list.followed || state.list.of_view) return false;
   // The passes can take as long as the walk.
   return state.result.verdict != Verdict::kComplete || look.found_changes ||
          std::chrono::milliseconds(2 * look.spent_ms) < left;

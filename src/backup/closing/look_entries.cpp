@@ -124,13 +124,13 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
     });
   } else if (directory.takes == Node::kUnlooked) {
     std::erase_if(entries, [&](const Entry& entry) { return !wasUnlooked(walk, id, entry); });
-  } else if (walk.state.in("walk/tree") && walk.state.closing.postponing == ClosingState::kListingsToo) {
+  } else if ((walk.state.in("walk/tree") || walk.state.in("list")) && walk.state.closing.postponing == ClosingState::kListingsToo) {
     postponeOwed(walk, directory, entries, step);
   }
 }
 
 Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
-  if (!keepsPlace(walk.state) || !walk.state.in("walk")) return {};
+  if (!keepsPlace(walk.state) || !(walk.state.in("walk") || walk.state.in("list"))) return {};
   const bool frozen = walk.source.info().trust.frozen();
   if (frozen && !walk.state.closing.goes_on) return {};
   Capture now;

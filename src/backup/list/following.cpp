@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "backup/closing/closing.h"
 #include "backup/list/lost_links.h"
 #include "backup/list/unsaved_links.h"
 #include "backup/relist/tasks.h"
@@ -36,24 +37,26 @@ bool hidesHints(const Note& note) {
   return note.reason == Note::kUnlisted || note.reason == Note::kLookupFailed || note.reason == Note::kHidden;
 }
 
-// The ids of the last snapshot's objects, or notes.
+// Ids or notes: the last snapshot's for tonight, or tonight's failed directories for the next night.
 void runCarry(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& carried = walk.table(inputOf(kCarriedHintsTable));
   if (spawnPartitions(carried, range, partitioning(HintTask::kCarry), step)) return;
+  const bool failed = walk.state.in("list/failed");
+  const TableId hints = failed ? kLateHintsTable : kHintsTable;
   for (Cursor rows = carried.scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
     // Any of its names may be gone by now.
     std::vector<Place> places = walk.catalog.places(id, SIZE_MAX);
-    Hint hint = Hint::kLook;
+    Hint hint = failed ? Hint::kBelow : Hint::kLook;
     if (rows.row()->key.size() > kIdBytes) {
       const auto note = decode<Note>(rows.row()->value);
       places.push_back(note.place);
       if (hidesHints(note)) hint = Hint::kBelow;
     }
-    if (id == walk.catalog.root) step.put(kHintsTable, hintKey({}, hint), {});
+    if (id == walk.catalog.root) step.put(hints, hintKey({}, hint), {});
     for (const Place& place : places) {
       const std::optional<Bytes> above = place.parent ? walk.catalog.path(place.parent) : std::nullopt;
-      if (above) step.put(kHintsTable, hintKey(*above + (above->empty() ? "" : "/") + place.name, hint), {});
+      if (above) step.put(hints, hintKey(*above + (above->empty() ? "" : "/") + place.name, hint), {});
     }
   }
 }
@@ -107,6 +110,7 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(hints, range, partitioning(HintTask::kResolve), step)) return;
   PathFinder finder(walk);
   std::optional<Bytes> uncovered;
+  std::optional<Bytes> beyond;  // the start of the paths that the last one's stop stands for
   for (Cursor rows = hints.scan(range); rows.row(); rows.next()) {
     ByteView path = rows.row()->key.substr(0, rows.row()->key.size() - 2);
     auto hint = static_cast<Hint>(rows.row()->key.back());
@@ -121,13 +125,14 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
       continue;
     }
     const auto [above, name] = splitOffName(path);
-    if (uncovered != above && isCovered(hints, above)) {
+    if ((beyond && path.starts_with(*beyond)) || (uncovered != above && isCovered(hints, above))) {
       askForPathLater(walk, path, step);
       continue;
     }
     uncovered = above;
     // What lies in a directory that the catalog lacks is found by a walk of that.
     const PathFinder::Stop stop = finder.goTo(above);
+    if (!stop.name.empty()) beyond.emplace(path.begin(), stop.name.end() + 1);
     const Node& directory = finder.directoryWithTag();
     if (!stop.name.empty() || mayBeLeftOut(walk, directory, path)) askForPathLater(walk, path, step);
     // An error on the way may have passed when the name is looked up again.
@@ -144,7 +149,7 @@ void refreshDirectory(Walk& walk, Node node, Step& step) {
   Capture capture;
   const Outcome outcome =
       walk.source.capture(node.handle, FileType::kDirectory, requestFor(walk, previous, 0), capture);
-  if (outcome.ok()) takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
+  if (outcome.ok() || outcome.code == Outcome::kFailed) takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
 }
 
 void runNames(Walk& walk, const KeyRange& range, Step& step) {
@@ -187,6 +192,14 @@ void runDirectories(Walk& walk, const KeyRange& range, Step& step) {
   });
 }
 
+// Whether it takes a rescan to catch up with the lists so far. That keeps its place, however short the nights are.
+bool isBehindLists(const Planner& run, const SnapshotInfo& info) {
+  const BackupState& state = run.state;
+  if (state.closing.goes_on) return !state.list.followed;
+  if (state.mode != BackupMode::kList || info.pending == 0) return false;
+  return !state.list.followed || state.list.stalled || !state.closing.has_deadline || state.closing.blind;
+}
+
 }  // namespace
 
 std::optional<std::string> flawOfList(Planner& run) {
@@ -196,12 +209,15 @@ std::optional<std::string> flawOfList(Planner& run) {
   if (list.made.seconds + 1 < run.context.parameters.view.made.seconds)
     return "the list of changes is older than the view";
   const Snapshot& base = run.context.base(run.state);
-  if (base.info.verdict == Verdict::kIncomplete) return "the last snapshot is incomplete";
+  const bool lists_what_it_lacks = base.info.mode == BackupMode::kList && !base.facts.late_token;
+  if (base.info.verdict == Verdict::kIncomplete && !lists_what_it_lacks && !run.state.closing.goes_on) return "the last snapshot is incomplete";
   if (run.context.source.info().trust.all_xattrs && !base.facts.trust.all_xattrs) {
     return "the last run could not see all attributes";
   }
   const std::string& token = base.facts.list_token;
   if (token.empty()) return "the last snapshot has no token for a list of changes to start from";
+  if (base.facts.late_token && base.info.newest_time)
+    return "the last rescan took several nights, and could not follow all their lists of changes";
   if (base.facts.late_token) return "the last snapshot's view is older than the first token of the lists";
   if (list.from != token)
     return fmt::format("the list of changes starts from '{}', and not from '{}'", list.from, token);
@@ -233,16 +249,19 @@ Table adoptHints(Planner& run) {
 
 void keepLateHints(Planner& run) {
   if (!run.context.parameters.changes || !readsView(run)) return;
+  run.state.list.of_view = true;
   tolerate(Fault::kDamaged, [&] { run.stage.tables[kLateHintsTable] = adoptHints(run); });
 }
 
-void describeList(const Planner& run, RunFacts& facts) {
+void describeList(const Planner& run, Snapshot& snapshot) {
+  RunFacts& facts = snapshot.facts;
   const BackupParameters& parameters = run.context.parameters;
-  // A look of several nights lacks what tonight's list names.
-  if (!parameters.changes || run.state.closing.goes_on) return;
+  const bool behind = isBehindLists(run, snapshot.info);
+  // Release 0.3.0 follows any token of a finished look. But no rescan of a made view could lead to a list without one.
+  if (!parameters.changes || (behind && run.state.closing.goes_on && parameters.view.path.empty())) return;
   facts.list_token = parameters.changes->next;
   const bool lost_hints = readsView(run) && !parameters.changes->hints.empty() && !run.has(kLateHintsTable);
-  facts.late_token = lost_hints || (!parameters.view.path.empty() && parameters.changes->from.empty());
+  facts.late_token = lost_hints || behind || (!parameters.view.path.empty() && parameters.changes->from.empty());
 }
 
 void planCarriedHints(Planner& run) {
@@ -250,9 +269,14 @@ void planCarriedHints(Planner& run) {
   Tables& tables = run.stage.tables;
   tables[kHintsTable] = run.has(kLateHintsTable) ? tables[kLateHintsTable] : adoptHints(run);
   addTables(tables, {{kHintsTable, tableOf(base, kLateHintsTable)}});
-  for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
-    addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
+  const auto carry = [&](const Table& table) { addTables(tables, {{inputOf(kCarriedHintsTable), table}}); };
+  carry(tableOf(base, kRevisitTable));
+  // A look takes care of these.
+  if (!run.state.list.in_look) {
+    carry(tableOf(base, kNotesTable));
+    carry(tables[kDamagedTable]);
   }
+  run.state.list.stamp = run.stage.stamp - 1;
   run.partition(inputOf(kCarriedHintsTable), partitioning(HintTask::kCarry));
   // These are read live, and a list that compares views knows nothing of them.
   const BackupParameters& parameters = run.context.parameters;
@@ -265,6 +289,25 @@ void planHintedNames(Planner& run) { run.partition(inputOf(kHintedNamesTable), p
 
 void planHintedDirectories(Planner& run) {
   run.partition(inputOf(kHintedDirectoriesTable), partitioning(HintTask::kDirectories));
+}
+
+bool failedInLook(Planner& run) { return run.state.list.in_look && !isClosing(run) && run.has(kUnlistedTable); }
+
+void planFailedHints(Planner& run) {
+  run.stage.tables[inputOf(kCarriedHintsTable)] = run.stage.tables[kUnlistedTable];
+  run.partition(inputOf(kCarriedHintsTable), partitioning(HintTask::kCarry));
+}
+
+void endHints(Planner& run) {
+  ListState& list = run.state.list;
+  list.followed = !isClosing(run);
+  // The look's names are then not those of its beginning.
+  if (list.in_look && !newerThan(run.stage.tables[kNamesTable], list.stamp).empty())
+    run.state.closing.look.restless = true;
+}
+
+void endPostponedHints(Planner& run) {
+  run.state.list.stalled = run.state.base->pending > 0 && run.added("bytes_read") == 0;
 }
 
 void addListTasks(TaskKinds& kinds, Walk& walk) {

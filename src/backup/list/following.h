@@ -3,6 +3,10 @@
 // A run that follows a list of changes. It is the walk, started from each path of the list: that name is mended and its
 // object looked at. Then each directory among them is listed again. A directory that is new, or has a new name, is
 // rescanned with all that lies below it.
+//
+// A night that has followed its whole list before it closes has saved or listed all that this names, so the next list
+// starts from its snapshot. The later nights of a long look (backup/closing/look.h) follow their lists too, for what
+// changes behind the look. If each has, the night after the look needs no rescan.
 
 #include "backup/walk/plan.h"
 
@@ -16,7 +20,8 @@ Table adoptHints(Planner& run);
 // A list for a view may end later than the view was made, and then names changes that only the next view holds. So the
 // next run follows it once more. If it covers no time at all, as a first one, that run is a rescan.
 void keepLateHints(Planner& run);
-void describeList(const Planner& run, RunFacts& facts);
+// Once the snapshot says what is pending.
+void describeList(const Planner& run, Snapshot& snapshot);
 
 // The rows in the table of stages, in their order.
 // Adds to the hints what the last run skipped, could not read or was unsure of, and what was found damaged since.
@@ -24,6 +29,11 @@ void planCarriedHints(Planner& run);
 void planResolvingHints(Planner& run);
 void planHintedNames(Planner& run);
 void planHintedDirectories(Planner& run);
+// The look may list a part of a directory that has just failed, and its note then lapses. So it gets a late hint.
+bool failedInLook(Planner& run);
+void planFailedHints(Planner& run);
+void endHints(Planner& run);
+void endPostponedHints(Planner& run);
 
 void addListTasks(TaskKinds& kinds, Walk& walk);
 

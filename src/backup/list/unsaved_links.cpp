@@ -62,7 +62,8 @@ void runAsk(Walk& walk, const KeyRange& range, Step& step) {
   std::optional<Bytes> opened;
   Way directory;
   for (Cursor rows = paths.scan(range); rows.row(); rows.next()) {
-    const auto [above, name] = splitOffName(rows.row()->key);
+    const ByteView above = rows.row()->key.substr(0, rows.row()->key.find('\0'));
+    const ByteView name = rows.row()->key.substr(above.size() + 1);
     if (opened != above) directory = openPath(walk, opened.emplace(above));
     Way way = descend(walk, directory, name, FileType::kRegular);
     if (isPostponed(way.outcome)) return leaveTreePending(walk.catalog.root, step);
@@ -79,8 +80,11 @@ void runAsk(Walk& walk, const KeyRange& range, Step& step) {
 }  // namespace
 
 void askForPathLater(const Walk& walk, ByteView path, Step& step) {
-  if (walk.filter.hasRules() && walk.source.info().trust.ids != Trust::Ids::kByPath)
-    step.put(kUnsavedPathsTable, path, {});
+  // In a new directory, it may have gone before a later night gets there.
+  const bool may_stay_unsaved = walk.filter.hasRules() || walk.state.closing.has_deadline;
+  if (!may_stay_unsaved || walk.source.info().trust.ids == Trust::Ids::kByPath) return;
+  const auto [above, name] = splitOffName(path);
+  step.put(kUnsavedPathsTable, Bytes(above) + '\0' + Bytes(name), {});
 }
 
 void planUnsavedPaths(Planner& run) { run.partition(inputOf(kUnsavedPathsTable), partitioning()); }
@@ -90,7 +94,11 @@ void endUnsavedPaths(Planner& run) {
     run.state.rescan_reason = "the list of changes names an excluded path that cannot be looked up, and may be a link";
 }
 
-bool listNamesExcluded(Planner& run) { return counter(run.stage.counters, kExcludedCounter) > 0; }
+bool mayHaveLostUnsavedLinks(Planner& run) {
+  // The night after a look makes up for all of its nights.
+  if (run.state.list.in_look || run.context.source.info().trust.ids == Trust::Ids::kByPath) return false;
+  return counter(run.stage.counters, kExcludedCounter) > 0 || run.state.base->pending > 0 || run.state.base->newest_time;
+}
 
 void addUnsavedLinkTasks(TaskKinds& kinds, Walk& walk) { kinds.add(UnsavedLinkTask::kAsk, walk, runAsk); }
 

@@ -14,7 +14,8 @@ void askForPathLater(const Walk& walk, ByteView path, Step& step);
 // A row in the table of stages.
 void planUnsavedPaths(Planner& run);
 void endUnsavedPaths(Planner& run);
-bool listNamesExcluded(Planner& run);
+// Whether a list may have named a link that no snapshot had, since it was excluded or pending.
+bool mayHaveLostUnsavedLinks(Planner& run);
 
 void addUnsavedLinkTasks(TaskKinds& kinds, Walk& walk);
 

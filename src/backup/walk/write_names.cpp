@@ -101,7 +101,8 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
   if (parent.policy.only_compare) compareWithRecord(walk, facts, step);
   if (decision.below) file.node.policy = *decision.below;
   const bool hinted = parent.policy == kLookAt && facts.type == FileType::kDirectory && !decision.below;
-  if (hinted && facts.captured->ok()) listAgainLater(file.node, step);
+  // A second try takes only its attributes.
+  if (hinted && (facts.captured->ok() || facts.captured->code == Outcome::kFailed)) listAgainLater(file.node, step);
   const bool may_match = !facts.capture.contents || facts.capture.contents->bytes.size() >= kLeastBytesWithDigest;
   if (!facts.previous && may_match && (parent.former || facts.entry->held)) {
     file.node.former = walk.formerAt(parent, facts.entry->listed.name, facts.entry->held, {facts.id, facts.type});

@@ -30,6 +30,8 @@ void enterDirectory(Walk& walk, Node node, const Capture* capture, std::optional
   if (!node.policy.enter_known && previous && !previous->detached && !previous->record.old && !previous->listed) {
     previous->listed = walk.catalog.fullyListed(id);
   }
+  // The look comes to what is pending in it.
+  if (walk.state.list.in_look && !node.policy.enter_known && walk.table(kLastPendingTable).get(idKey(id))) return;
   const bool unseen = !node.policy.enter_known && walk.hasUnseenEntries(id);
   const std::optional<Policy> below = unseen ? kRescan : policyBelow(node.policy, previous);
   if (!below) return;

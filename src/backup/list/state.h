@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+namespace sheaf {
+
+// What a run keeps about its list of changes (backup/list/following.h).
+struct ListState {
+  bool in_look = false;  // it goes on with a look of several nights, and follows its list first
+  bool of_view = false;
+  uint64_t stamp = 0;    // rows up to this are older than what the list has led to
+  bool followed = false;  // to its end, before the run began to close
+  bool stalled = false;   // it has read nothing of what was owed
+};
+
+}  // namespace sheaf
