@@ -15,6 +15,7 @@
 #include "cli/snapshot_output.h"
 #include "cli/source_name.h"
 #include "engine/local_caps.h"
+#include "engine/survey.h"
 #include "runner/backup_run.h"
 #include "runner/backup_view.h"
 #include "runner/deadline.h"
@@ -145,13 +146,34 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
                             source->info().trust);
 }
 
-void leaveView(Session& session, const Options& options, ViewKeeper& views) {
+void leaveView(Session& session, const Options& options, const std::function<void()>& leave) {
   const std::string& stop_at = options.runner.stop_at;
-  if (stop_at.empty()) return views.leave();
+  if (stop_at.empty()) return leave();
   // A view that stays burdens production all day, so its release may take as long again as the night was.
-  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), [&] { views.leave(); })) return;
+  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), leave)) return;
   session.stop_requested = true;
   warn("there was no time to release the view. The next backup does");
+}
+
+// The source's time has passed, and it may still hang, so not even its path is looked up.
+Exit publishWhatIsSaved(Session& session, Options options, const std::string& stop_at) {
+  HangGuard::stopAt(stop_at);
+  options.runner.stop_at = stop_at;
+  options.runner.winds_down = !stop_at.empty();
+  Runner runner(session, options.runner);
+  Workspace& workspace = runner.workspace();
+  const std::optional<Run> run = findRun(workspace, backupRunName(options.parameters.name));
+  // Its second turn has ended it, or another command has.
+  if (!run || !run->live()) return Exit::kComplete;
+  if (isRunning(workspace, *run) || loadStage(workspace, *run).state.empty()) return Exit::kIncomplete;
+  const auto begun = decode<BackupParameters>(loadParameters(workspace, *run));
+  warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", begun.name));
+  const RunReport report = closeWithoutSource(session, runner, *run);
+  const BackupState state = stateOf(session, runner, report.run, begun);
+  const Exit exit = printBackupSummary(session, report, begun.name, state, state.closing.source.trust);
+  ViewKeeper views(session, workspace, options.view, begun);
+  leaveView(session, options, [&] { views.leaveEarlier(); });
+  return exit;
 }
 
 Exit backUpSource(Session& session, Options& options) {
@@ -173,12 +195,13 @@ Exit backUpSource(Session& session, Options& options) {
   } catch (const Error&) {
     failure = std::current_exception();
   }
-  leaveView(session, options, views);
+  leaveView(session, options, [&] { views.leave(); });
   if (failure) std::rethrow_exception(failure);
   return exit;
 }
 
 Exit backUp(Session& session, Options options) {
+  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by);
   BackupParameters& parameters = options.parameters;
   session.detailed_exit = options.detailed_exit;
   parameters.configuration = session.options;
