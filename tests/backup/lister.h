@@ -91,7 +91,8 @@ class Lister {
       for (const auto& [path, id] : paths) {
         const bool is_new = !last_paths_.contains(path) || last_paths_.at(path) != id;
         if (events_ || !changed_.contains(id) || is_new != new_paths) continue;
-        if (named.insert(id).second || is_new || !one_link) lines_ += (changed_.at(id) ? "below " : "look ") + path + '\n';
+        if (named.insert(id).second || is_new || !one_link)
+          lines_ += (changed_.at(id) ? "below " : "look ") + path + '\n';
       }
     }
     last_paths_ = paths;
@@ -130,7 +131,9 @@ inline SnapshotInfo follow(MemorySite& site, std::string_view lines) {
 }
 
 inline void mountViews(MemorySite& site) {
-  site.make_source = [](MemoryFilesystem& view) { return makeMountedSource(view, Trust::Ids::kStable, {.frozen = true}); };
+  site.make_source = [](MemoryFilesystem& view) {
+    return makeMountedSource(view, Trust::Ids::kStable, {.frozen = true});
+  };
 }
 
 inline void expectExact(MemorySite& site, const SnapshotInfo& info) {

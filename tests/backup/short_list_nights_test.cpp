@@ -109,7 +109,9 @@ class ListSeason {
         lister_(site, events_, events_ || !views_ || ids_ == Ids::kByPath) {
     site.make_source = [this](MemoryFilesystem& tree) { return makeMountedSource(tree, ids_, {.frozen = views_}); };
     if (seed % 7 == 0 && ids_ == Ids::kOpenable)
-      describeAs(site, [this](SourceInfo& info) { if (views_) info.trust.versions = Trust::Versions::kFrozen; });
+      describeAs(site, [this](SourceInfo& info) {
+        if (views_) info.trust.versions = Trust::Versions::kFrozen;
+      });
     if (random_() % 3 == 0) site.parameters.excludes = {"e"};
     lister_.one_link = views_;
   }
@@ -194,7 +196,8 @@ class ListSeason {
 
 TEST(ShortListNights, LeadBackToAListAndMissNoChange) {
   for (const uint64_t seed : seeds(24)) {
-    onSite(seed, {.names = 6, .large_share = 0.05, .logged = false, .page_entries = 64, .width = seed % 5 == 0 ? 4U : 1U},
+    onSite(seed,
+           {.names = 6, .large_share = 0.05, .logged = false, .page_entries = 64, .width = seed % 5 == 0 ? 4U : 1U},
            [&](MemorySite& site, MemoryFilesystem&) { ListSeason(site, seed).run(); });
     if (HasFailure()) break;
   }

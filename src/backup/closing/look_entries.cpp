@@ -124,7 +124,8 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
     });
   } else if (directory.takes == Node::kUnlooked) {
     std::erase_if(entries, [&](const Entry& entry) { return !wasUnlooked(walk, id, entry); });
-  } else if ((walk.state.in("walk/tree") || walk.state.in("list")) && walk.state.closing.postponing == ClosingState::kListingsToo) {
+  } else if ((walk.state.in("walk/tree") || walk.state.in("list")) &&
+             walk.state.closing.postponing == ClosingState::kListingsToo) {
     postponeOwed(walk, directory, entries, step);
   }
 }

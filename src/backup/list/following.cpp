@@ -149,7 +149,8 @@ void refreshDirectory(Walk& walk, Node node, Step& step) {
   Capture capture;
   const Outcome outcome =
       walk.source.capture(node.handle, FileType::kDirectory, requestFor(walk, previous, 0), capture);
-  if (outcome.ok() || outcome.code == Outcome::kFailed) takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
+  if (outcome.ok() || outcome.code == Outcome::kFailed)
+    takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
 }
 
 void runNames(Walk& walk, const KeyRange& range, Step& step) {
@@ -210,7 +211,8 @@ std::optional<std::string> flawOfList(Planner& run) {
     return "the list of changes is older than the view";
   const Snapshot& base = run.context.base(run.state);
   const bool lists_what_it_lacks = base.info.mode == BackupMode::kList && !base.facts.late_token;
-  if (base.info.verdict == Verdict::kIncomplete && !lists_what_it_lacks && !run.state.closing.goes_on) return "the last snapshot is incomplete";
+  if (base.info.verdict == Verdict::kIncomplete && !lists_what_it_lacks && !run.state.closing.goes_on)
+    return "the last snapshot is incomplete";
   if (run.context.source.info().trust.all_xattrs && !base.facts.trust.all_xattrs) {
     return "the last run could not see all attributes";
   }

@@ -8,7 +8,7 @@ namespace sheaf {
 struct ListState {
   bool in_look = false;  // it goes on with a look of several nights, and follows its list first
   bool of_view = false;
-  uint64_t stamp = 0;    // rows up to this are older than what the list has led to
+  uint64_t stamp = 0;     // rows up to this are older than what the list has led to
   bool followed = false;  // to its end, before the run began to close
   bool stalled = false;   // it has read nothing of what was owed
 };

@@ -26,7 +26,9 @@ void runListRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
 
 }  // namespace
 
-bool owesSurvey(Planner& run) { return !run.state.list.in_look && !run.state.relist.surveyed && !run.context.source.info().trust.frozen(); }
+bool owesSurvey(Planner& run) {
+  return !run.state.list.in_look && !run.state.relist.surveyed && !run.context.source.info().trust.frozen();
+}
 
 void planSurvey(Planner& run) {
   run.state.relist.surveyed = true;
