@@ -13,10 +13,12 @@ only been young, what is read from then on is marked at once.
 
 **What lost.** To store how far the second reading has come: sixteen parts are read at once, so little of a night's work is a prefix. A new flag in the record: 0.3.0 would refuse the snapshot.
 
-**Left.** A file of over 256 MiB whose bytes can change with no time at all, as on tmpfs, has a random version. Nothing that one night has seen of it holds for the next.
+**On tmpfs** a file of over 256 MiB has a random half in its version, since its bytes can change with no time at all. So each night began it anew. Now nights share its first reading by the other half.
+They cannot share the second: a chunk that last night confirmed may have changed since, and the `complete` snapshot would be stale. So it gets no marks, and the last night compares all of it, outside the cap like the hashes
+of smaller files. No `complete` night can do with less. To hash larger files in one call lost: each walker would repeat it, and stand still meanwhile.
 
 A tester also saw nights of 5 s gain nothing on sshfs. That is the one wait of 21 s for its cache, and no wait for each directory: a night of 30 s saved 450 files in 60 directories.
 
 **Cost.** A second reading writes each chunk's row again.
 
-**Tests:** `Unfinished.*`; the case that is left expects its failure.
+**Tests:** `Unfinished.*`.

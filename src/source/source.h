@@ -72,6 +72,9 @@ struct Capture {
   bool needs_second_read = false;
   // With that: the bits of `version` that an unchanged file keeps when its filesystem is mounted again.
   uint64_t lasting_bits = UINT64_MAX;
+  // With that too: it lies in memory, where its bytes can change under those bits. So one night must do all of the second
+  // reading, by readUncapped().
+  bool unhashed = false;
   // If set, all of the file, as it was at one instant together with its size.
   std::optional<Contents> contents;
   // The entry's object still has the known version and attributes. Only the handle and the version are filled.
@@ -197,6 +200,10 @@ class Source {
   // cache. `next_data` becomes the offset of the first data at or after the range's end, or any lower bound.
   virtual Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                        uint64_t& next_data) = 0;
+  // The same for bytes in memory that are only compared. They cost no server anything, so the cap does not count them.
+  virtual Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) {
+    return read(handle, version, range, contents, next_data);
+  }
 
   // The requests made so far.
   virtual uint64_t operations() const = 0;

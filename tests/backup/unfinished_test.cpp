@@ -1,7 +1,5 @@
 // A large file that takes more than one night.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/night.h"
 #include "repository/sealed_object.h"
 
@@ -32,12 +30,14 @@ struct Doubts {
   uint32_t mounting = 0;             // the low half of each version
   std::optional<uint64_t> other_at;  // the chunk there reads otherwise than it will later, under the same version
   uint64_t lasting_bits = UINT64_MAX << 32;
+  bool unhashed = false;
+  uint64_t compares_up_to = UINT64_MAX;  // then the night ends
 };
 
 class Doubtful final : public Source {
  public:
   Doubtful(MemoryFilesystem& filesystem, const Doubts& doubts)
-      : inner_(makeMemorySource(filesystem)), doubts_(doubts) {}
+      : filesystem_(filesystem), inner_(makeMemorySource(filesystem)), doubts_(doubts) {}
 
   const SourceInfo& info() const override { return inner_->info(); }
   ChangeLog* changeLog() override { return nullptr; }
@@ -53,6 +53,7 @@ class Doubtful final : public Source {
     capture.settled = doubts_.settled;
     capture.version = capture.version << 32 | doubts_.mounting;
     capture.lasting_bits = doubts_.lasting_bits;
+    capture.unhashed = doubts_.unhashed;
     return outcome;
   }
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
@@ -62,8 +63,16 @@ class Doubtful final : public Source {
     if (outcome.ok() && doubts_.other_at == range.offset) contents.bytes[0] ^= 1;
     return outcome;
   }
+  // A night's length is counted in calls of the filesystem, and this makes none.
+  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> /*version*/, Span range, Contents& contents, uint64_t& /*next_data*/) override {
+    contents = MemoryFilesystem::contents(handle.id, filesystem_.find(handle.id)->version, kChunkBytes);
+    contents.spans[0].offset = range.offset;
+    if (doubts_.other_at == range.offset) contents.bytes[0] ^= 1;
+    return range.offset < doubts_.compares_up_to ? Outcome{} : kPostponed;
+  }
 
  private:
+  MemoryFilesystem& filesystem_;
   const std::unique_ptr<Source> inner_;
   const Doubts doubts_;
 };
@@ -78,8 +87,8 @@ Nights saveInShortNights(const std::function<Doubts(uint32_t night)>& day) {
   Nights nights;
   onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId huge = makeHuge(filesystem);
-    SnapshotInfo info{.pending = 1};
-    for (uint32_t number = 0; info.pending > 0; ++number) {
+    SnapshotInfo info{.verdict = Verdict::kIncomplete};
+    for (uint32_t number = 0; info.verdict != Verdict::kComplete; ++number) {
       ASSERT_LT(number, 30);
       site.make_source = [&](MemoryFilesystem& each) { return std::make_unique<Doubtful>(each, day(number)); };
       Night night(site, {.begin = 20});
@@ -126,19 +135,15 @@ TEST(Unfinished, AChunkThatAnEarlierNightHasReadOtherwiseIsNotKept) {
   }
 }
 
-// A known issue: on tmpfs a very large file has another version each night, so both readings must fit into one.
 TEST(Unfinished, AFileThatNoVersionTellsIsSavedInTheEnd) {
-  bool saved = false;
-  onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    makeHuge(filesystem);
-    for (uint32_t night = 0; night < 30 && !saved; ++night) {
-      site.make_source = [night](MemoryFilesystem& each) {
-        return std::make_unique<Doubtful>(each, Doubts{.mounting = night, .lasting_bits = UINT64_MAX});
-      };
-      saved = Night(site, {.begin = 20}).run([] {}).pending == 0;
-    }
+  EXPECT_EQ(saveInShortNights([](uint32_t night) { return Doubts{.mounting = night, .unhashed = true}; }).read, 2 * kBytes);
+}
+
+TEST(Unfinished, WhatAnEarlierNightHasConfirmedOfSuchAFileDoesNotCount) {
+  saveInShortNights([](uint32_t night) {
+    if (night >= 10) return Doubts{.mounting = night, .unhashed = true};
+    return Doubts{.mounting = night, .other_at = 0, .unhashed = true, .compares_up_to = 5 * kChunkBytes};
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
 }
 
 TEST(Unfinished, AnErrorCostsNoChunkThatWasRead) {

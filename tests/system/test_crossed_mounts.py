@@ -203,3 +203,13 @@ def test_an_empty_file_at_the_former_path_of_a_mount(repo, owned, tree):
     write(tree / "project/data", b"")
     repo.backup(tree, *CROSS)
     assert (saved(repo, "project/data"), listed(repo)) == (b"", set())
+
+
+def test_a_mount_that_comes_on_an_empty_directory_after_the_walk_has_its_name(repo, owned, tree):
+    (tree / "above/data").mkdir(parents=True)
+    disk = fill(owned(Local, "tmpfs").path)
+    with held_at(write(tree / "large", bytes(5 << 20)), repo, tree, "--cross-mounts") as backup:
+        owned(Bound, disk, tree / "above/data")
+        write(tree / "above/new")
+    backup.wait(0)
+    assert b"above/data/f0" in repo.paths()

@@ -177,3 +177,16 @@ def test_hashing_what_is_saved_of_a_tmpfs_takes_nothing_of_the_cap(repo, owned):
     repo.backup(tree, *FEW)
     # At this rate it would take 17 minutes.
     assert repo.start("backup", tree, *FEW, "--max-rate", "64K").wait(0, 200).summary["files_read"] == 0
+
+
+def test_a_file_on_tmpfs_that_is_too_large_to_hash_is_saved_over_short_nights(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    contents = os.urandom(MIB) * 260
+    write(tree / "huge", contents)
+    for _ in range(20):
+        verdict = repo.backup(tree, *FEW, "--max-rate", "80M", "--stop-at", "+7s", code=None)["verdict"]
+        if verdict != "incomplete":
+            break
+    assert verdict == "complete"
+    same = saved(repo, "huge") == contents
+    assert same

@@ -198,6 +198,16 @@ std::optional<Claim> claimOfHolder(Walk& walk, const Place& place) {
   return Claim{rank, 0, row->id, row->type, place};
 }
 
+// A mount that has come on an empty directory takes its name. That directory is not dropped, since what has left it may
+// claim a place in it.
+const Claim& winnerOf(Walk& walk, const std::set<Claim>& claims) {
+  const Claim& best = *claims.begin();
+  const auto mount = std::ranges::find_if(claims, [](const Claim& claim) {
+    return claim.rank == Claim::kListedDirectory && isTopOfMount(claim.id, claim.place.parent);
+  });
+  return mount != claims.end() && !walk.catalog.names.scan(prefixRange(idKey(best.id))).row() ? *mount : best;
+}
+
 // It may have gone to a directory that the last pass had already come to.
 bool livesElsewhere(Walk& walk, ObjectId id) {
   if (!walk.source.info().trust.opensById()) return false;
@@ -235,7 +245,7 @@ void runClaims(Walk& walk, const KeyRange& range, Step& step) {
     std::set<Claim> claims;
     for (const OwnedRow& row : rows) claims.insert(decode<Claim>(row.value));
     if (const std::optional<Claim> holder = claimOfHolder(walk, claims.begin()->place)) claims.insert(*holder);
-    const Claim& winner = *claims.begin();
+    const Claim& winner = winnerOf(walk, claims);
     putName(step, winner.place, {winner.id, winner.type});
     for (const Claim& claim : claims) {
       if (claim.id != winner.id) lose(walk, claim, step);

@@ -63,7 +63,7 @@ bool versionVouches(const Walk& walk, const Attempt& attempt) {
 
 // Just after a file was stamped it can change with no new time, and so after a chunk has been confirmed.
 bool proofsLast(const Walk& walk, const Attempt& attempt) {
-  return versionVouches(walk, attempt) || attempt.stood_a_night;
+  return !attempt.unhashed && (versionVouches(walk, attempt) || attempt.stood_a_night);
 }
 
 Unfinished unfinishedOf(const Walk& walk, const Attempt& attempt) {
@@ -89,6 +89,7 @@ void confirmOtherChunks(Walk& walk, Attempt attempt, Step& step) {
 void readAgain(Walk& walk, Attempt& attempt, Step& step) {
   RangeTask all = attempt.range(RangeTask::kConfirmRest, 0, attempt.record.attributes.size);
   all.proves = proofsLast(walk, attempt);
+  all.uncapped = attempt.unhashed;
   all.pause_ms = attempt.pause_ms;
   begin(Attempt::kSecondReading, walk, attempt, all, step);
 }
@@ -129,6 +130,7 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
   attempt.needs_second_read = capture.needs_second_read;
   attempt.pause_ms = capture.pause / 1ms;
   attempt.lasting_bits = capture.lasting_bits;
+  attempt.unhashed = capture.unhashed;
   const uint64_t size = attempt.record.attributes.size;
   if (file.grew) {
     attempt.moved = true;

@@ -35,7 +35,8 @@ bool hasGrown(Walk& walk, const RangeTask& task) {
 std::optional<Reading> readFirstChunk(Walk& walk, RangeTask& task, Step& step) {
   Reading reading{.range = {task.from, std::min(kChunkBytes, task.to - task.from)}};
   uint64_t next_data = 0;
-  Outcome outcome = walk.source.read(task.handle, task.version, reading.range, reading.contents, next_data);
+  const auto read = task.uncapped ? &Source::readUncapped : &Source::read;
+  Outcome outcome = (walk.source.*read)(task.handle, task.version, reading.range, reading.contents, next_data);
   if (outcome.code == Outcome::kBusy && task.version && hasGrown(walk, task)) {
     reportGrowth(task.chunks, step);
     task.version.reset();

@@ -28,6 +28,7 @@ struct RangeTask {
   std::optional<ChunkRows> unfinished;  // likewise
   uint32_t pause_ms = 0;                // before its first read
   bool proves = false;                  // what it reads or confirms is marked as Chunk::proved
+  bool uncapped = false;
 };
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step);

@@ -135,6 +135,7 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
   if (request.read_limit == 0 || size > request.read_limit) {
     capture.needs_second_read = version.second_read;
     capture.lasting_bits = version.lasting_bits;
+    capture.unhashed = version.unhashed;
     capture.pause = version.pause;
     return request.read_limit == 0 || version.second_read ? Version{} : version;
   }

@@ -65,6 +65,7 @@ class PosixSource : public Source {
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                uint64_t& next_data) override;
+  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) override;
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 
@@ -347,8 +348,14 @@ Outcome PosixSource::captureFrom(const Tree& tree, Pace pace, Find find, const C
 
 Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                           uint64_t& next_data) {
-  const TreePointer tree = connection_.tree();
   throttle_.take(kByteMeter, range.size);
+  const Outcome outcome = readUncapped(handle, version, range, contents, next_data);
+  throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
+  return outcome;
+}
+
+Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) {
+  const TreePointer tree = connection_.tree();
   const Outcome outcome = outlastLease([&] {
     return run(
         *tree, Pace::kCapped,
@@ -358,7 +365,6 @@ Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version,
         },
         kByteMeter);
   });
-  throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
   return ofListed(outcome);
 }
 

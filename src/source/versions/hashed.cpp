@@ -131,9 +131,12 @@ class HashedVersions : public TimeVersions {
       return {.number = version.number, .second_read = true, .by_contents = true};
     }
     const std::optional<uint64_t> bytes = hashOf(node, status.stx_size, traits_);
+    const bool unhashed = !bytes && !traits_.image;
     return {.number = joinHalves(version.number, bytes ? *bytes : randomNumber()),
             .second_read = (small || !bytes) && !traits_.image,
-            .by_contents = traits_.local};
+            .by_contents = traits_.local,
+            .lasting_bits = unhashed ? joinHalves(UINT64_MAX, 0) : UINT64_MAX,
+            .unhashed = unhashed};
   }
 
   void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const override {
