@@ -7,4 +7,6 @@
 **Fix.** Both wait 20 s, on a thread that can be left behind. A command then goes by the path's spelling, and a drill compares nothing; both say so.
 Resolving links only if no source matches by spelling would save the wait, but would overlook an inner source that the path reaches through a link.
 
+**A wrong step.** The tester's script showed no warning: `answerWithin` gave an empty answer, and not none, for a call that itself returns an optional. Each snapshot would then have cost a wait.
+
 **Test.** `test_a_source_that_hangs_is_restored_by_its_path_and_drilled` hung before.

@@ -21,7 +21,8 @@ std::optional<std::invoke_result_t<Call>> answerWithin(Duration patience, Call c
   std::thread thread(std::move(task));
   const bool answered = answer.wait_for(patience) == std::future_status::ready;
   answered ? thread.join() : thread.detach();
-  return answered ? std::optional(answer.get()) : std::nullopt;
+  if (!answered) return std::nullopt;
+  return answer.get();
 }
 
 }  // namespace sheaf

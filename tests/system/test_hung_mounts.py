@@ -66,7 +66,7 @@ def test_a_source_that_hangs_is_restored_by_its_path_and_drilled(repo, hanging, 
     restore = repo.start("restore", f"latest:{hanging.path}/folder/file", tmp_path / "out")
     drill = repo.start("verify", "latest", *ONE, *configured)
     assert [line["verdict"] for line in drill.wait(seconds=90).lines("summary")] == ["passed", "passed"]
-    restore.wait(seconds=90)
+    assert "has not answered" in restore.wait(seconds=90).stderr
     assert (tmp_path / "out").read_bytes() == b"saved"
 
 

@@ -136,6 +136,14 @@ def test_a_source_that_took_the_whole_night_with_nothing_pending_goes_last(site,
     assert order() == [first, second]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a list that hangs looks like a slow one")
+def test_a_list_that_hangs_costs_the_next_source_no_night(site, tmp_path):
+    file = tmp_path / "site.toml"
+    file.write_text(file.read_text().replace('name = "home"', 'name = "home"\nchanges-command = "exec sleep 600"'))
+    site("backup", "--stop-at", "3s", code=None)
+    assert "lab" in sources(site)
+
+
 def test_the_time_of_one_source_ends_no_other(site, tmp_path):
     stop_home_at(tmp_path, "0s")
     file = tmp_path / "site.toml"
