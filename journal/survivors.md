@@ -14,8 +14,9 @@ as the last snapshot had it, and listed as `hidden`. Its directories come with i
 - The note of an unproved night: the summary would say that directories did not hold still.
 - To go down from the top that was dropped: after `mv project/* closed; rmdir project` the top is dead.
 
-**Two mistakes that sweeps found.** A kept directory that passed through the tree after the cuts got its place and was not read, in a `complete` night (seed 137 of `Churn.KeepsThemAmongHazards`).
+**Three mistakes that sweeps found.** A kept directory that passed through the tree after the cuts got its place and was not read, in a `complete` night (seed 137 of `Churn.KeepsThemAmongHazards`).
 Following departures now reads it. And an error of the night before counted as tonight's, since a merged segment holds the notes of both. My first guess there, a hidden victim's stale name, was wrong.
+The judge found the third in 2 of 120 runs: a directory with made-up attributes was put back as if it had been read.
 
 **Costs.** A night with such an error makes one call for each object that it has dropped. Nothing tells where a file is, so one that has left the source, or has gone to an excluded place, also stays until no listing fails.
 A run that has to close at once cannot ask, and keeps only what the night before kept.

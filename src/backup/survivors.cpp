@@ -116,15 +116,16 @@ void Inquiry::putBack(const Link& link, bool is_top, Step& step) {
   const ObjectId id = link.row.id;
   const bool taken = is_top && walk_.catalog.name(link.place);
   const Place place = taken ? placeWithIdSuffix(walk_.catalog, link.place, id) : link.place;
+  ObjectRecord record = *walk_.base().record(id);
   if (link.row.type == FileType::kDirectory) {
-    putBackDirectory(walk_, id, place, step);
+    // One that was never read has made-up attributes, which must not pass for its own.
+    putBackDirectory(id, {.attributes = record.attributes, .old = record.old}, place, step);
     step.put(kUnseenTable, idKey(id), {});
   } else {
-    ObjectRecord record = *walk_.base().record(id);
     record.old = true;
     putBackFile(id, record, place, step);
   }
-  if (is_top || link.row.type != FileType::kDirectory) putNote(step, {.reason = Note::kHidden, .id = id});
+  if (is_top || record.old) putNote(step, {.reason = Note::kHidden, .id = id});
   if (!is_top) return;
   step.put(kUnseenTable, keptKey(id), {});
   if (walk_.state.logged) carryPlace(step, place);

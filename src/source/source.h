@@ -72,8 +72,8 @@ struct Capture {
   bool needs_second_read = false;
   // With that: the bits of `version` that an unchanged file keeps when its filesystem is mounted again.
   uint64_t lasting_bits = UINT64_MAX;
-  // With that too: it lies in memory, where its bytes can change under those bits. So one night must do all of the second
-  // reading, by readUncapped().
+  // With that too: it lies in memory, where its bytes can change under those bits. So one night must do all of the
+  // second reading, by readUncapped().
   bool unhashed = false;
   // If set, all of the file, as it was at one instant together with its size.
   std::optional<Contents> contents;
@@ -201,7 +201,8 @@ class Source {
   virtual Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                        uint64_t& next_data) = 0;
   // The same for bytes in memory that are only compared. They cost no server anything, so the cap does not count them.
-  virtual Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) {
+  virtual Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+                               uint64_t& next_data) {
     return read(handle, version, range, contents, next_data);
   }
 

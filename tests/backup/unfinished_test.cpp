@@ -31,7 +31,7 @@ struct Doubts {
   std::optional<uint64_t> other_at;  // the chunk there reads otherwise than it will later, under the same version
   uint64_t lasting_bits = UINT64_MAX << 32;
   bool unhashed = false;
-  uint64_t compares_up_to = UINT64_MAX;  // then the night ends
+  uint64_t compares_up_to = UINT64_MAX;  // the rest fails
 };
 
 class Doubtful final : public Source {
@@ -64,11 +64,12 @@ class Doubtful final : public Source {
     return outcome;
   }
   // A night's length is counted in calls of the filesystem, and this makes none.
-  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> /*version*/, Span range, Contents& contents, uint64_t& /*next_data*/) override {
+  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> /*version*/, Span range, Contents& contents,
+                       uint64_t& /*next_data*/) override {
     contents = MemoryFilesystem::contents(handle.id, filesystem_.find(handle.id)->version, kChunkBytes);
     contents.spans[0].offset = range.offset;
     if (doubts_.other_at == range.offset) contents.bytes[0] ^= 1;
-    return range.offset < doubts_.compares_up_to ? Outcome{} : kPostponed;
+    return range.offset < doubts_.compares_up_to ? Outcome{} : Outcome{Outcome::kFailed, EIO};
   }
 
  private:
@@ -136,7 +137,8 @@ TEST(Unfinished, AChunkThatAnEarlierNightHasReadOtherwiseIsNotKept) {
 }
 
 TEST(Unfinished, AFileThatNoVersionTellsIsSavedInTheEnd) {
-  EXPECT_EQ(saveInShortNights([](uint32_t night) { return Doubts{.mounting = night, .unhashed = true}; }).read, 2 * kBytes);
+  EXPECT_EQ(saveInShortNights([](uint32_t night) { return Doubts{.mounting = night, .unhashed = true}; }).read,
+            2 * kBytes);
 }
 
 TEST(Unfinished, WhatAnEarlierNightHasConfirmedOfSuchAFileDoesNotCount) {

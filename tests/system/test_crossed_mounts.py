@@ -208,7 +208,7 @@ def test_an_empty_file_at_the_former_path_of_a_mount(repo, owned, tree):
 def test_a_mount_that_comes_on_an_empty_directory_after_the_walk_has_its_name(repo, owned, tree):
     (tree / "above/data").mkdir(parents=True)
     disk = fill(owned(Local, "tmpfs").path)
-    with held_at(write(tree / "large", bytes(5 << 20)), repo, tree, "--cross-mounts") as backup:
+    with held_at(write(tree / "large", b"x" * (5 << 20)), repo, tree, "--cross-mounts", reads=2) as backup:
         owned(Bound, disk, tree / "above/data")
         write(tree / "above/new")
     backup.wait(0)

@@ -107,7 +107,8 @@ Outcome ClosingSource::read(const Handle& handle, std::optional<uint64_t> versio
   return ifAllowed(Calls::kAll, [&] { return real_->read(handle, version, range, contents, next_data); });
 }
 
-Outcome ClosingSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) {
+Outcome ClosingSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range,
+                                    Contents& contents, uint64_t& next_data) {
   return ifAllowed(Calls::kAll, [&] { return real_->readUncapped(handle, version, range, contents, next_data); });
 }
 

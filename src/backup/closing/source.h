@@ -40,7 +40,8 @@ class ClosingSource final : public Source {
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                uint64_t& next_data) override;
-  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) override;
+  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+                       uint64_t& next_data) override;
   uint64_t operations() const override { return gone() ? 0 : real_->operations(); }
   Throttle& throttle() override { return gone() ? no_throttle_ : real_->throttle(); }
 

@@ -53,7 +53,7 @@ bool keepEntries(Walk& walk, ObjectId id, Bytes rules, bool is_top, Step& step) 
 
 void keepDirectory(Walk& walk, ObjectId id, const Place& place, Bytes rules, bool is_top, Step& step) {
   if (!keepEntries(walk, id, std::move(rules), is_top, step)) return;
-  putBackDirectory(walk, id, place, step);
+  putBackDirectory(id, {.attributes = walk.base().record(id)->attributes}, place, step);
 }
 
 // Whether a file that the run has met elsewhere may still have this old name. Its links that were not met go to its old
@@ -164,8 +164,8 @@ void putBackFile(ObjectId id, const ObjectRecord& record, const Place& place, St
   putName(step, place, {id, record.attributes.type});
 }
 
-void putBackDirectory(Walk& walk, ObjectId id, const Place& place, Step& step) {
-  const ObjectRecord record{.attributes = walk.base().record(id)->attributes, .settled = false};
+void putBackDirectory(ObjectId id, ObjectRecord record, const Place& place, Step& step) {
+  record.settled = false;
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   step.put(kObjectsTable, listedKey(id, 0, kLastCookie), {});
   putName(step, place, {id, FileType::kDirectory});

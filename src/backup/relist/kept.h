@@ -15,7 +15,7 @@ constexpr uint32_t kMostKeptNights = 3;
 
 // For what the last snapshot has and the run has dropped. A file gets that snapshot's chunks, a directory no entries.
 void putBackFile(ObjectId id, const ObjectRecord& record, const Place& place, Step& step);
-void putBackDirectory(Walk& walk, ObjectId id, const Place& place, Step& step);
+void putBackDirectory(ObjectId id, ObjectRecord record, const Place& place, Step& step);
 
 // A row in the table of stages.
 bool mayKeepSubtrees(Planner& run);

@@ -34,7 +34,7 @@ struct Attempt {
   uint64_t lasting_bits = UINT64_MAX;  // of its version
   bool stood_a_night = false;          // an earlier night has seen this version
   bool proved_young = false;           // an earlier night has proved chunks under a version that was not settled
-  bool unhashed = false;  // as Capture::unhashed
+  bool unhashed = false;               // as Capture::unhashed
 
   ChunkRows chunks() const { return {file.node.handle.id, record.attempt}; }
   RangeTask range(RangeTask::Action action, uint64_t from, uint64_t to) const;

@@ -65,7 +65,8 @@ class PosixSource : public Source {
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                uint64_t& next_data) override;
-  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) override;
+  Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+                       uint64_t& next_data) override;
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 
@@ -354,7 +355,8 @@ Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version,
   return outcome;
 }
 
-Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents, uint64_t& next_data) {
+Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+                                  uint64_t& next_data) {
   const TreePointer tree = connection_.tree();
   const Outcome outcome = outlastLease([&] {
     return run(

@@ -28,7 +28,7 @@ struct Version {
   Duration pause{};          // for which the file must stand still, between the copy and the last look
   Duration wait{};           // after which a new look would find it settled, unless it has changed
   uint64_t lasting_bits = UINT64_MAX;  // as Capture::lasting_bits
-  bool unhashed = false;  // as Capture::unhashed
+  bool unhashed = false;               // as Capture::unhashed
 };
 
 // When a view was made.
