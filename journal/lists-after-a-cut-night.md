@@ -19,6 +19,6 @@ Some of what a later rescan used to make up for needed care:
 My first rule of gain spared nights that closed only in the passes; a live tree too large for those then stayed `incomplete` for good.
 
 **Cost.** With a deadline, a lookup for each named path in a new directory. One reading of the catalog's objects on a night after pending work or a long rescan. A night of a rescan whose list does not fit gains nothing for the rescan, once in each.
-A site whose lists never fit into its nights still only rescans.
+A site whose lists never fit into its nights still only rescans. A list for a view is followed twice, so a drop that it names file by file can still bring one rescan.
 
 **Tests.** `ChangeList.OneIsFollowedAfterANightThatWasCut` and `ShortListNights.*`. On btrfs, four series of 22 capped nights, with a drop and a `--rescan`, all came back to lists, and each `complete` night from a list restored equal to its view.
