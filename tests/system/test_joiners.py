@@ -7,7 +7,7 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from conftest import require
-from mounts import Local, needs_root
+from mounts import Bound, Local, needs_root
 from odd_sources import Quirky
 from programs import run, wait_until
 
@@ -182,6 +182,25 @@ def test_a_machine_whose_mount_shows_less_takes_no_work(repo, owned, tmp_path, c
 
 
 @needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a mount that is silent is not compared")
+def test_a_mount_that_was_silent_as_the_run_began_is_compared_too(repo, owned, tmp_path):
+    rich, poor = owned(Quirky), owned(Quirky, "nobody")
+    poor.stop()
+    poor.shown = rich.shown
+    poor.mount()
+    (rich.shown / "project").mkdir()
+    point = tmp_path.joinpath("tree", *["down"] * 60)
+    point.mkdir(parents=True)
+    owned(Bound, rich.path, point)
+    rich.daemon.signal_all(signal.SIGSTOP)
+    try:
+        stop_early(repo, "backup", tmp_path / "tree", "--cross-mounts")
+    finally:
+        rich.daemon.signal_all(signal.SIGCONT)
+    assert_turned_away(repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {point}")), "the owner 65534")
+
+
+@needs_root
 @pytest.mark.parametrize("differs", ["below", "at the root"])
 def test_a_machine_with_other_mounts_restores_nothing(repo, owned, tmp_path, differs):
     fill(tmp_path / "tree/a/b/projects", 200)
@@ -200,7 +219,8 @@ def test_a_machine_with_other_mounts_restores_nothing(repo, owned, tmp_path, dif
     assert len(os.listdir(target / "a/b/projects")) == 200
 
 
-@pytest.mark.parametrize("shift", ["-365d", "+365d"])
+@pytest.mark.parametrize("shift", ["-365d", "+365d", pytest.param("+2d", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a clock that is ahead looks like idle time"))])
 def test_a_joiners_clock_does_not_date_the_snapshot(repo, simfs_up, shift):
     require("faketime", "it is in Debian's faketime")
     source = simfs_up("--mds", 2, "--oss", 1, "--files", 500, "--sizes", "tiny")

@@ -181,3 +181,21 @@ def test_a_mirror_does_not_resume_the_reading_of_its_original(repo, tree, tmp_pa
     repo(*command, *SMALL, "--stop-at", "0s", code=4)
     ids = [[line["run"] for line in lines if line["type"] == "status"] for lines in (stopped, repo.json("status"))]
     assert len(ids[0]) == len(ids[1]) == 1 and ids[0] != ids[1]
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a clone of a disk's blocks is not noticed")
+def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, tree, tmp_path):
+    disk = owned(Local, "ext4", size="32M")
+    repo = owned(Sheaf, disk.path / "repo")
+    repo("init")
+    repo.backup(tree, *SMALL)
+
+    def stopped_check():
+        repo("check", "--read-data", *SMALL, "--stop-at", "0s", code=4)
+        return repo("status", "--json").lines("status")[0]["run"]
+    first = stopped_check()
+    unmount(disk.path)
+    shutil.copy(disk.image.rename(tmp_path / "original"), disk.image)
+    disk.mount()
+    assert stopped_check() != first

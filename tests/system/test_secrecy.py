@@ -25,6 +25,15 @@ def test_an_unencrypted_repository_in_an_encrypted_ones_place_is_refused(owned, 
     repo.backup(tree, *SMALL, env=env)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only the cache knows what was there")
+def test_it_is_also_refused_by_an_account_with_a_new_cache(owned, repo, tmp_path):
+    plain = owned(Sheaf, tmp_path / "plain")
+    plain("init", "--no-encryption")
+    shutil.rmtree(repo.path)
+    plain.path.rename(repo.path)
+    repo("snapshots", env={"XDG_CACHE_HOME": str(tmp_path / "new-cache")}, code=1)
+
+
 def test_the_copy_of_an_unencrypted_repository_takes_no_password_of_its_own(sheaf, tmp_path):
     sheaf("init", "--no-encryption")
     sheaf.backup(write(tmp_path / "tree" / "file", b"secret").parent, *SMALL)
