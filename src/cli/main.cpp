@@ -107,16 +107,17 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     const auto [shift, source] = turns[turn];
     if (turn == 0 || shift != turns[turn - 1].first) {
       if (shift->hasTime() && !Interruption::hasCome()) session.stop_requested = false;
-      HangGuard::stopAt(shift->stop_at);
+      if (turn < first_turns || shift->hasTime()) HangGuard::stopAt(shift->stop_at);
     }
-    if (session.stop_requested) {
+    // A call to a mount that still hangs would now end the command.
+    if (session.stop_requested || (turn >= first_turns && !shift->hasTime())) {
       warn(fmt::format("{} was not reached", source->name));
       worst = worseOf(worst, Exit::kIncomplete);
       continue;
     }
     if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
     session.others_wait = turn < first_turns && turn + 1 < turns.size();
-    takeTurn(source);
+    timeTurn(session, *shift, *source, [&] { takeTurn(source); });
     if (std::exchange(session.gave_way, false)) turns.emplace_back(shift, source);
   }
   // If that came too late, the night still ends with a snapshot.
@@ -153,7 +154,8 @@ Exit runCommand(const std::vector<std::string>& arguments) {
         command_line.configure(configuration, sources.front());
         shifts = shiftsOf(session, configuration, sources);
         if (!session.options.contains("dry-run")) {
-          for (Shift& shift : shifts) shift.sources = quickOnesFirst(session, shift.sources);
+          for (Shift& shift : shifts)
+            shift = {shift.stop_at, quickOnesFirst(session, shift.sources), /*is_ordered=*/true};
         }
       }
       exit = sources.size() > 1 ? runForEach(session, arguments, configuration, shifts, app.got_subcommand("forget"))
