@@ -17,7 +17,7 @@ read. A first backup that was resumed near its deadline published 1,297 of 5,300
 would have been the whole backup, without a snapshot. The readings are a stage of their own, after the names are settled.
 
 **Cost.** `--full` walks like a rescan, which is slower than a first walk, and reads the catalog once more. It no longer drops what a mount hides: `--exclude`
-does. A gap that shows only after the catch-up has begun to change the catalog still goes back to the last snapshot. After `--accept-new-filesystem`, a
+does. A gap that shows only after the catch-up has begun to change the catalog has [an entry of its own](gaps-on-short-nights.md). After `--accept-new-filesystem`, a
 directory that the first night leaves pending is stored again.
 
 **Tests.** `Full.*` and `Resumed.*` in `backup_test`.

@@ -12,6 +12,6 @@ format stays as it is.
 
 **Cost.** One reading of the table of objects on each night that has a report.
 
-**Still open**, of the same kind: the seal looks for only a sample of the older packs, and a file on tape that was never saved leaves the night `complete`.
+Two more of the same kind have entries of their own: [older packs](every-pack-at-the-seal.md), and [files on tape](partial-without-errors.md).
 
 **Test.** `Damage.AFileThatSharesTheContentsOfAReportedOneIsStoredAgain`.

@@ -19,7 +19,7 @@ a policy scan takes hours. Starting over as a rescan when something vanishes lat
 My first version kept every vanished directory on such a night if ids cannot be opened, and a tester saw `rm -r old` come back because of one late entry elsewhere. It now takes
 a parent that has changed since the list, and a list that does not name the directory.
 
-**Cost.** A night on a view looks at two nights' hints. `look DIR` costs a status for each entry. On a busy live tree a removed directory stays one
-night longer. A plain user's run still misses, for one night, a single file, or a directory that the list names, if it is renamed after the list was made.
+**Cost.** A night on a view looks at two nights' hints. `look DIR` costs a status for each entry.
+[A proof](lists-on-a-live-tree.md) has since replaced the keeping for one night, which missed single files in a plain user's run.
 
 **Tests.** `ChangeList.*` in `backup_test`, and `test_the_btrfs_example_lists_a_view_and_refuses_a_live_subvolume`.

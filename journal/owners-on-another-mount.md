@@ -18,7 +18,7 @@ Take a run that is stopped before it reaches a file, and that a joiner finishes 
 leaves many. In another it belongs to a user whom only the joiner's mount does not know. Every call that any process of the run makes gets the same answer in both. So whatever saves the first
 site whole saves the second wrongly. Even with a second machine at work, a mount that shows one user as another, real one is found only by looking at every entry from both.
 
-These would narrow it. None was built.
+These would narrow it. Only the last was built.
 
 | Option | Why not |
 |---|---|
@@ -26,6 +26,21 @@ These would narrow it. None was built.
 | Hand such a task back, for the machine that began the run | `join` could not finish a run alone, and a joiner would give up whole batches for one file |
 | Compare with the last snapshot: the same ctime, and another owner | It does not tell which of the two is right, so it would turn away the sound machine after a bad night. A first run has nothing to compare with. |
 | Before each report, have the driving command look at one entry of each owner that is new to the walker | The best of them. But every walker would wait for one machine, whose mount may hang, and a thousand walkers with ten thousand owners ask ten million times, outside the caps. After a time limit it is silent again. |
+
+## Confirming each owner: built, and undone
+
+Before each report, a joiner's walker put one entry of each owner that was new to it into the ledger. The driving command looked at those, and answered there. Another owner at the same ctime
+turned the joiner away, and after 3 s without an answer it went on. The trial had 10,000 files on a FUSE mock, 100 of them of a user whom the joiner showed as nobody, and three of its four walkers on the joiner.
+
+| Case | Wrong owners before, in three runs | With it |
+|---|---|---|
+| No file is truly nobody's | 54, 63, 90 | 0, 0, 0 |
+| A third of them are | 74, 76, 78 | 75, 90, 98 |
+| The driving command is killed | 100 each | 100 each |
+
+One file that is truly nobody's vouches for all that only seem so, and that is the likeliest mapping. To ask about each such file would send a squashed tree through one machine and the ledger. With 2,000 owners
+three walkers already asked about 50 times, at three writes each, in the ledger on which the lead's role hangs. That took no longer, but a thousand walkers were not tried. It mends one case of three, and puts a
+wait into every joiner's reports, so it was undone.
 
 The owner is part of a file's version, so the next rescan that sees the file from a sound machine mends it.
 

@@ -15,8 +15,9 @@ directory's birth time.
 would not go back with the store. At first they were paid from the reserve, and a tester of the fixes showed that an
 idle prune then left none for `abort`; now the reserve only keeps their folder. Without room for them prune runs, but
 starts anew after a stop. A deletion that is already on its way cannot be guarded. A check or a drill writes nothing
-first, so it cannot notice files that were put back inside the same directory, or a clone of the disk's blocks. Markers
-would mend that where the repository can be written; that is not done.
+first, so it cannot notice a clone of the disk's blocks, though it notices [files that were put back](readings-over-files-put-back.md). Markers
+would mend that only where the repository can be written, and only for a clone from before the run; that is not done.
+`test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original` is expected to fail.
 
 **Cost.** Two more reads for each deletion, and one for each copy.
 

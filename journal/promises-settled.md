@@ -59,7 +59,7 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | A short listing hides the newest snapshot, or gives `wrong password` | mended | Keys are waited for, and the ledger names the newest. A reader that has no ledger cannot know, and warns. ([entry](ledgers-of-another-age.md)) |
 | Small restores hold nothing; `copy` passes older snapshots over | mended | They hold their snapshot. `copy` names what it passes over, with exit 3. ([entry](holds-of-restores.md)) |
 | Recovery times are aims, and outages are waited for | no fault | No result rests on them. `--stop-at` bounds the waits, hung machines lose their work, and one object's reads have a limit. ([entry](hung-mounts.md)) |
-| `latest` can be `incomplete`, and lack a subtree that moved | mended | It keeps its last place, also on a new filesystem. The README has what is left after a failed audit. ([entry](last-copies.md)) |
+| `latest` can be `incomplete`, and lack a subtree that moved | mended | It keeps its last place, also on a new filesystem. ([entry](last-copies.md)) |
 | Some nights have no snapshot | mended | As above, and a source that [gave way](a-source-that-gave-way-had-no-snapshot.md) publishes too. A night whose closing overruns is published by the next command. A listing cannot be taken up a day later, so the promise asks for a night that is as long as one. |
 | Runs do not resume across releases or views, nor does browsing | known issue | Browsing changes nothing, and a newer view is another instant. An open run of 0.3.0 needs that release: `test_what_its_open_run_has_saved_can_be_published` ([entry](resuming-across-releases.md)) |
 | Only Lustre and simfs have nights from a log | no fault | The others keep no lasting log. |

@@ -9,4 +9,4 @@
 **The fix.** A receipt names the filesystem, where that name is sure to last: on local disks and on Lustre. A name that changed by itself would void true
 receipts, and the restore would then go over its users' work. A rest that had files must also still have one.
 
-**Tests.** `test_the_receipts_of_another_disk_do_not_count` and `test_a_rest_that_is_gone_is_not_called_complete`.
+**Tests.** `test_the_receipts_of_another_disk_do_not_count` and `test_a_receipt_does_not_vouch_for_a_path_that_is_gone`.

@@ -16,7 +16,7 @@ one on the same server, which is the same to every client.
 
 **Late walkers, in part.** A task that runs late, or again after a crash, no longer resets a directory that has been handed over: it sees that the mark is gone. It can still land the few calls that the manual lists. A process can be
 paused between any look and its next call, and no filesystem lets one client fence another. Making directories in the staging area would fence those, but they would then inherit their layout, project and server from the wrong parent.
-`test_a_walker_that_wakes_after_the_end_makes_no_directory` shows it, and is expected to fail.
+`RestoreInto.ACallThatIsUnderWayAtTheEndMakesNoDirectory` shows it, and is expected to fail.
 
 **Cost.** Scripts see exit 3 for more restores. One lookup for each name of a very large directory.
 

@@ -16,7 +16,7 @@ The engine alone passed the simulator's first 10,000 seeds unchanged.
 **What went wrong.**
 
 - `--stop-at` left joined machines running. The order went out with each job's next heartbeat, up to 500 ms later, and
-  the lead had left after 300 ms. It now goes out at once. `test_stop_at_stops_joined_machines_too` found it.
+  the lead had left after 300 ms. It now goes out at once. A test of `--stop-at` on joined machines found it.
 - A job that cannot commit is fenced after a second, if a healthy job exists. On an overloaded MinIO the S3 client took
   0.6 s of silence for an outage, and a 100-million-file run had 25 needless takeovers in 300 s. The fault was the client's
   idea of an outage; the rule stayed.

@@ -25,6 +25,6 @@ paths got other files' bytes. The seed is the snapshot's number now.
 
 A first night that started over after a gap in the log forgot the former snapshot, and with it all last copies. It keeps those tables now.
 
-**Left.** After a failed audit no directory inherits, on any night: what a repair has taken out must stay out.
+At first no directory inherited [after a failed audit](no-last-copies-after-a-failed-seal.md).
 
 **Tests.** `NewFilesystem.*`, `test_short_nights_on_a_new_filesystem_keep_what_was_saved`.

@@ -16,6 +16,12 @@ And where a record named a saved directory that a mount covered, the mount's sta
 
 **Tests:** `tests/system/test_gone_or_hidden.py`.
 
+## Open: a plain user's directory that is renamed and then covered
+
+Take `mv data projects` and `rm -r data; mkdir projects`, each followed by a mount on `projects`. On ext4 the new directory gets the old one's inode number, and that number is all that a plain user learns
+of what a mount covers: the kernel hides the rest on purpose. So a run must keep the files in both histories or in neither. Keeping them would bring a deleted tree back, in another directory, for as long as the mount stays.
+Older snapshots have the files. One case of `test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version` is expected to fail.
+
 ## A bound file that a view never showed
 
 A tester of fixes bound a file over a saved one, with `--cross-mounts` and a view. The shortcut for an unchanged file knew a mount by its id alone, and the view has none there, so the covered file stood for good.
