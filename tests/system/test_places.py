@@ -194,3 +194,21 @@ def test_a_store_that_goes_while_a_password_is_checked_is_not_called_replaced(sh
         password.write(PASSWORD)
     wait_until(lambda: command.err.read_text().endswith("\n"), "a word about the store")
     assert "mounted" in command.err.read_text()
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a clone of a disk's blocks is not noticed")
+def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, tree, tmp_path):
+    disk = owned(Local, "ext4", size="32M")
+    repo = owned(Sheaf, disk.path / "repo")
+    repo("init")
+    repo.backup(tree, *SMALL)
+
+    def stopped_check():
+        repo("check", "--read-data", *SMALL, "--stop-at", "0s", code=4)
+        return repo("status", "--json").lines("status")[0]["run"]
+    first = stopped_check()
+    unmount(disk.path)
+    shutil.copy(disk.image.rename(tmp_path / "original"), disk.image)
+    disk.mount()
+    assert stopped_check() != first
