@@ -8,5 +8,6 @@
 
 **Tests.** `test_a_search_below_a_path_that_was_never_saved_fails` and `test_a_diff_says_that_a_snapshot_lacks_something` failed before.
 
-The same tester saw `explain` call a file "backed up" that `check` had just named as damaged. It now reads the source's list of damaged files. That list goes by object, not by version, and a backup clears it,
-so damage in an older version of a file that has been stored again still shows only in `check` and in a restore. `test_explain_tells_of_damage_that_a_check_has_found` failed before.
+The same tester saw `explain` call a file "backed up" that `check` had just named as damaged. It now reads those pieces of the file that lie in packs which a check has named.
+A first mend asked the source's list of damaged files. A tester of the fixes showed it wrong both ways: that is the next backup's to-do list, which lacks deleted files, and which a repair does not clear.
+`test_explain_tells_of_damage_that_a_check_has_found` failed before.

@@ -107,6 +107,10 @@ void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
   if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place.parent, place.name), {});
   // It may have changed before the log began, and the look may not come to it under this name.
   if (walk_.state.closing.look.marked) step.put(kUnseenTable, keptKey(row.id), {});
+  // Nor has a rescan by paths, and a night from the log would take it as it is once it turns up.
+  const BackupState& state = walk_.state;
+  if (state.logged && state.mode != BackupMode::kLog && !canRescanById(walk_.source.info(), walk_.filter))
+    countUnwalked(step);
 }
 
 void LastPlaces::list(const Place& place, Step& step) const {

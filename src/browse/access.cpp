@@ -105,7 +105,6 @@ bool isLeftOut(SnapshotReader& next, const Sighting& last, SavedRuns& runs) {
 bool wentUnseen(const Sighting& last, const LaterSnapshots& later) {
   if (last.next == later.count) return false;
   const std::shared_ptr<SnapshotReader> next = later.open(last.next);
-  // What another source has excluded from its first night on is none of its business.
   if (next->snapshot().info.source != last.snapshot->snapshot().info.source)
     return later.runs.firstSequence(next->snapshot()) != 1;
   return !followsDirectly(next->snapshot(), last.snapshot->snapshot(), later.runs) ||
@@ -215,7 +214,7 @@ std::optional<Sighting> follow(Guards& guards, Sighting seen, const Attributes& 
     const std::optional<ObjectId> successor = successorIn(*next, seen);
     if (!successor) {
       // Under other ids, a rename looks like a deletion.
-      if (goesByPaths(*next) || !next->record(seen.snapshot->root()))
+      if (goesByPaths(*next) || !(next->record(seen.snapshot->root()) || seen.snapshot->record(next->root())))
         addSelf(guards, saved, forOwnerAlone(record.attributes));
       return std::nullopt;
     }
@@ -383,7 +382,10 @@ void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader
   if (newer.count > 0 && likeness == Likeness::kById) {
     Guards known;
     const std::optional<Sighting> last = follow(known, {snapshot, 0, id}, saved, own);
-    if (last && pathThere(*last->snapshot, last->id)) follow(guards, {last->snapshot, 0, last->id}, saved, newer);
+    const std::optional<Bytes> path = last ? pathThere(*last->snapshot, last->id) : std::nullopt;
+    // It tells nothing of what it leaves out from the start.
+    if (last && path && (newer.open(0)->record(last->id) || mayHaveLeft(*newer.open(0), *path, *last, later.runs)))
+      follow(guards, {last->snapshot, 0, last->id}, saved, newer);
   }
   if (likeness == Likeness::kByPath) {
     const Sighting last = lastSighting({snapshot, 0, id}, own);

@@ -96,8 +96,8 @@ void refuseShellHabits(const Setting& setting) {
       if (value.find('\n') != std::string::npos)
         fail(Fault::kUsage, "{}: 'exclude' takes a list of patterns, not lines; for a newline in a name, write ?",
              setting.where);
-    } else if (!is_command && value.starts_with("~/")) {
-      fail(Fault::kUsage, "{}: ~ is not a home here; write the whole path", setting.where);
+    } else if (!is_command && (value.starts_with('~') || value.starts_with("$HOME") || value.starts_with("${"))) {
+      fail(Fault::kUsage, "{}: no shell expands ~ or $ here; write the whole path, or begin it with ./", setting.where);
     }
   }
 }

@@ -9,6 +9,7 @@
 #include "cli/browsing.h"
 #include "cli/source_roots.h"
 #include "exclude/exclude.h"
+#include "upkeep/check/notes.h"
 
 namespace sheaf {
 namespace {
@@ -88,20 +89,26 @@ Explanation explainPresent(SnapshotReader& snapshot, const Way& way) {
                     : skippedAs("in_part", "is backed up, but it", *note);
 }
 
-bool wasFoundDamaged(Repository& repository, const std::string& source, ObjectId id) {
-  SegmentCache cache(repository.store(), repository.sealer());
-  bool found = false;
-  const bool read = tolerate(Fault::kDamaged, [&] {
-    TableReader damaged(cache, repository.damagedFiles(source));
-    found = damaged.scan(prefixRange(idKey(id))).row() != nullptr;
+// It reads the pieces that lie in packs which a check or a restore has named.
+bool isDamaged(Repository& repository, const SnapshotInfo& info, ObjectId id) {
+  const std::vector<PackId> named = loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs;
+  if (named.empty()) return false;
+  const std::set suspects(named.begin(), named.end());
+  OpenSnapshot open(repository, info);
+  const ObjectRecord record = open.reader.requireRecord(id);
+  if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
+  ContentReader contents(repository.store(), repository.sealer());
+  return !tolerate(Fault::kDamaged, [&] {
+    forEachPiece(open.reader, id, record, {0, record.attributes.size}, [&](const FilePiece& piece) {
+      if (piece.chunk.content.size > 0 && suspects.contains(piece.chunk.content.pack)) readPiece(contents, piece);
+      return true;
+    });
   });
-  if (!read) warn("the list of damaged files cannot be read");
-  return found;
 }
 
 Explanation withDamage(Explanation explanation, bool damaged) {
   if (!damaged) return explanation;
-  explanation.text += ". But a check has found stored contents of it DAMAGED";
+  explanation.text += ". But that copy is DAMAGED";
   explanation.details["damaged"] = true;
   return explanation;
 }
@@ -178,7 +185,7 @@ std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<Sna
     });
     if (!read) warn(fmt::format("snapshot {} is damaged, so nothing tells whether it has the path", info.id));
   });
-  if (last) last->damaged = wasFoundDamaged(repository, last->info.source, last->id);
+  if (last) last->damaged = isDamaged(repository, last->info, last->id);
   return last;
 }
 
@@ -206,8 +213,7 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
   const Rules rules(open.reader.snapshot());
   const Way way = follow(open.reader, rules.compiled, *path);
   if (way.missing.empty())
-    return withDamage(explainPresent(open.reader, way),
-                      wasFoundDamaged(session.repository(), latest.source, way.reached));
+    return withDamage(explainPresent(open.reader, way), isDamaged(session.repository(), latest, way.reached));
   const SourceRoots roots = readRoots();
   const std::optional<LastSeen> seen = lastToHave(session.repository(), all, roots);
   const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };

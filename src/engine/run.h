@@ -20,7 +20,7 @@ struct Workspace {
 
 // Raise it whenever a run's own records change their encoding or their meaning: parameters, stages, checkpoints,
 // tasks, working tables or frames. Only a release of the same revision works on a run.
-constexpr uint32_t kRunRevision = 3;
+constexpr uint32_t kRunRevision = 4;
 
 // Its fields are fixed, so that every release can list, name and give up the runs of every other.
 struct Run {

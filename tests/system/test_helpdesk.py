@@ -196,11 +196,18 @@ def test_a_diff_says_that_a_snapshot_lacks_something(repo, tmp_path):
     assert f"sheaf skipped {second}" in repo("diff", first, second).stderr
 
 
-def test_explain_tells_of_damage_that_a_check_has_found(repo, tmp_path):
+@pytest.mark.parametrize("then", ["stored again", "repaired", "deleted"])
+def test_explain_tells_of_damage_that_a_check_has_found(repo, tmp_path, then):
     file = write(tmp_path / "source/file", os.urandom(MIB))
     repo.backup(file.parent)
+    repo("copy", "--to", tmp_path / "copy")
     flip(max((path for path in repo.path.rglob("*") if path.is_file()), key=lambda path: path.stat().st_size))
     repo("check", "--read-data", code=None)
     assert repo.json("explain", file)[0]["damaged"]
-    repo.backup(file.parent)
-    assert "damaged" not in repo.json("explain", file)[0]
+    if then == "deleted":
+        file.unlink()
+    if then == "repaired":
+        repo("check", "--repair", "--from", tmp_path / "copy")
+    else:
+        repo.backup(file.parent)
+    assert ("damaged" in repo.json("explain", file)[0]) == (then == "deleted")

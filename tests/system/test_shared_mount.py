@@ -229,3 +229,26 @@ def test_the_directory_that_a_file_was_deleted_from_is_closed_later(repo, public
         change()
         repo.backup(source)
     assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_later_source_closes_nothing_that_it_always_excludes(repo, public, mount, order):
+    outer = make_open(public / "source")
+    earlier, later = (outer, make_open(outer / "inner"))[::order]
+    for _ in range(2):
+        newest = repo.backup(earlier)["snapshot"]
+        repo.backup(later, "--exclude=closed")
+    folder = mount("--allow-other") / "ids" / newest / (outer / "inner").relative_to(earlier)
+    assert readable_in(folder) == list(NAMES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a file is followed through one new name")
+def test_a_source_that_is_renamed_twice_opens_nothing(repo, public, mount):
+    source = make_open(public / "source")
+    (source / "private").mkdir(0o700)
+    first = repo.backup(source)["snapshot"]
+    write(source / "new", b"y", 0o644).rename(source / "closed")
+    repo.backup(source, "--name", "second")
+    (source / "closed").rename(source / "private/closed")
+    repo.backup(source, "--name", "third")
+    assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]

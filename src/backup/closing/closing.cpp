@@ -18,6 +18,7 @@ using Calls = ClosingSource::Calls;
 constexpr std::string_view kClosingCounter = "closing";
 constexpr std::string_view kHurriedCounter = "closing_at_once";
 constexpr std::string_view kCutWalkCounter = "closing_in_walk";
+constexpr std::string_view kUnwalkedCounter = "closing_kept_unwalked";
 constexpr std::string_view kCutWorkCounter = "closing_in_work";
 constexpr std::string_view kDroppedCounter = "closing_dropped";
 
@@ -114,8 +115,11 @@ bool lostMovesOfWalk(Planner& run) {
 }
 
 bool cutRescanShort(const Planner& run) {
-  return run.state.walksOverRows() && counter(run.stage.counters, kCutWalkCounter) > 0;
+  const Counters& counters = run.stage.counters;
+  return run.state.walksOverRows() && counter(counters, kCutWalkCounter) + counter(counters, kUnwalkedCounter) > 0;
 }
+
+void countUnwalked(Step& step) { step.count(kUnwalkedCounter); }
 
 bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkCounter) > 0; }
 

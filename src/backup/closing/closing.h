@@ -45,6 +45,8 @@ bool gapStartsOver(Planner& run);
 // What a rescan has dropped may have moved behind it, which only the log would have told.
 bool lostMovesOfWalk(Planner& run);
 bool cutRescanShort(const Planner& run);
+// For what a rescan keeps, though its walk has not come to it.
+void countUnwalked(Step& step);
 // Whether it began to close before it had come to the end of what is owed.
 bool leftWork(const Planner& run);
 bool leftTreeUnproved(Planner& run);
