@@ -41,16 +41,24 @@ std::optional<Bytes> below(ByteView location, ByteView path) {
   return path.empty() || path.starts_with('/') ? std::optional(normalPath(path)) : std::nullopt;
 }
 
-// A source is known by its path without links. Those inside it are saved as links, and are not to be followed.
-std::optional<Bytes> belowByLinks(const std::string& location, const Bytes& typed) {
-  std::filesystem::path above;
-  for (const std::filesystem::path& name : std::filesystem::path(typed)) {
+// Empty if it is missing. A source is often restored just because its server is gone: after one wait for that, only
+// what has answered before is known.
+std::string withoutLinks(const std::string& path) {
+  constexpr size_t kMostKnown = 4096;
+  static std::map<std::string, std::string> known;
+  static bool hangs = false;
+  if (const auto found = known.find(path); found != known.end()) return found->second;
+  if (hangs) return "";
+  const auto answer = answerWithin(kLongestLookup, [path] {
     std::error_code missing;
-    above /= name;
-    if (std::filesystem::canonical(above, missing) == location) return below(above.native(), typed);
-    if (missing) break;
-  }
-  return std::nullopt;
+    return std::filesystem::canonical(path, missing).string();
+  });
+  if (answer && known.size() == kMostKnown) known.clear();
+  if (answer) return known[path] = *answer;
+  hangs = true;
+  warn(fmt::format("{} has not answered for {} s, so no further links in paths are followed", shownPath(path),
+                   kLongestLookup / 1s));
+  return "";
 }
 
 // Those that were ever backed up from a directory above `typed`, or from itself.
@@ -199,16 +207,15 @@ std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed) {
   if (!isAbsolute(typed)) return std::nullopt;
   std::optional<Bytes> path = below(snapshot.location, typed);
   if (path || !typed.starts_with('/')) return path;
-  // A source is often restored just because its server is gone. One wait is enough for a command.
-  static bool hangs = false;
-  if (hangs) return std::nullopt;
-  const auto answer = answerWithin(
-      kLongestLookup, [location = snapshot.location, path = Bytes(typed)] { return belowByLinks(location, path); });
-  hangs = !answer;
-  if (hangs)
-    warn(fmt::format("the way to {} has not answered for {} s, so links in paths are not followed", shownPath(typed),
-                     kLongestLookup / 1s));
-  return answer.value_or(std::nullopt);
+  // A source is known by its path without links. Those inside it are saved as links, and are not to be followed.
+  std::filesystem::path above;
+  for (const std::filesystem::path& name : std::filesystem::path(typed)) {
+    above /= name;
+    const std::string resolved = withoutLinks(above);
+    if (std::filesystem::path(resolved) == snapshot.location) return below(above.native(), typed);
+    if (resolved.empty()) break;
+  }
+  return std::nullopt;
 }
 
 Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top) {

@@ -105,17 +105,19 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
 
 void timeTurn(Session& session, const Shift& shift, const ConfiguredSource& source, const std::function<void()>& turn) {
   if (!shift.is_ordered || shift.sources.size() < 2) return turn();
-  const auto note = [&](bool is_long) {
-    changeNames(session.repository(), kLongTurns, [&](std::vector<std::string>& names) {
+  const auto note = [&](const std::string& key, bool listed) {
+    changeNames(session.repository(), key, [&](std::vector<std::string>& names) {
       std::erase(names, source.name);
-      if (is_long) names.push_back(source.name);
+      if (listed) names.push_back(source.name);
     });
   };
+  // If it proves slow, it has had its first turn.
+  if (!shift.stop_at.empty() && timeUntil(shift.stop_at) > lengthOfNight(shift.stop_at) / 2) note(kFirstTurns, true);
   // A little more than a run leaves that works until its closing.
   const Duration margin = shift.stop_at.empty() ? 0s : std::max<Duration>(timeUntil(shift.stop_at) / 8, 3s);
-  note(true);
+  note(kLongTurns, true);
   turn();
-  if (shift.stop_at.empty() || timeUntil(shift.stop_at) > margin) note(false);
+  if (shift.stop_at.empty() || timeUntil(shift.stop_at) > margin) note(kLongTurns, false);
 }
 
 }  // namespace sheaf

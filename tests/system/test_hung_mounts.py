@@ -60,10 +60,12 @@ def test_a_source_that_hangs_holds_up_no_other(repo, hanging, tmp_path):
 
 def test_a_source_that_hangs_is_restored_by_its_path_and_drilled(repo, hanging, tmp_path):
     write(hanging.shown / "folder/file", b"saved")
-    configured = configure(tmp_path, hanging.path)
-    repo("backup", *ONE, *configured)
+    (tmp_path / "link").symlink_to(hanging.path)
+    configured = configure(tmp_path, tmp_path / "link")
+    for name in ("home", "projects", "home"):
+        repo("backup", name, *ONE, *configured)
     hanging.hang()
-    restore = repo.start("restore", f"latest:{hanging.path}/folder/file", tmp_path / "out")
+    restore = repo.start("restore", f"latest:{tmp_path}/link/folder/file", tmp_path / "out")
     drill = repo.start("verify", "latest", *ONE, *configured)
     assert [line["verdict"] for line in drill.wait(seconds=90).lines("summary")] == ["passed", "passed"]
     assert "has not answered" in restore.wait(seconds=90).stderr

@@ -119,12 +119,11 @@ def test_a_new_source_that_must_stop_earlier_goes_first(site, tmp_path, others):
     assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["home", "lab"]
 
 
-@pytest.mark.parametrize("killed", [False, True])
-def test_a_source_that_took_the_whole_night_with_nothing_pending_goes_last(site, tmp_path, killed):
+@pytest.mark.parametrize("killed, saved", [(False, []), (True, []), (True, ["home"])])
+def test_a_source_that_took_the_whole_night_with_nothing_pending_goes_last(site, tmp_path, killed, saved):
     def order():
         return [line["source"] for line in site("backup", "--json").lines("summary")]
-    site("backup")
-    first, second = order()
+    site("backup", *saved)
     hangs = ("--changes-command", f"touch {tmp_path}/begun; exec sleep 60")
     night = site.start("backup", *hangs, "--stop-at", "1h" if killed else "5s")
     wait_until((tmp_path / "begun").exists, "the command that lists changes")
@@ -132,8 +131,8 @@ def test_a_source_that_took_the_whole_night_with_nothing_pending_goes_last(site,
         night.kill()
     else:
         night.wait(code=4)
-    assert order() == [second, first]
-    assert order() == [first, second]
+    assert order() == ["lab", "home"]
+    assert order() == ["home", "lab"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a list that hangs looks like a slow one")
