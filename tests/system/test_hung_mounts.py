@@ -72,6 +72,17 @@ def test_a_source_that_hangs_is_restored_by_its_path_and_drilled(repo, hanging, 
     assert (tmp_path / "out").read_bytes() == b"saved"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a drill waits for a dead data server")
+def test_a_dead_data_server_keeps_no_other_source_from_its_drill(repo, simfs_up, tmp_path):
+    dead = simfs_up("--mds", 1, "--oss", 1, "--files", 20, "--sizes", "tiny")
+    fill(tmp_path / "home", 3)
+    repo.backup(dead, "--name", "dead", *ONE)
+    repo.backup(tmp_path / "home", "--name", "home", *ONE)
+    simfs("down", dead.folder, "oss0")
+    drills = repo("verify", "latest", *ONE, "--stop-at", "5s", "--json", code=None).lines("summary")
+    assert "home" in [line.get("source") for line in drills if line["verdict"] == "passed"]
+
+
 def test_the_hung_view_of_an_open_run_holds_up_no_command(repo, hanging, tmp_path):
     for directory in (hanging.shown, tmp_path / "tree"):
         fill(directory / "a", 20)
