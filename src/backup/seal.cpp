@@ -323,6 +323,9 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     // An earlier run left it, and this one had the time. So it lies behind an error or a mount, and waits for no night.
     if (note.isPending() && !left_unproved_ && record) {
       note.error = EAGAIN;
+      // Otherwise the run has passed it over, and must not be complete. A long look that does so is unproved.
+      const bool is_file = record->attributes.type != FileType::kDirectory;
+      if (is_file && !state_.closing.goes_on && !judge_.mayHaveLeft(note.id)) note.is_error = true;
       step.put(kRevisitTable, idKey(note.id), encode(record->attributes.type));
     }
     // An older release stored it as no error.

@@ -245,6 +245,7 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
                               14824, 16285, 16618, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846})
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
+  runSeason(918670, {});
   for (const uint64_t seed : {55, 630, 1698, 2640, 5748}) runSeason(seed, {.gaps = true});
 }
 

@@ -275,6 +275,7 @@ void addLookTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ClosingTask::kLookOn, walk, lookOn);
   kinds.add(ClosingTask::kOweDamaged, walk, oweDamaged);
   kinds.add(ClosingTask::kFindOwed, walk, findOwed);
+  kinds.add(ClosingTask::kLoseOwed, walk, loseOwedFiles);
   kinds.add(ClosingTask::kCopyUnlooked, walk, copyUnlooked);
   const auto salvage = [](Walk& /*walk*/, const DirectoryTask& task, Step& step) {
     putUnlisted(step, task.id, kKilledWalker.error);

@@ -61,6 +61,8 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
 Outcome checkStillness(Walk& walk, const Handle& directory, Step& step);
 void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step);
 void noteRestless(const Walk& walk, Step& step);
+// The directory has left its path before the listing for what it is owed. A pass would take those files for saved.
+void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step);
 // The run has closed before a listing, or before the entries of one.
 void leaveListing(Walk& walk, const Node& directory, Step& step);
 void leaveEntries(Walk& walk, const BatchTask& batch, Step& step);

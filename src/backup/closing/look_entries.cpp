@@ -44,15 +44,19 @@ bool isSmallAndOwed(Walk& walk, ObjectId directory, const Entry& entry) {
   return !isTakenAlone(walk, entry.held->id, walk.catalog.record(entry.held->id).value_or(ObjectRecord{}));
 }
 
+bool wasRead(Walk& walk, ObjectId id) {
+  const std::optional<ObjectRecord> record = walk.catalog.record(id);
+  return record && !record->old && record->data != ObjectRecord::kMissing;
+}
+
 // It may have been set aside as small, and its file have been met under another name since. This name may have another.
 bool isOwedAndWasMet(Walk& walk, ObjectId directory, const Entry& entry) {
   if (!isOwed(walk, directory, entry)) return false;
   const auto is_new = [&](const Place& place) {
     return walk.base().name(place).value_or(NameRow{}).id != entry.held->id;
   };
-  const std::optional<ObjectRecord> record = walk.catalog.record(entry.held->id);
-  const bool was_read = record && !record->old && record->data != ObjectRecord::kMissing;
-  return was_read || std::ranges::any_of(walk.catalog.places(entry.held->id, kMostPlacesOfOwed), is_new);
+  return wasRead(walk, entry.held->id) ||
+         std::ranges::any_of(walk.catalog.places(entry.held->id, kMostPlacesOfOwed), is_new);
 }
 
 bool hasOtherNumber(const Walk& walk, const Entry& entry) {
@@ -169,6 +173,15 @@ void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) 
 
 void noteRestless(const Walk& walk, Step& step) {
   if (keepsPlace(walk.state)) step.count(kRestlessLookCounter);
+}
+
+void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step) {
+  if (spawnNameRanges(walk, walk.catalog.names, ClosingTask::kLoseOwed, task, kBatchEntries, step)) return;
+  for (Cursor rows = walk.catalog.names.scan(task.range); rows.row(); rows.next()) {
+    const Entry entry{{parseNameKey(rows.row()->key).name}, decodeName(rows.row()->value)};
+    if (isOwed(walk, task.directory.handle.id, entry) && !wasRead(walk, entry.held->id))
+      skipObject(walk, {{{entry.held->id}, kRescan}, entry.held->type}, {Outcome::kAbsent}, {}, step);
+  }
 }
 
 void leaveListing(Walk& walk, const Node& directory, Step& step) {

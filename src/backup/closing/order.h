@@ -21,6 +21,7 @@ enum class ClosingTask : uint8_t {
   kMarkLook,
   kOweDamaged,
   kFindSlipped,
+  kLoseOwed,
   kAskForKept
 };
 

@@ -59,6 +59,8 @@ class Listing {
     }
     if (outcome.gone()) {
       loseListing(walk_, task_.directory, outcome, step_);
+      if (walk_.relists && task_.directory.takes == Node::kOwed)
+        loseOwedFiles(walk_, {task_.directory, prefixRange(idKey(id_))}, step_);
       entries_.clear();
       // A pass has the names from a listing that was better than this one.
       shows_all_ = policy().replace_names && !policy().only_compare && task_.directory.takes == Node::kAll;
