@@ -51,6 +51,7 @@ const std::map<std::string, Overwrite> kOverwriteNames{{"never", Overwrite::kNev
 // What the options come to.
 struct Request {
   RestoreParameters parameters;
+  std::string named;  // the snapshot that the command means today
   PathList paths;  // from the top
   EarlierRun earlier;
   bool small = false;
@@ -230,6 +231,7 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
                    .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
                    .may_keep = options.overwrite == "never" || options.overwrite == "if-newer",
                    .wishes = wishesOf(options)}};
+  request.named = top.snapshot.id;
   request.names_link = names_link;
   RestoreParameters& parameters = request.parameters;
   RestoreWishes& wishes = parameters.wishes;
@@ -375,6 +377,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     releaseForRun(repository, earlier->holder);
   }
   removeEarlierStaging(*target, parameters);
+  if (request.earlier.open) putUpSign(*target, parameters, restoring::Staging::Sign::kResumed);
+  if (parameters.snapshot.id != request.named) putUpSign(*target, parameters, restoring::Staging::Sign::kOutdated);
   RunReport report;
   const auto work = [&] { report = drive(scratch, *target); };
   request.small ? holdBriefly(repository, parameters.snapshot, "a small restore", work) : work();

@@ -133,6 +133,10 @@ void checkDirectories(Context& context, const RangeTask& task, Step& step) {
   }
   NameCheck(context, chanceOf(context), step).checkAll(directories);
   remarkOnGaps(context, directories, step);
+  if (chanceOf(context) == NameCheck::Chance::kLast || context.parameters.overwrite < Overwrite::kIfChanged) return;
+  bool resumed = true;
+  std::ignore = catchTrouble({}, [&] { resumed = context.staging.shows(Staging::Sign::kResumed); });
+  if (resumed) step.count(kRemoved);
 }
 
 void checkNames(Context& context, const ListTask& task, Step& step) {

@@ -152,7 +152,7 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     if (!directory) continue;
     const Attributes found = directory->status();
     if (found.type != FileType::kDirectory) {
-      if (!selected || !mayReplace(ruleIn(task.target, parameters), saved, found))
+      if (!selected || !mayReplace(context.ruleFor(task.target, saved, found), saved, found))
         return give_up(RestoreRemark::kKept, "type");
       removeFile(parent, name);
       continue;

@@ -166,7 +166,8 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
   if (!holds) {
     const std::unique_ptr<TargetObject> staging = openObject(context_.target, large.staging, FileType::kDirectory);
     const std::unique_ptr<TargetObject> file = context_.target.open(large.file, FileType::kRegular);
-    const bool replaces = holder && (work_.mode == FileWork::kReplace || mayReplace(rule(), saved_, holder->status()));
+    const auto may_replace = [&](const Attributes& found) { return mayReplace(ruleFor(found), saved_, found); };
+    const bool replaces = holder && (work_.mode == FileWork::kReplace || may_replace(holder->status()));
     // An earlier run of this task may have got as far as a mode that shuts its owner out.
     if (file && context_.parameters.own_user != 0) file->adjust({.mode = 0600});
     if (file) {
@@ -266,7 +267,8 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   const bool is_private = isOwn(work_.directory.origin) && context_.parameters.wishes.order.empty();
   if (!compared && evidence.looks_restored && is_private && wasRestoredInEarlierPass())
     evidence.contents = Match::kSame;
-  const auto decide = [&] { return decideOnFile(rule(), saved_, occupant.found, evidence); };
+  const Overwrite its_rule = ruleFor(occupant.found);
+  const auto decide = [&] { return decideOnFile(its_rule, saved_, occupant.found, evidence); };
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
     evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);

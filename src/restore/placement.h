@@ -55,6 +55,7 @@ class Placement {
   };
 
   const Bytes& name() const { return work_.name(); }
+  Overwrite ruleFor(const Attributes& found) const { return context_.ruleFor(work_.directory, saved_, found); }
   Overwrite rule() const { return ruleIn(work_.directory, context_.parameters); }
   bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
 

@@ -68,7 +68,7 @@ struct Progress {
 
 constexpr uint32_t kPasses = 2;
 inline Area areaOf(uint32_t wave, uint32_t pass, Area::Use use) { return {wave * kPasses + pass, use}; }
-// The counter of names that the target has lost.
+// The counter of names that the target has lost, or may have. Any calls for another pass.
 constexpr std::string_view kRemoved = "removed";
 
 // A weight is a share of kWidth. A batch runs the same share of the target's calls at once.

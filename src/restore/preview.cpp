@@ -41,7 +41,9 @@ class Preview {
       : snapshot_(snapshot),
         contents_(repository.store(), repository.sealer()),
         parameters_(parameters),
-        scope_(parameters.wishes, parameters.places, parameters.target.layouts),
+        scope_(parameters.wishes, parameters.places, parameters.target.layouts,
+               // One that has ended is compared as a whole.
+               parameters.first_wave <= parameters.wishes.order.size() ? parameters.first_wave : 0),
         target_(target),
         visit_(visit) {}
 

@@ -170,17 +170,28 @@ void Staging::removeAreas(const std::function<bool(ByteView)>& doomed) {
   });
 }
 
-void Staging::recordAsTheirs(ObjectId directory) {
+void Staging::addName(ByteView name) {
   // The root may have no room for areas.
   if (std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_); top && !attempt_.empty()) {
-    makePrivate(*requireOwn(std::move(top)), theirName(directory));
+    makePrivate(*requireOwn(std::move(top)), name);
   }
 }
 
-bool Staging::isTheirs(ObjectId directory) {
+bool Staging::hasName(ByteView name) {
   const std::unique_ptr<TargetObject> top = attempt_.empty() ? nullptr : openRoot()->lookUp(top_name_);
-  return top && top->lookUp(theirName(directory));
+  return top && top->lookUp(name);
 }
+
+void Staging::recordAsTheirs(ObjectId directory) { addName(theirName(directory)); }
+bool Staging::isTheirs(ObjectId directory) { return hasName(theirName(directory)); }
+
+void Staging::putUp(Sign sign) {
+  unlessGone([&] {
+    if (!shows(sign)) addName(nameOf(sign));
+  });
+}
+
+bool Staging::shows(Sign sign) { return hasName(nameOf(sign)); }
 
 void Staging::removeOtherAttempts() {
   if (!attempt_.empty())

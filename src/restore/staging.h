@@ -60,6 +60,13 @@ class Staging {
   // A directory of a user's that looks unfinished stays on record as theirs, through all attempts.
   void recordAsTheirs(ObjectId directory);
   bool isTheirs(ObjectId directory);
+  // What a command that resumes tells the walkers of the attempt, whose parameters are fixed.
+  enum class Sign : uint8_t {
+    kResumed,   // anything may have happened to the target while the run stood still
+    kOutdated,  // the command would by now mean another snapshot
+  };
+  void putUp(Sign sign);
+  bool shows(Sign sign);
   void removeOtherAttempts();
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
@@ -107,6 +114,9 @@ class Staging {
   };
 
   Bytes nameOf(Area area) const;
+  Bytes nameOf(Sign sign) const { return attempt_ + (sign == Sign::kResumed ? "-resumed" : "-outdated"); }
+  void addName(ByteView name);
+  bool hasName(ByteView name);
   Bytes localName(Area::Use use) const { return top_name_ + (use == Area::kFiles ? "-here" : "-links"); }
   Bytes freshName();
   std::unique_ptr<TargetObject> openRoot();

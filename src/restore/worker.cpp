@@ -97,6 +97,16 @@ ObjectRecord Context::wanted(ByteView encoded) const {
   return record;
 }
 
+// Nobody has asked for an outdated snapshot to replace what was written after the restore began.
+Overwrite Context::ruleFor(const TargetDirectory& directory, const Attributes& saved, const Attributes& found) {
+  const Overwrite rule = ruleIn(directory, parameters);
+  const std::optional<Time>& since = parameters.record.since;
+  if (rule < Overwrite::kIfChanged || !since || found.ctime <= *since) return rule;
+  // Replacing one of a file's names moves its ctime.
+  if (saved.type != FileType::kDirectory && saved.links > 1 && found.mtime <= *since) return rule;
+  return staging.shows(Staging::Sign::kOutdated) ? Overwrite::kNever : rule;
+}
+
 Budget::Lease Context::admit(uint64_t bytes, Step& step) {
   target.throttle().take(kByteMeter, bytes);
   step.count("bytes_read", bytes);

@@ -50,6 +50,8 @@ struct Context : WorkerSetting {
   TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
   // A record as it is to be restored.
   ObjectRecord wanted(ByteView encoded) const;
+  // The rule for a name that `found` holds. Throws TargetError.
+  Overwrite ruleFor(const TargetDirectory& directory, const Attributes& saved, const Attributes& found);
   // How many calls on the target one batch may have in flight.
   size_t callsAtOnce() const { return std::max<size_t>(1, target.habits().width * kBatchWeight / kWidth); }
   // Waits until so many bytes may be read from the repository and held in memory.
