@@ -158,7 +158,15 @@ class SourceDiffWorker final : public Worker {
     }
     pair.live = live.handle;
     pair.version = live.version;
-    compareObjects(pair, decodeRecord(saved.record), live, outcome.ok(), step);
+    const ObjectRecord record = decodeRecord(saved.record);
+    if (saved.row.type != FileType::kDirectory && std::max(record.attributes.links, live.attributes.links) > 1 &&
+        source_.info().trust.ids != Trust::Ids::kByPath) {
+      // A path can be very long, and a place cannot.
+      const Bytes place = nameKey(parent.saved, saved.name);
+      step.put(kLinked, "s" + idKey(pair.saved) + idKey(live.handle.id) + place, encode(saved.row.type));
+      step.put(kLinked, "l" + idKey(live.handle.id) + idKey(pair.saved) + place, encode(saved.row.type));
+    }
+    compareObjects(pair, record, live, outcome.ok(), step);
   }
 
   void compareObjects(const Pair& pair, const ObjectRecord& record, const Capture& live, bool readable, Step& step) {
@@ -169,12 +177,6 @@ class SourceDiffWorker final : public Worker {
       report(*difference, step);
     }
     if (live.attributes.type == FileType::kDirectory) return spawnDirectory(pair, step);
-    if (std::max(record.attributes.links, live.attributes.links) > 1 &&
-        source_.info().trust.ids != Trust::Ids::kByPath) {
-      const Bytes name = encode(Difference{Difference::kAttributes, live.attributes.type, pair.path, {}, {"link"}});
-      step.put(kLinked, "s" + idKey(pair.saved) + idKey(live.handle.id) + pair.path, name);
-      step.put(kLinked, "l" + idKey(live.handle.id) + idKey(pair.saved) + pair.path, name);
-    }
     if (likeness == Likeness::kDifferent || live.attributes.size == 0) return;
     // In a copy every file is another object, and only --read-data reads them all.
     const bool is_source = source_.info().root.id == snapshot_.root();
@@ -196,8 +198,10 @@ class SourceDiffWorker final : public Worker {
       }
       if (!task.first.starts_with(key.substr(0, kSideAndIdBytes))) task.first = key;
       if (!task.first.starts_with(key.substr(0, kSideAndIdBytes + kIdBytes))) {
+        const Place place = parseNameKey(key.substr(kSideAndIdBytes + kIdBytes));
+        const Bytes path = joinPath(snapshot_.pathOf(place.parent), place.name);
+        const Difference link{Difference::kAttributes, decode<FileType>(cursor.row()->value), path, {}, {"link"}};
         // A row of this stage would replace the one that the path may have already.
-        const auto link = decode<Difference>(cursor.row()->value);
         step.put(kFound, link.path + Bytes{'\0', Difference::kKinds + 1}, encode(std::pair(false, link)));
       }
     }

@@ -47,3 +47,20 @@ def test_a_mount_does_not_hold_every_file(repo, simfs_up, tmp_path, test):
         assert memory_after(snapshots[2:]) - before < 60 * MIB
     finally:
         run("umount", "--lazy", tmp_path / "mount", code=None)
+
+
+def test_a_live_diff_does_not_hold_the_paths_of_links(repo, tmp_path):
+    (tmp_path / "source").mkdir()
+    folder = os.open(tmp_path / "source", os.O_RDONLY)
+    for _ in range(200):
+        os.mkdir("d" * 250, dir_fd=folder)
+        above, folder = folder, os.open("d" * 250, os.O_RDONLY, dir_fd=folder)
+        os.close(above)
+    for number in range(1000):
+        os.mknod(f"file{number}", dir_fd=folder)
+        os.link(f"file{number}", f"link{number}", src_dir_fd=folder, dst_dir_fd=folder)
+    os.close(folder)
+    repo.backup(tmp_path / "source", *JOBS)
+    result = repo.start("diff", "latest", tmp_path / "source", *JOBS, prefix=(sys.executable, "-c", TELL_PEAK)).wait()
+    assert result.lines("difference") == []
+    assert int(result.stderr.split()[-1]) * 1024 < 300 * MIB
