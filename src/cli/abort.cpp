@@ -8,7 +8,7 @@
 #include "repository/holds.h"
 #include "repository/places.h"
 #include "repository/reserve.h"
-#include "restore/restore.h"
+#include "restore/receipts.h"
 #include "runner/deadline.h"
 #include "upkeep/copy/copy.h"
 
@@ -48,6 +48,15 @@ void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
   }
 }
 
+void giveUpReceipts(Repository& repository, Workspace& workspace, const Run& run) {
+  if (run.kind != kRestoreKind || run.revision != kRunRevision) return;
+  try {
+    giveUpSeries(repository, decode<RestoreParameters>(loadParameters(workspace, run)));
+  } catch (const Error& error) {
+    warn(fmt::format("with --in-order, the same command may go on with this run's snapshot: {}", error.what()));
+  }
+}
+
 // A run that has done all of its work is given up only if it cannot be finished.
 std::optional<Exit> finishDecided(Session& session, Runner& runner, const Run& run) {
   if (run.state != Run::kDecided || run.revision != kRunRevision) return std::nullopt;
@@ -76,6 +85,8 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
   };
   if (livesInRepository(run)) write([&] { requireKnownPlace(repository); });
   if (const std::optional<Exit> verdict = finishDecided(session, runner, run)) return *verdict;
+  // Long parameters go with the run.
+  giveUpReceipts(repository, runner.workspace(), run);
   bool abandoned = false;
   write([&] {
     // It may have made its snapshot the head, and not have listed it.

@@ -1,5 +1,8 @@
 #include "restore/restore.h"
 
+#include <unistd.h>
+
+#include "base/location.h"
 #include "base/process.h"
 #include "base/retry.h"
 #include "browse/tree_walk.h"
@@ -54,6 +57,7 @@ struct Request {
   PathList paths;  // from the top
   EarlierRun earlier;
   bool small = false;
+  bool any_source = false;  // the command leaves open which is meant, so `latest` may have moved to another
   bool names_link = false;  // TARGET is a link that is to be judged itself
 };
 
@@ -170,11 +174,49 @@ bool isSmall(SnapshotReader& snapshot, const Bytes& top, PathList& paths) {
   return ScratchRun::isSmall(entries, bytes);
 }
 
-void checkChoice(Session& session, const RestoreOptions& options, const RestoreParameters& parameters, ByteView hint) {
+// TARGET stands for the snapshot's root. Where the source's root has been widened or narrowed, it may be another one.
+void checkRoot(Session& session, const SnapshotInfo& snapshot, const std::string& target) {
+  if (target == snapshot.location) return;
+  const std::vector<SnapshotInfo> all = snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {});
+  const auto there = std::ranges::find(all, target, &SnapshotInfo::location);
+  if (there == all.end()) return;
+  const SourceRoots roots(session.repository(), all, "");
+  const Bytes own = roots.rootOf(snapshot);
+  const Bytes targets = roots.rootOf(*there);
+  if (own == targets) return;
+  fail(Fault::kUsage, "snapshot {} is of {}, so its files would not come to their places in {}. Give {}", snapshot.id,
+       shownPath(snapshot.location), shownPath(target),
+       pathWithin(own, targets) ? shownPath(joinPath(target, normalPath(own.substr(targets.size())))) + " as TARGET"
+                                : "the directory that is meant, as in SNAPSHOT:PATH");
+}
+
+void checkChoice(Session& session, const Request& request, ByteView hint) {
+  const RestoreParameters& parameters = request.parameters;
+  const bool overwrites = parameters.overwrite != Overwrite::kNever;
   // The newest snapshot of all may be another source's than was meant.
-  if (parameters.overwrite != Overwrite::kNever && options.snapshot.isAmbiguous(session, hint)) {
+  if (overwrites && request.any_source) {
     fail(Fault::kUsage, "there are several sources. With --overwrite, give --source or an id");
   }
+  if (parameters.wishes.top.empty() && (overwrites || isAbsolute(hint))) {
+    checkRoot(session, parameters.snapshot, parameters.target.location);
+  }
+}
+
+// A dry run makes no scratch.
+bool mayLookIntoScratch(const RestoreOptions& options) {
+  const std::string& scratch = options.runner.scratch;
+  return !options.dry_run || scratch.empty() || !parseLocation(scratch).isPath() ||
+         ::access((scratch + "/ledger").c_str(), W_OK) == 0;
+}
+
+// The same words mean another source under another configuration, or with another absolute path.
+void checkEarlierRun(const Request& request) {
+  const std::optional<RestoreParameters>& open = request.earlier.parameters;
+  const std::string& asked = request.parameters.snapshot.source;
+  if (!open || request.any_source || open->snapshot.source == asked) return;
+  fail(Fault::kUsage,
+       "a restore of {} to this target is open, and this is one of {}. `sheaf abort {}` gives that one up",
+       open->snapshot.source, asked, open->staging.restore);
 }
 
 // By the record in the target, or else by a hold.
@@ -194,15 +236,14 @@ std::optional<SnapshotInfo> beingRestored(Repository& repository, const RestoreP
 
 // By its run, or on another machine by its hold. One that was given up has neither.
 bool isAnotherOpenAt(Repository& repository, const std::string& target, const EarlierRun& earlier) {
-  std::vector<std::string> targets = earlier.others;
+  std::vector<std::string> targets;
+  std::ranges::transform(earlier.others, std::back_inserter(targets), &OpenRestore::target);
   for (const Listed& listed : readListing(repository)) {
     for (const Hold& hold : readHolds(repository, listed)) {
       if (hold.reason.starts_with(kHoldReason)) targets.push_back(hold.reason.substr(kHoldReason.size()));
     }
   }
-  return std::ranges::any_of(targets, [own = normalPath(target)](const std::string& other) {
-    return pathWithin(own, normalPath(other)) || pathWithin(normalPath(other), own);
-  });
+  return std::ranges::any_of(targets, [&](const std::string& other) { return targetsOverlap(target, other); });
 }
 
 void findInSnapshot(Session& session, const RestoreOptions& options, Request& request) {
@@ -233,8 +274,9 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   request.names_link = names_link;
   RestoreParameters& parameters = request.parameters;
   RestoreWishes& wishes = parameters.wishes;
-  checkChoice(session, options, parameters, typed.first());
   wishes.top = top.path;
+  request.any_source = options.snapshot.isAmbiguous(session, typed.first());
+  checkChoice(session, request, typed.first());
   PathsInSource in_source(session, top.snapshot);
   typed.forEach([&](ByteView path) {
     if (options.order_file.empty()) return request.paths.add(fromTop(in_source, top, path));
@@ -245,7 +287,9 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
                         encode(wishes) + encode(request.paths.fingerprint());
   parameters.staging.restore = "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
-  if (!options.dry_run) request.earlier = findEarlierRun(session, options.runner, parameters.staging.restore);
+  if (mayLookIntoScratch(options))
+    request.earlier = findEarlierRun(session, options.runner, parameters.staging.restore);
+  checkEarlierRun(request);
   try {
     findInSnapshot(session, options, request);
   } catch (const Error& error) {
@@ -261,11 +305,45 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   return request;
 }
 
-Exit showPlan(Session& session, Request& request) {
+// Takes over from the attempts before this one what they have done, and their snapshot. An open run has its own, and
+// outranks all of that. Returns the counters of the paths that have been handed over.
+Counters takeUp(Session& session, const RestoreOptions& options, Target& target, Request& request) {
+  RestoreParameters& parameters = request.parameters;
+  Repository& repository = session.repository();
+  const EarlierRun& run = request.earlier;
+  const SnapshotInfo asked = parameters.snapshot;
+  parameters.record =
+      run.parameters ? run.parameters->record : recordInTarget(target, parameters).value_or(parameters.record);
+  const bool resumes_run = run.open && run.overtaken.empty() && !options.dry_run;
+  if (!resumes_run && !run.aborted && !parameters.record.snapshot.empty()) {
+    tolerate(Fault::kNotFound, [&] {
+      const SnapshotInfo begun = repository.findSnapshot(parameters.record.snapshot);
+      if (request.any_source || begun.source == asked.source) parameters.snapshot = begun;
+    });
+  }
+  Counters handed_over = skipWhatIsHandedOver(repository, target, parameters, request.any_source);
+  if (parameters.snapshot.id == asked.id) return handed_over;
+  // With no run, nobody could give that attempt up, and it may be long forgotten.
+  const bool is_under_way = run.open || (parameters.first_wave > 0 &&
+                                         std::ranges::none_of(receiptsOf(repository, parameters), &Receipt::given_up));
+  if (!is_under_way && parameters.overwrite != Overwrite::kNever) {
+    fail(Fault::kUsage,
+         "this restore was once begun with snapshot {}, and would now mean {}. With --overwrite, give the id that is "
+         "meant. Deleting the target's .sheaf-* directory forgets the first",
+         parameters.snapshot.id, asked.id);
+  }
+  if (!resumes_run)
+    warn(fmt::format("going on with snapshot {}, which this restore began with", parameters.snapshot.id));
+  findInSnapshot(session, options, request);
+  return handed_over;
+}
+
+Exit showPlan(Session& session, const RestoreOptions& options, Request& request) {
   RestoreParameters& parameters = request.parameters;
   std::unique_ptr<Target> target;
   if (tolerate(Fault::kNotFound, [&] { target = openTarget(parameters.target); })) {
     identifyTarget(*target, parameters);
+    takeUp(session, options, *target, request);
     spareWhatIsHandedOver(session.repository(), parameters);
   }
   std::vector<Bytes> paths;
@@ -286,25 +364,6 @@ void warnIfTooSmall(Target& target, const RestoreParameters& parameters) {
   if (!room || *room >= parameters.snapshot.bytes) return;
   warn(fmt::format("the target may be too small: it has {} free, and the snapshot's files have {}, holes included",
                    formatBytes(*room), formatBytes(parameters.snapshot.bytes)));
-}
-
-// Takes over from the attempts before this one what they have done, and their snapshot. An open run has its own, and
-// outranks all of that. Returns the counters of the paths that have been handed over.
-Counters takeUp(Session& session, const RestoreOptions& options, Target& target, Request& request) {
-  RestoreParameters& parameters = request.parameters;
-  Repository& repository = session.repository();
-  const EarlierRun& run = request.earlier;
-  const std::string asked = parameters.snapshot.id;
-  parameters.record =
-      run.parameters ? run.parameters->record : recordInTarget(target, parameters).value_or(parameters.record);
-  if (const std::string& begun = parameters.record.snapshot; !run.open && !run.aborted && !begun.empty()) {
-    tolerate(Fault::kNotFound, [&] { parameters.snapshot = repository.findSnapshot(begun); });
-  }
-  Counters handed_over = skipWhatIsHandedOver(repository, target, parameters);
-  if (parameters.snapshot.id == asked) return handed_over;
-  if (!run.open) warn(fmt::format("going on with snapshot {}, which this restore began with", parameters.snapshot.id));
-  findInSnapshot(session, options, request);
-  return handed_over;
 }
 
 // Also a small restore, and one whose target has failed as a whole, can be resumed.
@@ -340,6 +399,10 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   if (parameters.record.holder.empty()) parameters.record.holder = repository.sealer().digest(place).substr(0, 8);
   parameters.holder = name + '.' + toHex(parameters.record.holder);
   ScratchRun scratch(session, options.runner, request.small);
+  if (const std::string& stale = request.earlier.overtaken;
+      !stale.empty() && abortRun(scratch.workspace(), name, stale)) {
+    warn("another snapshot has been restored to this target meanwhile, so this restore starts anew");
+  }
   struct AllHandedOver {};
   const auto prepare = [&](NewRun& run) {
     if (parameters.first_wave > parameters.wishes.order.size()) throw AllHandedOver();
@@ -368,6 +431,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   }
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
+  overtake(session, options.runner, parameters, request.earlier.others);
   if (!request.small)
     holdForRun(repository, parameters.snapshot, parameters.holder,
                std::string(kHoldReason) + parameters.target.location);
@@ -404,7 +468,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
 
 Exit restore(Session& session, const RestoreOptions& options) {
   Request request = makeRequest(session, options);
-  if (options.dry_run) return showPlan(session, request);
+  if (options.dry_run) return showPlan(session, options, request);
   for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
     try {
       if (const std::optional<Exit> exit = restoreOnce(session, options, request)) return *exit;

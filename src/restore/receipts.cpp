@@ -26,6 +26,7 @@ struct tagged::Schema<Receipt> {
     visit(optional(9), &Receipt::series);
     visit(optional(10), &Receipt::filesystem);
     visit(optional(11), &Receipt::ends_series);
+    visit(optional(12), &Receipt::given_up);
   }
 };
 
@@ -59,6 +60,7 @@ Restores readAll(Repository& repository, const std::string& folder, const Bytes&
     const std::string restore = keys[i].substr(0, keys[i].rfind('/')) + (folder == kFolder ? its : "");
     Receipt& last = restores[restore][stored[i].series][stored[i].position];
     stored[i].ends_series |= last.ends_series;
+    stored[i].given_up |= last.given_up;
     last = stored[i];
   }
   return restores;
@@ -137,7 +139,7 @@ std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters&
   return ofLastSeries(readAll(repository, folderOf(parameters), parameters.filesystem));
 }
 
-Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters) {
+Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters, bool any_source) {
   Counters sum;
   if (parameters.wishes.order.empty()) return sum;
   std::vector<Receipt> receipts = receiptsOf(repository, parameters);
@@ -145,12 +147,14 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
   if (last_series < series || std::ranges::any_of(receipts, endsSeries)) receipts.clear();
   SnapshotInfo begun = parameters.snapshot;
+  if (!receipts.empty() && receipts.back().given_up && receipts.back().snapshot != begun.id) receipts.clear();
   if (!receipts.empty() && receipts.front().snapshot != begun.id &&
       !tolerate(Fault::kNotFound, [&] { begun = repository.findSnapshot(receipts.front().snapshot); })) {
     warnUser(fmt::format("snapshot {}, which this restore began with, is gone, so it starts anew",
                          receipts.front().snapshot));
     receipts.clear();
   }
+  if (!any_source && begun.source != parameters.snapshot.source) receipts.clear();
   // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
   bool any_left = false;
   restoring::insist(parameters, "examine", [&] {
@@ -174,6 +178,14 @@ void endSeries(Repository& repository, const RestoreParameters& parameters) {
     receipt.ends_series = true;
     storeReceipt(repository, parameters, receipt);
   }
+}
+
+void giveUpSeries(Repository& repository, const RestoreParameters& parameters) {
+  if (parameters.wishes.order.empty()) return;
+  std::vector<Receipt> receipts = receiptsOf(repository, parameters);
+  if (receipts.empty()) return;
+  receipts.back().given_up = true;
+  storeReceipt(repository, parameters, receipts.back());
 }
 
 void spareWhatIsHandedOver(Repository& repository, RestoreParameters& parameters) {

@@ -20,6 +20,7 @@ struct Receipt {
   uint64_t series = 0;  // a restore that begins again at its first path begins a higher one, which voids the others
   Bytes filesystem;     // see Target::filesystem()
   bool ends_series = false;  // a command has told that the restore has ended, so the same command is a new restore
+  bool given_up = false;     // by `abort`, so the series binds no command that asks for another snapshot
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
@@ -32,7 +33,9 @@ std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters&
 // Sets `first_wave` to the first path that has no valid receipt, and takes the snapshot and the series of those before
 // it, but not its `places`. With none, or once theirs has ended, a new series begins. `record` is that of an unfinished
 // attempt, if there is one. Returns the sum of their counters.
-Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters);
+// Receipts of another source count only with `any_source`.
+Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters, bool any_source);
+void giveUpSeries(Repository& repository, const RestoreParameters& parameters);
 // For a restore whose end the command is about to tell.
 void endSeries(Repository& repository, const RestoreParameters& parameters);
 // A restore that repeats one which has ended replaces nothing: what differs may be the users' work.
