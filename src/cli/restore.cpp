@@ -55,7 +55,7 @@ const std::map<std::string, Overwrite> kOverwriteNames{{"never", Overwrite::kNev
 struct Request {
   RestoreParameters parameters;
   std::string named;  // the snapshot that the command means today
-  PathList paths;  // from the top
+  PathList paths;     // from the top
   EarlierRun earlier;
   bool small = false;
   bool any_source = false;  // the command leaves open which is meant, so `latest` may have moved to another

@@ -1,6 +1,7 @@
 """A restore that replaces files stands still, and others write to its target meanwhile."""
 
 import os
+import signal
 
 import pytest
 
@@ -17,13 +18,18 @@ def fill(tree, count, size):
     return tree
 
 
+def interrupt(restore):
+    restore.process.send_signal(signal.SIGINT)
+    restore.wait(code=None)
+
+
 def test_what_was_rewritten_during_the_stop_is_restored_again(repo, tmp_path):
     source, out = fill(tmp_path / "source", 400, 100_000), fill(tmp_path / "out", 400, 1)
     repo.backup(source)
     command = ("restore", "latest", out, "--overwrite", "if-changed", *JOBS)
     restore = repo.start(*command, "--max-rate", "16M")
     restore.wait_for("checkpoint", lambda line: line["saved"] > 0)
-    restore.kill()
+    interrupt(restore)
     fill(out, 400, 2)
     repo(*command, "--max-rate", 0)
     assert_same(source, out)
@@ -41,7 +47,7 @@ def test_an_outdated_snapshot_replaces_nothing_that_was_written_since(repo, tmp_
     command = ("restore", "latest", tree, "--overwrite", rule, "--in-order", write(tmp_path / "order", b"urgent\nd\n"))
     restore = repo.start(*command, *JOBS, "--max-rate", "1K")
     wait_until(lambda: repo.json("receipts"), "the first receipt")
-    restore.kill()
+    interrupt(restore)
     for name in ("urgent", "edited"):
         write(tree / name, b"june")
     repo.backup(tree)
