@@ -228,3 +228,17 @@ def test_the_other_links_of_a_file_that_a_mount_covers_are_saved_from_a_view(rep
     repo.backup(home, *made_by_command(home), *options, *FEW)
     assert listed(repo) == (set() if options else {b"covered"})
     assert saved(repo, "large") == (home / "large").read_bytes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only btrfs tells when a view was made")
+def test_a_view_that_is_old_when_it_is_first_met_is_not_taken_for_new(repo, owned, tmp_path, request):
+    disk, view = owned(Local, "ext4"), tmp_path / "view"
+    write(disk.path / "tree/file", b"monday")
+    view.mkdir()
+    request.addfinalizer(lambda: unmount(view))
+    mount_copy(disk, tmp_path / "copy", view)
+    write(disk.path / "tree/file", b"tuesday")
+    live = repo.backup(disk.path / "tree", "--name", "live", *FEW)["snapshot"]
+    old = repo.backup(disk.path / "tree", "--name", "old", "--make-view", f"echo {view}/tree", *FEW)["snapshot"]
+    times = {each["id"]: each["time"] for each in repo.json("snapshots")}
+    assert times[old] <= times[live]
