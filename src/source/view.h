@@ -24,6 +24,7 @@ struct View {
   bool has_entries = false;
   // Those of `mounts` that are subvolumes of its btrfs, which a snapshot lacks, and whether each has entries.
   std::map<Bytes, bool> subvolumes;
+  std::vector<Bytes> snapshots;  // this view and earlier ones that lie in the source, in order
   bool operator==(const View&) const = default;
 };
 

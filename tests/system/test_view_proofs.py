@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from mounts import Bound, Local, needs_root, unmount
+from mounts import NOBODY, Bound, Local, needs_root, unmount
 from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
 from programs import BIN, run
 from trees import MIB, settle, write
@@ -212,15 +212,6 @@ def test_a_subvolume_that_the_view_lacks_is_out_of_reach_or_crossed(repo, home):
     assert b"ann/inner/file" in repo.paths()
 
 
-def test_a_view_in_a_subvolume_of_the_source_is_not_crossed_into(repo, home):
-    run("btrfs", "subvolume", "create", home / "views")
-    view = home / "views/view"
-    commands = ("--make-view", f"btrfs subvolume snapshot -r {home} {view} && echo {view}",
-                "--release-view", f"btrfs subvolume delete {view}")
-    for options in ((), ("--cross-mounts",)):
-        assert repo.backup(home, *commands, *options, *FEW)["files"] == 3
-
-
 @pytest.mark.parametrize("options", [(), ("--cross-mounts",)])
 def test_the_other_links_of_a_file_that_a_mount_covers_are_saved_from_a_view(repo, owned, home, tmp_path, options):
     os.link(write(home / "large", os.urandom(5 * MIB)), home / "covered")
@@ -242,3 +233,35 @@ def test_a_view_that_is_old_when_it_is_first_met_is_not_taken_for_new(repo, owne
     old = repo.backup(disk.path / "tree", "--name", "old", "--make-view", f"echo {view}/tree", *FEW)["snapshot"]
     times = {each["id"]: each["time"] for each in repo.json("snapshots")}
     assert times[old] <= times[live]
+
+
+def test_a_list_is_not_used_up_on_a_view_that_is_printed_again(repo, home, tmp_path):
+    for night in range(6):
+        if night in (0, 1, 5):
+            view = snapshot(home, home.parent / f"view{night}", "-r")
+        if night == 2:
+            write(home / "new")
+        hint = "look new" if night == 2 else "# nothing"
+        changes = write(tmp_path / "list", f"from {night}\n{hint}\nend {night + 1}\n".encode())
+        repo.backup(home, "--make-view", f"echo {view}", "--changes-command", f"cat {changes}", *FEW,
+                    "--rescan-every", 0)
+    assert b"new" in repo.paths()
+
+
+@pytest.mark.parametrize("make", [("mkdir",), ("btrfs", "subvolume", "create")])
+def test_views_that_lie_in_the_source_are_no_part_of_it(repo, home, make):
+    run(*make, home / "views")
+    for night, options in enumerate([(), (), ("--cross-mounts",)]):
+        view = snapshot(home, home / f"views/{night}", "-r")
+        assert repo.backup(home, "--make-view", f"echo {view}", *options, *FEW)["files"] == 3
+
+
+def test_a_subvolume_that_the_view_lacks_counts_also_if_it_cannot_be_opened(repo, home):
+    run("btrfs", "subvolume", "create", home / "private")
+    os.chown(fill(home / "private"), NOBODY, NOBODY)
+    (home / "private").chmod(0o700)
+    view = snapshot(home, home.parent / "view", "-r")
+    repo.prefix = ("setpriv", "--bounding-set", "-dac_override,-dac_read_search")
+    for options in ((), ("--cross-mounts",)):
+        repo.backup(home, "--make-view", f"echo {view}", *options, *FEW, code=3)
+        assert listed(repo) == {b"private"}

@@ -31,6 +31,15 @@ bool readsView(const Planner& run) {
   return !run.context.parameters.view.path.empty() || run.context.source.info().trust.frozen();
 }
 
+// Whether the view is too old for the hints that the last snapshot has left, so that following them gains nothing.
+bool wastesLateHints(const Planner& run) {
+  const std::optional<Time>& made = run.state.closing.source.made;
+  if (!made || !run.state.base || !run.state.base->contents_time || *made > *run.state.base->contents_time)
+    return false;
+  const Snapshot& base = run.context.base(run.state);
+  return base.facts.late_token || hasRows(base.tables, kLateHintsTable);
+}
+
 // The hints below such a directory have been used up.
 bool hidesHints(const Note& note) {
   if (note.reason == Note::kUnproved) return note.error == ENOENT;
@@ -263,7 +272,8 @@ void describeList(const Planner& run, Snapshot& snapshot) {
   if (!parameters.changes || (behind && run.state.closing.goes_on && parameters.view.path.empty())) return;
   facts.list_token = parameters.changes->next;
   const bool lost_hints = readsView(run) && !parameters.changes->hints.empty() && !run.has(kLateHintsTable);
-  facts.late_token = lost_hints || behind || (!parameters.view.path.empty() && parameters.changes->from.empty());
+  facts.late_token = lost_hints || behind || wastesLateHints(run) ||
+                     (!parameters.view.path.empty() && parameters.changes->from.empty());
 }
 
 void planCarriedHints(Planner& run) {

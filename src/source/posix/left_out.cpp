@@ -2,7 +2,7 @@
 
 namespace sheaf::posix {
 
-LeftOut::LeftOut(const Node& view_root, const View& view) : subvolumes_(view.subvolumes) {
+LeftOut::LeftOut(const Node& view_root, const View& view) : subvolumes_(view.subvolumes), snapshots_(view.snapshots) {
   for (const Bytes& path : view.mounts) {
     // The view may have a mount of its own there.
     const Node stand_in = view_root.openBeneath(path, O_PATH);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <tuple>
 
@@ -24,6 +25,7 @@ class LeftOut {
   }
   // Whether the path leads to a subvolume that has entries.
   bool hasFilledSubvolume(const Bytes& path) const { return subvolumes_.contains(path) && subvolumes_.at(path); }
+  bool isSnapshot(const Bytes& path) const { return std::ranges::binary_search(snapshots_, path); }
   // The live source's root.
   const Node& live() const;
 
@@ -31,6 +33,7 @@ class LeftOut {
   std::set<Bytes, std::less<>> paths_;
   std::set<std::tuple<uint32_t, uint32_t, uint64_t>> stand_ins_;
   std::map<Bytes, bool> subvolumes_;
+  std::vector<Bytes> snapshots_;
   Node live_;
 };
 

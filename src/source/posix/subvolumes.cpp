@@ -63,12 +63,13 @@ std::optional<Subvolume> subvolumeOf(const Node& directory) {
                    .made = {static_cast<int64_t>(info.otime.sec), info.otime.nsec}};
 }
 
-std::vector<Subvolume> subvolumesBelow(const Node& directory) {
+std::vector<Subvolume> subvolumesBelow(const Node& directory, std::vector<Bytes>* closed) {
   std::vector<Subvolume> found;
   for (std::vector<Bytes> paths = pathsOfChildren(directory); !paths.empty();) {
     const Bytes path = std::move(paths.back());
     paths.pop_back();
     const Node top = directory.openBeneath(path, O_RDONLY | O_DIRECTORY);
+    if (!top && errno == EACCES && closed != nullptr) closed->push_back(path);
     const std::optional<Subvolume> subvolume =
         top && top.mountId() == directory.mountId() ? subvolumeOf(top) : std::nullopt;
     if (!subvolume) continue;

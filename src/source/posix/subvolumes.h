@@ -18,8 +18,9 @@ struct Subvolume {
 
 // The one that an open directory lies in. Nothing on another filesystem.
 std::optional<Subvolume> subvolumeOf(const Node& directory);
-// All that lie below it, at any depth, and that this user can reach, in the order of their paths.
-std::vector<Subvolume> subvolumesBelow(const Node& directory);
+// All that lie below it, at any depth, and that this user can reach, in the order of their paths. `closed` gets the
+// paths of those that it may not open.
+std::vector<Subvolume> subvolumesBelow(const Node& directory, std::vector<Bytes>* closed = nullptr);
 
 // Where the directory at `live` shows in the snapshot that `source` lies in, if that is one of its subvolume.
 // Both are absolute paths.

@@ -329,7 +329,7 @@ const Parts* Tree::partsOf(Found& found, bool by_name) const {
   }
   if (live_subvolumes_ && found.status.stx_mnt_id == live_subvolumes_->volume.mount().id &&
       left_out_->holds(found.trail.path)) {
-    const bool is_view = isOnOneDevice(found.status, root_.status);
+    const bool is_view = isOnOneDevice(found.status, root_.status) || left_out_->isSnapshot(found.trail.path);
     return is_view || found.status.stx_ino == kBtrfsStubInode ? nullptr : &*live_subvolumes_;
   }
   // A live mount may have the view's own mounted in it.

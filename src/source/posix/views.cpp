@@ -107,26 +107,32 @@ bool holdsMount(const Node& view, ByteView path, const Mount& mount, const std::
   return (S_ISDIR(status.stx_mode) && !Dispatcher::guarded([&] { empty = isEmpty(stand_in); }).ok()) || !empty;
 }
 
-// The view itself does not count, since a subvolume may serve only to hold it.
-bool hasOwnEntries(const Node& directory, const Status& view) {
+// Views do not count, since a subvolume may serve only to hold them.
+bool mayHaveOwnEntries(const Node& live, const Bytes& path, const View& view) {
   bool found = false;
-  listAll(directory, [&](const DirectoryEntry& entry) {
-    const Node child = directory.open(entry.name.c_str(), O_PATH);
-    found = !child || child.mountId() != directory.mountId() || !isOnOneDevice(child.status(), view);
-    return !found;
+  const Outcome outcome = Dispatcher::guarded([&] {
+    listAll(checked(live.openBeneath(path, O_PATH)), [&](const DirectoryEntry& entry) {
+      found = !std::ranges::binary_search(view.snapshots, joinPath(path, entry.name));
+      return !found;
+    });
   });
-  return found;
+  return found || !outcome.ok();
 }
 
 void addLackingSubvolumes(const Node& live, const Node& root, View& view) {
-  if (!subvolumeOf(live) || !subvolumeOf(root)) return;
-  for (const Subvolume& nested : subvolumesBelow(live)) {
-    const Node stub = root.openBeneath(nested.path, O_PATH);
+  const std::optional<Subvolume> source = subvolumeOf(live);
+  const std::optional<Subvolume> own = subvolumeOf(root);
+  if (!source || !own) return;
+  std::vector<Bytes> paths;
+  for (const Subvolume& nested : subvolumesBelow(live, &paths)) {
+    const bool is_view = nested.uuid == own->uuid || (nested.read_only && nested.origin == source->uuid);
+    (is_view ? view.snapshots : paths).push_back(nested.path);
+  }
+  for (const Bytes& path : paths) {
+    const Node stub = root.openBeneath(path, O_PATH);
     if (!stub || stub.mountId() != root.mountId() || stub.status().stx_ino != kBtrfsStubInode) continue;
-    view.mounts.push_back(nested.path);
-    bool& has_entries = view.subvolumes[nested.path] = true;
-    std::ignore = Dispatcher::guarded(
-        [&] { has_entries = hasOwnEntries(checked(live.openBeneath(nested.path, O_PATH)), root.status()); });
+    view.mounts.push_back(path);
+    view.subvolumes[path] = mayHaveOwnEntries(live, path, view);
   }
 }
 
