@@ -24,6 +24,8 @@ constexpr uint64_t kMostPathsSized = 200;
 // Each has stages and staging areas of its own.
 constexpr uint64_t kMostPathsInOrder = 1000;
 constexpr std::string_view kHoldReason = "being restored to ";
+// A weekend.
+constexpr Duration kLongestBreak = 72h;
 constexpr int kMostAttempts = 3;
 constexpr Duration kPatienceWithTwin = 30s;
 
@@ -305,6 +307,13 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   return request;
 }
 
+// Of an attempt that has no run, which `status` would show and `abort` could give up.
+bool looksForgotten(Repository& repository, const RestoreParameters& parameters, const SnapshotInfo& asked) {
+  if (parameters.first_wave > 0) return std::ranges::any_of(receiptsOf(repository, parameters), &Receipt::given_up);
+  const std::optional<Time>& since = parameters.record.since;
+  return since && asked.finished.seconds - since->seconds > kLongestBreak / 1s;
+}
+
 // Takes over from the attempts before this one what they have done, and their snapshot. An open run has its own, and
 // outranks all of that. Returns the counters of the paths that have been handed over.
 Counters takeUp(Session& session, const RestoreOptions& options, Target& target, Request& request) {
@@ -323,10 +332,7 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   }
   Counters handed_over = skipWhatIsHandedOver(repository, target, parameters, request.any_source);
   if (parameters.snapshot.id == asked.id) return handed_over;
-  // With no run, nobody could give that attempt up, and it may be long forgotten.
-  const bool is_under_way = run.open || (parameters.first_wave > 0 &&
-                                         std::ranges::none_of(receiptsOf(repository, parameters), &Receipt::given_up));
-  if (!is_under_way && parameters.overwrite != Overwrite::kNever) {
+  if (!run.open && looksForgotten(repository, parameters, asked) && parameters.overwrite != Overwrite::kNever) {
     fail(Fault::kUsage,
          "this restore was once begun with snapshot {}, and would now mean {}. With --overwrite, give the id that is "
          "meant. Deleting the target's .sheaf-* directory forgets the first",

@@ -147,7 +147,10 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
   if (last_series < series || std::ranges::any_of(receipts, endsSeries)) receipts.clear();
   SnapshotInfo begun = parameters.snapshot;
-  if (!receipts.empty() && receipts.back().given_up && receipts.back().snapshot != begun.id) receipts.clear();
+  if (!receipts.empty() && receipts.back().given_up && receipts.back().snapshot != begun.id) {
+    warnUser(fmt::format("the restore of snapshot {} was given up, so this one starts anew", receipts.back().snapshot));
+    receipts.clear();
+  }
   if (!receipts.empty() && receipts.front().snapshot != begun.id &&
       !tolerate(Fault::kNotFound, [&] { begun = repository.findSnapshot(receipts.front().snapshot); })) {
     warnUser(fmt::format("snapshot {}, which this restore began with, is gone, so it starts anew",

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from conftest import require
 from test_joiners import ONE, fill
 from trees import MIB, write
 
@@ -25,11 +26,11 @@ def stop_after(repo, files, *command):
     restore.kill()
 
 
-def save_day(repo, tree, text):
+def save_day(repo, tree, text, **options):
     for name in ("urgent", "rest"):
         fill(tree / name, 1, text)
     write(tree / "rest/large", os.urandom(12 * MIB))
-    return repo.backup(tree, *ONE)["snapshot"]
+    return repo.start("backup", tree, *ONE, **options).wait().summary["snapshot"]
 
 
 def texts(tree):
@@ -70,7 +71,9 @@ def test_an_attempt_without_a_run_overwrites_nothing_with_an_older_snapshot(repo
     january = save_day(repo, tree, "january")
     command = ("restore", "latest", tree, *scratch, *REPLACING)
     repo(*command, "--max-ops", 1, "--stop-at", "0s", code=4)
-    june = save_day(repo, tree, "june")
+    require("faketime", "it is in Debian's faketime")
+    june = save_day(repo, tree, "june", prefix=["faketime", "-f", "+150d"],
+                    env={"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
     assert january in repo(*command, "--dry-run").stderr
     shutil.rmtree(scratch[1])
     said = repo(*command, code=2).stderr
