@@ -90,13 +90,15 @@ void refuseConfirmation(const Setting& setting) {
 
 // No shell reads the file.
 void refuseShellHabits(const Setting& setting) {
-  const bool is_command = setting.key.ends_with("-command") || setting.key.ends_with("-view");
+  if (setting.key.ends_with("-command") || setting.key.ends_with("-view") || setting.key == "suffix" ||
+      setting.key == "name")
+    return;
   for (const std::string& value : setting.values) {
     if (setting.key == "exclude") {
       if (value.find('\n') != std::string::npos)
         fail(Fault::kUsage, "{}: 'exclude' takes a list of patterns, not lines; for a newline in a name, write ?",
              setting.where);
-    } else if (!is_command && (value.starts_with('~') || value.starts_with("$HOME") || value.starts_with("${"))) {
+    } else if (value.starts_with('~') || value.starts_with("$HOME") || value.starts_with("${")) {
       fail(Fault::kUsage, "{}: no shell expands ~ or $ here; write the whole path, or begin it with ./", setting.where);
     }
   }

@@ -57,6 +57,12 @@ def test_mistake_is_named_with_its_line(repo, tmp_path, text, line, cause):
     assert f"sheaf.toml:{line}: " in message and cause in message
 
 
+def test_a_tilde_is_text_where_no_path_is_meant(repo, tmp_path):
+    (tmp_path / "sheaf.toml").write_text("[restore]\nsuffix = '~'\n[find]\nname = '~*'\n"
+                                         "[backup]\nexclude = ['~$*']\nmake-view = '~/view'\n")
+    assert repo("status", "--config", tmp_path / "sheaf.toml").stderr == ""
+
+
 def test_a_flag_that_is_false_excludes_nothing_and_every_long_name_is_a_key(repo, tmp_path):
     (tmp_path / "tree").mkdir()
     (tmp_path / "sheaf.toml").write_text("[backup]\nfull = false\nrescan = true\nno-greedy = true\n")
