@@ -9,6 +9,6 @@ Aborting it at once would end one that is at work on other paths.
 
 **Cost.** One file that is fetched from another snapshot with `--overwrite` costs a stopped restore a second pass.
 
-**Left.** A restore with another scratch leaves no note, and a run that is at work or that `join` finishes reads none. To those it is like a user's edit of a restored file. Comparing all files again at the end would find both, and was not built.
+**Left.** A restore with another scratch leaves no note. The resumed run then mends the files in [its second pass](a-restore-that-stood-still.md), and reports the times of new directories that the other has finished as `inexact`. A run that is at work, or that `join` finishes, sees neither.
 
-**Test.** `test_a_stopped_restore_starts_anew_after_that_of_another_snapshot` failed before. Its case with two scratches is expected to fail.
+**Test.** `test_a_stopped_restore_starts_anew_after_that_of_another_snapshot` failed before.

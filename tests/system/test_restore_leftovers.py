@@ -80,14 +80,14 @@ def test_an_attempt_without_a_run_overwrites_nothing_with_an_older_snapshot(repo
     assert january in said and june in said and texts(tree) == {"june"}
 
 
-@pytest.mark.parametrize("scratches", [1, pytest.param(2, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: only the scratch tells of another restore"))])
+@pytest.mark.parametrize("scratches", [1, 2])
 def test_a_stopped_restore_starts_anew_after_that_of_another_snapshot(repo, tmp_path, scratch, scratches):
     tree, out = tmp_path / "tree", tmp_path / "out"
     monday, tuesday = (save_day(repo, tree, day) for day in ("monday", "tuesday"))
     stop_after(repo, 2, "restore", tuesday, out, *REPLACING)
     repo("restore", monday, out, *REPLACING, *(scratch if scratches == 2 else ()))
-    repo("restore", tuesday, out, *REPLACING, "--max-rate", 0)
+    # With no note in its scratch it goes on, and leaves the times of the directories that the other has finished.
+    repo("restore", tuesday, out, *REPLACING, "--max-rate", 0, code=0 if scratches == 1 else 3)
     assert texts(out) == {"tuesday"}
 
 
