@@ -5,7 +5,7 @@
 **Cause** (`backup/list/following.cpp`). A list was not followed from an `incomplete` snapshot, and a rescan of several nights kept no token, since it lacked what the lists of those nights named.
 
 **Fix.** A night that got through its list before it closed is a base for the next list: its notes become hints. The later nights of a long rescan follow their lists before they go on, and keep the token if all did.
-A night from a list keeps no place, so one that closes within its list, or gains nothing, is still followed by a rescan. That rescan now leads back to lists.
+A night from a list keeps no place, so one that closes within its list, or leaves no less pending than the one before, is still followed by a rescan. That rescan now leads back to lists.
 
 Some of what a later rescan used to make up for needed care:
 

@@ -198,7 +198,7 @@ const Row kStages[] = {
                                 .plan = planPartlySavedFiles, .chores = kReading},
   {.id = "list/failed",         .shown = "walk", .due = failedInLook, .reads = {kCatalog, kUnlistedTable},
                                 .plan = planFailedHints, .finish = endHints, .jumps = {{goesOn, "walk/tree"}}},
-  {.id = "list/later",          .shown = "walk", .chores = kPostponedWork, .finish = endPostponedHints},
+  {.id = "list/later",          .shown = "walk", .chores = kPostponedWork},
   {.id = "list/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
                                 .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted},
   {.id = "list/mend",           .shown = "walk", .due = has<kOrphanTable>, .reads = {kCatalog}, .plan = planMending,

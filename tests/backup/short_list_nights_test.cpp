@@ -61,6 +61,16 @@ TEST(ShortListNights, ALongRescanThatMissesAListIsRepeatedOnce) {
   }
 }
 
+TEST(ShortListNights, YoungFilesWaitForTheEndOfALongRescan) {
+  onSite(1, kOneCallAtATime, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    filesystem.options.all_recent = true;
+    // No list shows a write that leaves a young file's times as they were.
+    for (const ObjectId directory : beginLongRescan(site)) filesystem.write(filesystem.at({directory, "0"}));
+    endLongRescan(site);
+    expectExact(site, follow(site, ""));
+  });
+}
+
 TEST(ShortListNights, WhatAnErrorHidesFromALongRescanIsLookedAtLater) {
   for (int failing = 0; failing < 30; ++failing) {
     onSite(1, kOneCallAtATime, [&](MemorySite& site, MemoryFilesystem& filesystem) {

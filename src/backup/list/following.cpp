@@ -207,7 +207,9 @@ bool isBehindLists(const Planner& run, const SnapshotInfo& info) {
   const BackupState& state = run.state;
   if (state.closing.goes_on) return !state.list.followed;
   if (state.mode != BackupMode::kList || info.pending == 0) return false;
-  return !state.list.followed || state.list.stalled || !state.closing.has_deadline || state.closing.blind;
+  const auto owed = [](const SnapshotInfo& each) { return std::pair(each.pending_bytes, each.pending); };
+  const bool stalled = state.base->pending > 0 && owed(info) >= owed(*state.base);
+  return !state.list.followed || stalled || !state.closing.has_deadline || state.closing.blind;
 }
 
 }  // namespace
@@ -281,14 +283,15 @@ void planCarriedHints(Planner& run) {
   Tables& tables = run.stage.tables;
   tables[kHintsTable] = run.has(kLateHintsTable) ? tables[kLateHintsTable] : adoptHints(run);
   addTables(tables, {{kHintsTable, tableOf(base, kLateHintsTable)}});
-  const auto carry = [&](const Table& table) { addTables(tables, {{inputOf(kCarriedHintsTable), table}}); };
-  carry(tableOf(base, kRevisitTable));
-  // A look takes care of these.
-  if (!run.state.list.in_look) {
-    carry(tableOf(base, kNotesTable));
-    carry(tables[kDamagedTable]);
+  if (run.state.list.in_look) {
+    // The rest can come again each night, and leave the look no time. So it waits for the night after that.
+    addTables(tables, {{kRevisitTable, tableOf(base, kRevisitTable)}});
+    run.state.list.stamp = run.stage.stamp - 1;
+    return;
   }
-  run.state.list.stamp = run.stage.stamp - 1;
+  for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
+    addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
+  }
   run.partition(inputOf(kCarriedHintsTable), partitioning(HintTask::kCarry));
   // These are read live, and a list that compares views knows nothing of them.
   const BackupParameters& parameters = run.context.parameters;
@@ -316,10 +319,6 @@ void endHints(Planner& run) {
   // The look's names are then not those of its beginning.
   if (list.in_look && !newerThan(run.stage.tables[kNamesTable], list.stamp).empty())
     run.state.closing.look.restless = true;
-}
-
-void endPostponedHints(Planner& run) {
-  run.state.list.stalled = run.state.base->pending > 0 && run.added("bytes_read") == 0;
 }
 
 void addListTasks(TaskKinds& kinds, Walk& walk) {

@@ -33,7 +33,6 @@ void planHintedDirectories(Planner& run);
 bool failedInLook(Planner& run);
 void planFailedHints(Planner& run);
 void endHints(Planner& run);
-void endPostponedHints(Planner& run);
 
 void addListTasks(TaskKinds& kinds, Walk& walk);
 

@@ -10,7 +10,6 @@ struct ListState {
   bool of_view = false;
   uint64_t stamp = 0;     // rows up to this are older than what the list has led to
   bool followed = false;  // to its end, before the run began to close
-  bool stalled = false;   // it has read nothing of what was owed
 };
 
 }  // namespace sheaf
