@@ -183,8 +183,10 @@ def test_a_file_on_tmpfs_that_is_too_large_to_hash_is_saved_over_short_nights(re
     tree = owned(Local, "tmpfs").path
     contents = os.urandom(MIB) * 260
     write(tree / "huge", contents)
-    for _ in range(20):
-        verdict = repo.backup(tree, *FEW, "--max-rate", "80M", "--stop-at", "+7s", code=None)["verdict"]
+    # Nights grow until they suit the machine. The cap lets none read the whole file.
+    for seconds in [6] * 4 + [12] * 3 + [30] * 3 + [120] * 3:
+        limits = ("--max-rate", f"{240 // seconds}M", "--stop-at", f"+{seconds}s")
+        verdict = repo.backup(tree, *FEW, *limits, code=None)["verdict"]
         if verdict != "incomplete":
             break
     assert verdict == "complete"
