@@ -18,6 +18,8 @@ as the last snapshot had it, and listed as `hidden`. Its directories come with i
 Following departures now reads it. And an error of the night before counted as tonight's, since a merged segment holds the notes of both. My first guess there, a hidden victim's stale name, was wrong.
 The judge found the third in 2 of 120 runs: a directory with made-up attributes was put back as if it had been read.
 
+A directory whose path has gone to one that cannot be listed is not put back for its own sake: the new one has inherited its entries.
+
 **Costs.** A night with such an error makes one call for each object that it has dropped. Nothing tells where a file is, so one that has left the source, or has gone to an excluded place, also stays until no listing fails.
 A run that has to close at once cannot ask, and keeps only what the night before kept.
 

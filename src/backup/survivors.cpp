@@ -33,6 +33,7 @@ class Inquiry {
 
   std::vector<Link> droppedWay(NameRow row, Place place);
   bool isLetIn(const std::vector<Link>& way);
+  bool hasHeir(const Place& place);
   bool wasHidden(ObjectId id);
   bool liesOutside(ObjectId directory);
   bool mayBeInside(ObjectId id);
@@ -69,6 +70,12 @@ bool Inquiry::isLetIn(const std::vector<Link>& way) {
     rules = walk_.filter.rules().descend(rules, place.name);
   }
   return true;
+}
+
+// A directory that cannot be listed has inherited what its path had (backup/last_entries.h).
+bool Inquiry::hasHeir(const Place& place) {
+  const std::optional<NameRow> holder = walk_.catalog.name(place);
+  return holder && holder->type == FileType::kDirectory && !walk_.catalog.fullyListed(holder->id);
 }
 
 // Whether the last snapshot listed it so, or a dropped directory above it.
@@ -139,7 +146,7 @@ void Inquiry::keepIfInside(ObjectId id, Step& step) {
   if (!(directory ? directoryMayBeInside(id) : mayBeInside(id))) return;
   for (Place& place : walk_.base().places(id, SIZE_MAX)) {
     const std::vector<Link> way = droppedWay({id, type}, std::move(place));
-    if (way.empty() || !isLetIn(way)) continue;
+    if (way.empty() || !isLetIn(way) || (directory && hasHeir(way.back().place))) continue;
     // The directories stay even if they are deleted, since they say who may read it.
     for (const Link& link : way) {
       if (link.row.type == FileType::kDirectory && !put_back_.insert(link.row.id).second) break;

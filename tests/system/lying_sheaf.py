@@ -65,6 +65,7 @@ def double_stand_in(rows: list[Row]) -> None:
 
 LIES = {
     "lose_file": lose_file,
+    "pending": lose_file,
     "lose_all": lose_all,
     "lose_link": lose_link,
     "double_object": double_object,

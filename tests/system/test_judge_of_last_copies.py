@@ -44,7 +44,7 @@ def site(sheaf, simfs_up, tmp_path):
 
 
 @pytest.mark.parametrize("file", ["moved", "moved/file"])
-def test_what_was_kept_at_a_place_that_it_had_left_may_go_once_that_can_be_read(site, file):
+def test_what_was_kept_at_a_place_that_it_had_left_stays_until_its_new_one_can_be_read(site, file):
     with site.changing() as root:
         write(root / "from" / file, b"x")
         (root / "to").mkdir()
@@ -54,8 +54,8 @@ def test_what_was_kept_at_a_place_that_it_had_left_may_go_once_that_can_be_read(
     for _ in range(2):
         assert f"from/{file}" in site.night(directories=["from", "to"])
     assert site.caught("lose_file") == {"lost"}
-    assert site.night(directories=["to"]) == {"from", "to"}
-    # A night that had only run out of time would owe it its last place.
+    assert site.night(directories=["to"]) == {"from", "from/moved", f"from/{file}", "to"}
+    # The judge demands that of a night that has only run out of time.
     assert "lost" in site.caught("pending")
     assert f"to/{file}" in site.night()
 

@@ -87,9 +87,11 @@ def test_a_subvolume_that_the_first_view_leaves_out(repo, owned):
     fill(home / "nested/below")
     repo.backup(home, "--cross-mounts", *FEW)
     before = repo.paths()
-    for _ in range(3):
+    for text in (b"monday", b"tuesday", b"wednesday"):
+        write(home / "nested/below/f0", text)
         repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
-        assert (repo.paths(), listed(repo)) == (before, {b"nested"})
+        assert (repo.paths(), listed(repo)) == (before, set())
+        assert repo("dump", "latest", "nested/below/f0").out == text
     repo("check", "--read-data")
     repo.backup(home, "--cross-mounts", "--accept-new-filesystem", *FEW)
     assert_restores_as(repo, home)

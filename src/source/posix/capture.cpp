@@ -34,7 +34,7 @@ bool hasOtherMount(const Tree& tree, const Found& found, ObjectId known) {
   if (!tree.crossesMounts() || !known) return false;
   const uint32_t last = isForeign(known) ? volumeOf(known) : Volume::kOwn;
   if (last == found.trail.volume) return false;
-  if (!isTop(found.status)) return isForeign(known);
+  if (!isTop(found.status)) return isForeign(known) && !Tree::isOfLiveSubvolume(known);
   // Up to release 0.3.0 a mount was numbered by its path.
   return last != foreignVolume(found.trail.path);
 }

@@ -345,6 +345,10 @@ const Parts* Tree::partsOf(Found& found, bool by_name) const {
   return parts->traits().handles == Traits::kBtrfs && found.status.stx_ino == kBtrfsStubInode ? nullptr : parts;
 }
 
+bool Tree::isOfLiveSubvolume(ObjectId id) {
+  return isForeign(id) && volumeOf(id) << 1 == volumeOf({kLiveSubvolumes}) << 1;
+}
+
 void Tree::makeReadable(Found& found) {
   if (!found.node.pathOnly()) return;
   Node node = openQuietly(O_RDONLY, [&](int flags) { return found.node.reopen(flags); });
