@@ -10,6 +10,8 @@ Where only a record that is over three days older than `latest` speaks for the o
 
 At first a record of any age did. `test_a_quota_holds_up…` showed that this refused a plain resumption after one nightly backup.
 
+And at first the receipts of an aborted restore were simply void. A tester of that fix lost a user's edit in a handed-over path, after one night. With `--overwrite` that command is refused too.
+
 **Cost.** Such a restore needs an id. Each restore by `latest` or a date asks whether there are several sources.
 
 **Left.** A restore in order that was never aborted, or only by 0.3.0, still goes on with its snapshot, and says so. That is how it outlasts a lost scratch.

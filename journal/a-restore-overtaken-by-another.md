@@ -4,11 +4,10 @@
 
 **Cause.** Checkpoints vouch for files that are done, and a resumed run looks only for their names.
 
-**Fix** (`cli/restore_scratch.cpp`). A restore that may replace files notes that in the scratch, for each open restore of another snapshot whose target overlaps. The command that resumes such a run starts it anew.
-Aborting it at once would end one that is at work on other paths.
+**Fix.** The resumed run mends the files in [its second pass](a-restore-that-stood-still.md), and reports the times of new directories that the other has finished as `inexact`.
 
-**Cost.** One file that is fetched from another snapshot with `--overwrite` costs a stopped restore a second pass.
+**What was undone.** At first the other restore left a note in the scratch, and the stopped one started anew. A tester of that fix fetched one unrelated file. The new run took the mounts as they then were, and so wrote beneath one that was missing.
 
-**Left.** A restore with another scratch leaves no note. The resumed run then mends the files in [its second pass](a-restore-that-stood-still.md), and reports the times of new directories that the other has finished as `inexact`. A run that is at work, or that `join` finishes, sees neither.
+**Left.** A run that is at work, that `join` finishes, or that has neither `--overwrite if-changed` nor `always` makes no second pass for this.
 
-**Test.** `test_a_stopped_restore_starts_anew_after_that_of_another_snapshot` failed before.
+**Test.** `test_a_stopped_restore_mends_what_that_of_another_snapshot_has_replaced` failed before.

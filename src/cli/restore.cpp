@@ -239,14 +239,15 @@ std::optional<SnapshotInfo> beingRestored(Repository& repository, const RestoreP
 
 // By its run, or on another machine by its hold. One that was given up has neither.
 bool isAnotherOpenAt(Repository& repository, const std::string& target, const EarlierRun& earlier) {
-  std::vector<std::string> targets;
-  std::ranges::transform(earlier.others, std::back_inserter(targets), &OpenRestore::target);
+  std::vector<std::string> targets = earlier.others;
   for (const Listed& listed : readListing(repository)) {
     for (const Hold& hold : readHolds(repository, listed)) {
       if (hold.reason.starts_with(kHoldReason)) targets.push_back(hold.reason.substr(kHoldReason.size()));
     }
   }
-  return std::ranges::any_of(targets, [&](const std::string& other) { return targetsOverlap(target, other); });
+  return std::ranges::any_of(targets, [own = normalPath(target)](const std::string& other) {
+    return pathWithin(own, normalPath(other)) || pathWithin(normalPath(other), own);
+  });
 }
 
 void findInSnapshot(Session& session, const RestoreOptions& options, Request& request) {
@@ -325,7 +326,7 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   const SnapshotInfo asked = parameters.snapshot;
   parameters.record =
       run.parameters ? run.parameters->record : recordInTarget(target, parameters).value_or(parameters.record);
-  const bool resumes_run = run.open && run.overtaken.empty() && !options.dry_run;
+  const bool resumes_run = run.open && !options.dry_run;
   if (!resumes_run && !run.aborted && !parameters.record.snapshot.empty()) {
     tolerate(Fault::kNotFound, [&] {
       const SnapshotInfo begun = repository.findSnapshot(parameters.record.snapshot);
@@ -337,8 +338,11 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   if (!run.open && looksForgotten(repository, parameters, asked) && parameters.overwrite != Overwrite::kNever) {
     fail(Fault::kUsage,
          "this restore was once begun with snapshot {}, and would now mean {}. With --overwrite, give the id that is "
-         "meant. Deleting the target's .sheaf-* directory forgets the first",
-         parameters.snapshot.id, asked.id);
+         "meant. {}",
+         parameters.snapshot.id, asked.id,
+         parameters.first_wave > 0
+             ? "That is a new restore, which also overwrites the paths that were handed over, unless you --exclude them"
+             : "Deleting the target's .sheaf-* directory forgets the first");
   }
   if (!resumes_run)
     warn(fmt::format("going on with snapshot {}, which this restore began with", parameters.snapshot.id));
@@ -407,10 +411,6 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   if (parameters.record.holder.empty()) parameters.record.holder = repository.sealer().digest(place).substr(0, 8);
   parameters.holder = name + '.' + toHex(parameters.record.holder);
   ScratchRun scratch(session, options.runner, request.small);
-  if (const std::string& stale = request.earlier.overtaken;
-      !stale.empty() && abortRun(scratch.workspace(), name, stale)) {
-    warn("another snapshot has been restored to this target meanwhile, so this restore starts anew");
-  }
   struct AllHandedOver {};
   const auto prepare = [&](NewRun& run) {
     if (parameters.first_wave > parameters.wishes.order.size()) throw AllHandedOver();
@@ -439,7 +439,6 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   }
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
-  overtake(session, options.runner, parameters, request.earlier.others);
   if (!request.small)
     holdForRun(repository, parameters.snapshot, parameters.holder,
                std::string(kHoldReason) + parameters.target.location);

@@ -7,7 +7,6 @@
 #include "base/location.h"
 #include "base/retry.h"
 #include "cli/output.h"
-#include "engine/records.h"
 #include "repository/run_folders.h"
 #include "runner/own_directories.h"
 #include "runner/runner.h"
@@ -21,8 +20,6 @@ std::string defaultScratchIfAny(Session& session) {
   tolerate(Fault::kUsage, [&] { scratch = defaultScratch(session); });
   return scratch;
 }
-
-std::string overtakenKey(const std::string& name) { return "overtaken/" + name; }
 
 }  // namespace
 
@@ -38,8 +35,7 @@ EarlierRun findEarlierRun(Session& session, const RunnerOptions& options, const 
   for (const Run& other : listRuns(runner.workspace())) {
     if (other.kind != kRestoreKind || other.name == name || !other.live() || other.revision != kRunRevision) continue;
     tolerate(Fault::kNotFound, [&] {
-      const auto its = decode<RestoreParameters>(loadParameters(runner.workspace(), other));
-      earlier.others.push_back({other.name, other.id, its.target.location, its.snapshot.id});
+      earlier.others.push_back(decode<RestoreParameters>(loadParameters(runner.workspace(), other)).target.location);
     });
   }
   if (earlier.open && run->revision == kRunRevision) {
@@ -47,27 +43,8 @@ EarlierRun findEarlierRun(Session& session, const RunnerOptions& options, const 
     tolerate(Fault::kNotFound, [&] {
       earlier.parameters = decode<RestoreParameters>(withParameters(runner.workspace(), *run).parameters);
     });
-    std::string overtaken = run->id;
-    tolerate(Fault::kDamaged,
-             [&] { overtaken = readRecord<std::string>(runner.workspace(), overtakenKey(name)).record; });
-    if (overtaken == run->id) earlier.overtaken = overtaken;
   }
   return earlier;
-}
-
-bool targetsOverlap(const std::string& one, const std::string& other) {
-  return pathWithin(normalPath(one), normalPath(other)) || pathWithin(normalPath(other), normalPath(one));
-}
-
-void overtake(Session& session, const RunnerOptions& options, const RestoreParameters& parameters,
-              const std::vector<OpenRestore>& others) {
-  if (parameters.overwrite == Overwrite::kNever) return;
-  for (const OpenRestore& other : others) {
-    if (other.snapshot == parameters.snapshot.id || !targetsOverlap(other.target, parameters.target.location)) continue;
-    RunnerOptions writing = options;
-    if (writing.scratch.empty()) writing.scratch = defaultScratch(session);
-    writeRecord(Runner(session, writing).workspace(), overtakenKey(other.name), other.run);
-  }
 }
 
 std::vector<Bytes> sparedPaths(Session& session, const RunnerOptions& options, const std::string& target) {

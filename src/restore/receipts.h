@@ -20,7 +20,7 @@ struct Receipt {
   uint64_t series = 0;  // a restore that begins again at its first path begins a higher one, which voids the others
   Bytes filesystem;     // see Target::filesystem()
   bool ends_series = false;  // a command has told that the restore has ended, so the same command is a new restore
-  bool given_up = false;     // by `abort`, so the series binds no command that asks for another snapshot
+  bool given_up = false;     // by `abort`, so no command that asks for another snapshot goes on with the series
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

@@ -61,8 +61,10 @@ def test_the_receipts_of_an_aborted_restore_bind_no_later_snapshot(repo, tmp_pat
     repo("abort", *scratch)
     for leftover in (scratch[1], *out.glob(".sheaf-*")):
         shutil.rmtree(leftover)
-    save_day(repo, tree, "june")
-    repo(*command)
+    june = save_day(repo, tree, "june")
+    work = write(out / "urgent/0", b"a week's work")
+    assert june in repo(*command, code=2).stderr and work.read_bytes() == b"a week's work"
+    repo("restore", june, *command[2:])
     assert texts(out) == {"june"}
 
 
@@ -80,14 +82,13 @@ def test_an_attempt_without_a_run_overwrites_nothing_with_an_older_snapshot(repo
     assert january in said and june in said and texts(tree) == {"june"}
 
 
-@pytest.mark.parametrize("scratches", [1, 2])
-def test_a_stopped_restore_starts_anew_after_that_of_another_snapshot(repo, tmp_path, scratch, scratches):
+def test_a_stopped_restore_mends_what_that_of_another_snapshot_has_replaced(repo, tmp_path):
     tree, out = tmp_path / "tree", tmp_path / "out"
     monday, tuesday = (save_day(repo, tree, day) for day in ("monday", "tuesday"))
     stop_after(repo, 2, "restore", tuesday, out, *REPLACING)
-    repo("restore", monday, out, *REPLACING, *(scratch if scratches == 2 else ()))
-    # With no note in its scratch it goes on, and leaves the times of the directories that the other has finished.
-    repo("restore", tuesday, out, *REPLACING, "--max-rate", 0, code=0 if scratches == 1 else 3)
+    repo("restore", monday, out, *REPLACING)
+    # It reports the times of the directories that the other has finished.
+    repo("restore", tuesday, out, *REPLACING, "--max-rate", 0, code=3)
     assert texts(out) == {"tuesday"}
 
 
