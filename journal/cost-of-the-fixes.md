@@ -1,5 +1,53 @@
 # What the fixes since 0.3.0 cost the main job
 
+The newest comparison comes first. Its host was busy, so the headline figures and the costs to quote remain those of [3883f87](#the-comparison-with-3883f87) and [25c938b](#the-comparison-with-25c938b).
+
+## The comparison with 281acfa, on a busy host
+
+Release 0.3.0 (36bb3a4) against 281acfa. Both were built with `./dev build`, and ran in turn, 0.3.0 first, three times each with no warm-up, on a virtual machine of 32 AMD EPYC cores that ran nothing else but shared its host. No run was left out.
+
+**It settles no time and no rate.** The cores waited 45 to 1,599 s a run for the host's, against 9.4 s at most with 25c938b. The rate of 0.3.0 itself on tiny files varied threefold, and the ranges of the two builds overlap in every row.
+The waiting fell from each run to the next until the last, which probably favours 281acfa in the first two pairs and 0.3.0 in the third; it is known only for whole runs. So a ratio below an earlier one shows no gain, and a new cost could be hidden.
+In each pair, both restores took longer with the fixes (4 to 23% to simfs, 1 to 8% for `/usr/share`), and the sequence took 5 to 9% more CPU.
+
+| Seconds | 0.3.0 | 281acfa |
+|---|---|---|
+| The whole run | 165 (cut off), 123, 102 | 146, 115, 111 |
+| The cores' waiting for the host's, summed | 1599, 551, 45 | 1078, 273, 317 |
+
+**Method.** The sequence and then the three benchmarks, as [with 3883f87](#the-comparison-with-3883f87). The script was written anew from that description. Each timed command had `--json`, and `/usr/share` (67,719 names and 950 MiB again) had a repository of its own.
+
+The first run of 0.3.0 reached the limit of 165 s set for a run while in `full`, which therefore has only two runs of 0.3.0, and no ratio.
+Every other timed command exited 0, every backup and restore that was reported was `complete` by Sheaf's own audit, and `diff -r --no-dereference` found each copy of `/usr/share` equal. The results on simfs were not judged here.
+
+| Seconds | 0.3.0 | 281acfa | Ratio of the medians |
+|---|---|---|---|
+| simfs, full | 4.768, 4.112, 3.829 | 4.473, 3.921, 3.725 | 0.95 |
+| simfs, night from the log | 1.305, 1.351, 0.951 | 1.359, 1.027, 0.910 | 0.79 |
+| simfs, rescan | 2.775, 2.650, 2.099 | 2.687, 2.268, 2.038 | 0.86 |
+| simfs, restore | 8.931, 7.805, 6.747 | 11.016, 8.082, 7.371 | 1.04 |
+| `/usr/share`, full | 2.236, 2.145, 1.766 | 2.134, 2.017, 1.613 | 0.94 |
+| `/usr/share`, second night | 0.899, 0.766, 0.637 | 0.878, 0.770, 0.723 | 1.01 |
+| `/usr/share`, restore | 3.220, 2.905, 2.306 | 3.332, 2.937, 2.484 | 1.01 |
+| CPU of the whole sequence, with simfs's servers and the set-up, from `/proc/stat` | 160.9, 153.5, 135.3 | 176.0, 160.9, 146.0 | 1.05 |
+
+| Benchmark | Figure | 0.3.0 | 281acfa | Ratio of the medians |
+|---|---|---|---|---|
+| `rate_tiny --scale 0.85` | Million files a second | 0.418, 0.811, 1.236 | 0.552, 0.955, 0.858 | 1.06 |
+| | CPU s a GB | 174, 136, 117 | 161, 131, 136 | 1.00 |
+| `rate_real --scale 0.6` | GB/s | 1.17, 3.33, 4.35 | 1.89, 3.77, 3.65 | 1.10 |
+| | CPU s a GB | 6.84, 3.63, 3.50 | 5.32, 3.53, 3.57 | 0.98 |
+| `full --scale 0.5` | The full run, s | none, 13.4, 10.6 | 16.8, 11.4, 11.7 | |
+| | A night with no change, s | none, 0.603, 0.452 | 0.522, 0.540, 0.469 | |
+| | A night with 1% changed, s | none, 1.84, 1.45 | 1.94, 1.47, 1.60 | |
+| | A night with the group of 5% changed, s | none, 1.81, 1.43 | 1.94, 1.59, 1.49 | |
+| | A rescan, s | none, 9.28, 7.64 | 10.3, 8.19, 8.66 | |
+| | Catalog, bytes an entry | none, 33.7, 33.7 | 33.7, 33.8, 33.7 | |
+
+**Not measured:** 281acfa on a quiet host, commits after it, and the kinds of work listed as not measured with 3883f87.
+
+## The comparison with 3883f87
+
 Release 0.3.0 (36bb3a4) against 3883f87. Both were built with `./dev build`, and ran in turn, three times each with no warm-up, on an idle virtual machine of 32 AMD EPYC cores that shared its host. No run was left out.
 
 Restores take 17 to 18% longer, a night from the log 7 to 8% longer, and a full run of 17 million tiny files has a rate 7% lower. In each of these, every run with the fixes was slower than every run of 0.3.0.
@@ -25,7 +73,7 @@ Every command exited 0, and `diff -r --no-dereference` found each copy of `/usr/
 
 The likely causes for restores are the [sync before names are given](restore-and-lost-writes.md) and the [mark on each directory](restore-among-live-files.md). No cause was timed apart, for restores or for backups.
 
-**The headline figures.** After that sequence, each run went on with three benchmarks of [Performance](../docs/performance.md), once each, as `bench/run.py NAME --scale S --no-judge`. Every backup was `complete` by Sheaf's own audit.
+**The headline figures**, as last measured on a quiet host. After that sequence, each run went on with three benchmarks of [Performance](../docs/performance.md), once each, as `bench/run.py NAME --scale S --no-judge`. Every backup was `complete` by Sheaf's own audit.
 
 | Benchmark | Figure | 0.3.0 | 3883f87 | Ratio of the medians |
 |---|---|---|---|---|
@@ -43,7 +91,7 @@ The first `rate_real` of each build was its slowest, and took the most CPU. Its 
 
 **Not measured:** S3, a disk with slow flushes, files young enough to be read twice, a source that changes during the run, the first nights on a repository that 0.3.0 wrote, restores of large files, the other benchmarks, and commits after 3883f87.
 
-## The earlier comparison
+## The comparison with 5be8783
 
 The same sequence, on another such machine, with 0.3.0 against 5be8783, which has fewer of the fixes. Median (range) of three runs.
 
@@ -86,4 +134,4 @@ The runs spread more than those with 3883f87. The first of 0.3.0 was its fastest
 
 25c938b and 3883f87 did not take turns on one machine, so only their ratios to 0.3.0 can be compared.
 
-**Not measured:** `rate_tiny`, `rate_real` and `full`. The headline figures are still those of 3883f87. Nor was anything else measured that is listed as not measured above, but for the commits up to 25c938b.
+**Not measured:** `rate_tiny`, `rate_real` and `full`. Those ran with 3883f87, which gives the headline figures, and on a busy host with 281acfa. Nor was anything else measured that is listed as not measured above, but for the commits up to 25c938b.
