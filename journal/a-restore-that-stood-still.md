@@ -17,6 +17,7 @@ each day would never end. Refusing the second case would break the promise that 
 - What is rewritten behind the second pass goes unseen, as it does behind a run that never stops. Each further pass would have the same gap.
 - A run that only `join` resumes gets neither sign, nor does one whose user cannot write to TARGET. Without those two rules there is no second pass.
 - A large file that was judged before the stop may be replaced after it without another look. Directories get their saved attributes in any case.
+- After `abort`, the same restore in order of the same snapshot skips the paths that were handed over, and exits 0.
 - The dry run shows as `replace` what the command would keep.
 
-**Tests.** `test_restore_after_a_stop.py`. It also shows that a dry run no longer lists paths that are handed over.
+**Tests.** `test_restore_after_a_stop.py`. It also shows that a dry run no longer lists paths that are handed over. `test_restore_known_issues.py` has expected failures for `join` and `abort`.

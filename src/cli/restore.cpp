@@ -350,6 +350,12 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   return handed_over;
 }
 
+void warnIfLacking(const SnapshotInfo& snapshot) {
+  if (snapshot.verdict == Verdict::kComplete) return;
+  warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks", verdictName(snapshot.verdict),
+                   snapshot.id));
+}
+
 Exit showPlan(Session& session, const RestoreOptions& options, Request& request) {
   RestoreParameters& parameters = request.parameters;
   std::unique_ptr<Target> target;
@@ -365,6 +371,7 @@ Exit showPlan(Session& session, const RestoreOptions& options, Request& request)
   previewRestore(session.repository(), open.reader, parameters, target.get(), std::move(paths),
                  [&](const PlannedAction& action) { printer.print(action); });
   printer.finish();
+  warnIfLacking(parameters.snapshot);
   return Exit::kComplete;
 }
 
@@ -467,10 +474,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   } else {
     warn(report.failure + "; the same command resumes the restore");
   }
-  if (parameters.snapshot.verdict != Verdict::kComplete) {
-    warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks",
-                     verdictName(parameters.snapshot.verdict), parameters.snapshot.id));
-  }
+  warnIfLacking(parameters.snapshot);
   return concludeRestore(session, *target, parameters,
                          {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
 }

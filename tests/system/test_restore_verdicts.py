@@ -82,3 +82,11 @@ def test_a_default_acl_that_shuts_the_owner_out_costs_no_xattr(repo, tmp_path):
     file.unlink()
     repo("restore", "latest", tmp_path / "tree")
     assert os.getxattr(file, "user.sum") == b"abc"
+
+
+@needs_root
+def test_a_dry_run_says_that_the_snapshot_is_partial(repo, tmp_path):
+    write(tmp_path / "tree/open", b"x")
+    write(tmp_path / "tree/closed", b"x").chmod(0)
+    repo.start("backup", tmp_path / "tree", prefix=["setpriv", "--bounding-set=-dac_override,-dac_read_search"]).wait(3)
+    assert "the snapshot is partial" in repo("restore", "latest", tmp_path / "out", "--dry-run").stderr
