@@ -7,7 +7,7 @@
 **Fix** (`runner/backup_view.cpp`). The ledger's record of views keeps the last one's instance and time. A view with the same instance gets that time, with a warning. So the age of the last complete snapshot grows, as it does on btrfs.
 
 **Lists.** A tester of that fix found that two nights on the old view used up a list's hints, on btrfs too, so that later `complete` nights lacked a new file. Now a night whose view is no newer than the last one's,
-and that has hints left from it, makes the next a rescan (`backup/list/following.cpp`; `test_a_list_is_not_used_up_on_a_view_that_is_printed_again`).
+and that has hints left from it, [hands them on](late-hints-and-the-same-view.md) (`backup/list/following.cpp`; `test_a_list_is_not_used_up_on_a_view_that_is_printed_again`).
 
 **What lost.** To refuse it: a site may point several runs at one snapshot of its filer, and a filer that uses a handle again would never be backed up.
 

@@ -1,5 +1,7 @@
 // Lists of changes at a site whose nights are shorter than a rescan.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/lister.h"
 #include "backup/night.h"
 
@@ -68,6 +70,46 @@ TEST(ShortListNights, YoungFilesWaitForTheEndOfALongRescan) {
     for (const ObjectId directory : beginLongRescan(site)) filesystem.write(filesystem.at({directory, "0"}));
     endLongRescan(site);
     expectExact(site, follow(site, ""));
+  });
+}
+
+// The source's views are of the time `made`.
+void dateViews(MemorySite& site, const Time& made) {
+  site.make_source = [make = site.make_source, &made](MemoryFilesystem& filesystem) {
+    std::unique_ptr<Source> view = make(filesystem);
+    const_cast<SourceInfo&>(view->info()).made = made;
+    return view;
+  };
+}
+
+TEST(ShortListNights, AListWaitsForANewerViewAlsoInALongRescan) {
+  onSite(1, kOneCallAtATime, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const std::vector<ObjectId> directories = beginLongRescan(site);
+    Time made = wallClock();
+    dateViews(site, made);
+    shortNight(site, "look a/0\n");
+    endLongRescan(site);
+    for (int night = 0; night < 2; ++night) expectExact(site, shortNight(site, ""));
+    filesystem.write(filesystem.at({directories[0], "0"}));
+    made = wallClock();
+    expectExact(site, shortNight(site, ""));
+  });
+}
+
+// A known issue.
+TEST(ShortListNights, AListWaitsForAViewThatIsNewerThanItsEnd) {
+  onSite(1, kOneCallAtATime, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mountViews(site);
+    Time made = wallClock();
+    dateViews(site, made);
+    follow(site, "");
+    shortNight(site, "look born\n");
+    ++made.seconds;
+    shortNight(site, "");
+    filesystem.make({kRoot, "born"}, FileType::kRegular);
+    made = wallClock();
+    const bool saved = storedTree(site, shortNight(site, "")).contains("./born");
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
   });
 }
 

@@ -232,8 +232,8 @@ bool isWorthAnotherLook(const BackupState& state, Duration left) {
   const Look& look = state.closing.look;
   if (state.closing.blind) return true;
   if (!state.closing.goes_on || state.result.pending > 0) return false;
-  // The next list leads on from here. A second run on the same view would use up the hints that are for the next view.
-  if (state.list.followed || state.list.of_view) return false;
+  // The next list leads on from here. A second run on a view of no known age would use up the hints for the next view.
+  if (state.list.followed || (state.list.of_view && !state.closing.source.made)) return false;
   // The passes can take as long as the walk.
   return state.result.verdict != Verdict::kComplete || look.found_changes ||
          std::chrono::milliseconds(2 * look.spent_ms) < left;

@@ -31,13 +31,16 @@ bool readsView(const Planner& run) {
   return !run.context.parameters.view.path.empty() || run.context.source.info().trust.frozen();
 }
 
-// Whether the view is too old for the hints that the last snapshot has left, so that following them gains nothing.
-bool wastesLateHints(const Planner& run) {
+bool viewIsNoNewerThan(const Planner& run, const std::optional<Time>& time) {
   const std::optional<Time>& made = run.state.closing.source.made;
-  if (!made || !run.state.base || !run.state.base->contents_time || *made > *run.state.base->contents_time)
-    return false;
-  const Snapshot& base = run.context.base(run.state);
-  return base.facts.late_token || hasRows(base.tables, kLateHintsTable);
+  return made && time && *made <= *time;
+}
+
+// Whether the view is still the one that is older than the first token.
+bool inheritsLateToken(const Planner& run) {
+  const std::optional<SnapshotInfo>& base = run.state.base;
+  return base && base->mode != BackupMode::kList && run.context.base(run.state).facts.late_token &&
+         viewIsNoNewerThan(run, base->contents_time);
 }
 
 // The hints below such a directory have been used up.
@@ -264,6 +267,11 @@ void keepLateHints(Planner& run) {
   if (!run.context.parameters.changes || !readsView(run)) return;
   run.state.list.of_view = true;
   tolerate(Fault::kDamaged, [&] { run.stage.tables[kLateHintsTable] = adoptHints(run); });
+  const std::optional<SnapshotInfo>& base = run.state.base;
+  if (!base || !viewIsNoNewerThan(run, base->newest_time ? base->newest_time : base->contents_time)) return;
+  // If tonight's are lost, the empty table must show that.
+  if (run.has(kLateHintsTable) || run.context.parameters.changes->hints.empty())
+    addTables(run.stage.tables, {{kLateHintsTable, tableOf(run.context.base(run.state).tables, kLateHintsTable)}});
 }
 
 void describeList(const Planner& run, Snapshot& snapshot) {
@@ -274,7 +282,7 @@ void describeList(const Planner& run, Snapshot& snapshot) {
   if (!parameters.changes || (behind && run.state.closing.goes_on && parameters.view.path.empty())) return;
   facts.list_token = parameters.changes->next;
   const bool lost_hints = readsView(run) && !parameters.changes->hints.empty() && !run.has(kLateHintsTable);
-  facts.late_token = lost_hints || behind || wastesLateHints(run) ||
+  facts.late_token = lost_hints || behind || inheritsLateToken(run) ||
                      (!parameters.view.path.empty() && parameters.changes->from.empty());
 }
 
@@ -282,7 +290,9 @@ void planCarriedHints(Planner& run) {
   const Tables& base = run.context.base(run.state).tables;
   Tables& tables = run.stage.tables;
   tables[kHintsTable] = run.has(kLateHintsTable) ? tables[kLateHintsTable] : adoptHints(run);
-  addTables(tables, {{kHintsTable, tableOf(base, kLateHintsTable)}});
+  for (const Segment& segment : tableOf(base, kLateHintsTable)) {
+    if (std::ranges::count(tables[kHintsTable], segment) == 0) tables[kHintsTable].push_back(segment);
+  }
   if (run.state.list.in_look) {
     // The rest can come again each night, and leave the look no time. So it waits for the night after that.
     addTables(tables, {{kRevisitTable, tableOf(base, kRevisitTable)}});

@@ -18,7 +18,8 @@ std::optional<std::string> flawOfList(Planner& run);
 Table adoptHints(Planner& run);
 
 // A list for a view may end later than the view was made, and then names changes that only the next view holds. So the
-// next run follows it once more. If it covers no time at all, as a first one, that run is a rescan.
+// next runs follow it again, until one has had a newer view. If it covers no time at all, as a first one, that run is a
+// rescan.
 void keepLateHints(Planner& run);
 // Once the snapshot says what is pending.
 void describeList(const Planner& run, Snapshot& snapshot);
