@@ -10,7 +10,8 @@ To read it live in any case lost: the run would no longer be `frozen`, and would
 **A tester of that fix** found a regression and a gap. Earlier views inside the source made each night `partial`, or were stored as files; read-only snapshots of the source are now left out.
 And a subvolume that the backup could not open was not counted. The tests are `test_views_that_lie_in_the_source_are_no_part_of_it` and `test_a_subvolume_that_the_view_lacks_counts_also_if_it_cannot_be_opened`.
 
-**Cost.** A site with nested subvolumes, such as snapper's `.snapshots`, is `partial` until it excludes or crosses them.
+**Cost.** A site with nested subvolumes, such as snapper's `.snapshots`, is `partial` until it excludes or crosses them. Folders that only lead to views do not count.
+To pass over all that lies beside a view, as snapper's `info.xml` does, lost: a user's files may lie there too.
 
 **The links.** What a view shows in a mount's place was known by its inode, so the other links of a covered file passed for mount points. A file with several links must now also have the mount's path.
 

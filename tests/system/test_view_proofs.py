@@ -256,6 +256,16 @@ def test_views_that_lie_in_the_source_are_no_part_of_it(repo, home, make):
         assert repo.backup(home, "--make-view", f"echo {view}", *options, *FEW)["files"] == 3
 
 
+def test_a_folder_that_holds_a_view_counts_only_if_it_has_a_file_too(repo, home):
+    run("btrfs", "subvolume", "create", home / ".snapshots")
+    (home / ".snapshots/1").mkdir()
+    command = (home, "--make-view", f"echo {snapshot(home, home / '.snapshots/1/snapshot', '-r')}", *FEW)
+    repo.backup(*command)
+    write(home / ".snapshots/1/info.xml")
+    repo.backup(*command, code=3)
+    repo.backup(*command, "--exclude", "/.snapshots")
+
+
 def test_a_subvolume_that_the_view_lacks_counts_also_if_it_cannot_be_opened(repo, home):
     run("btrfs", "subvolume", "create", home / "private")
     os.chown(fill(home / "private"), NOBODY, NOBODY)

@@ -112,7 +112,11 @@ bool mayHaveOwnEntries(const Node& live, const Bytes& path, const View& view) {
   bool found = false;
   const Outcome outcome = Dispatcher::guarded([&] {
     listAll(checked(live.openBeneath(path, O_PATH)), [&](const DirectoryEntry& entry) {
-      found = !std::ranges::binary_search(view.snapshots, joinPath(path, entry.name));
+      const Bytes child = joinPath(path, entry.name);
+      if (std::ranges::binary_search(view.snapshots, child)) return true;
+      const auto below = std::ranges::lower_bound(view.snapshots, child + '/');
+      const bool holds_view = below != view.snapshots.end() && below->starts_with(child + '/');
+      found = !holds_view || mayHaveOwnEntries(live, child, view);
       return !found;
     });
   });
