@@ -1,6 +1,44 @@
 # What the fixes since 0.3.0 cost the main job
 
-The newest comparison comes first. Its host was busy, so the headline figures and the costs to quote remain those of [3883f87](#the-comparison-with-3883f87) and [25c938b](#the-comparison-with-25c938b).
+The newest comparison comes first, and gives the headline figures. It has no restores, so the costs to quote for those remain the ones of [3883f87](#the-comparison-with-3883f87) and [25c938b](#the-comparison-with-25c938b).
+
+## The comparison with d282285
+
+Release 0.3.0 (36bb3a4) against d282285. Both were built with `./dev build`, and ran in turn, 0.3.0 first, three times each with no warm-up, on a virtual machine of 32 AMD EPYC cores that ran nothing else but shared its host. No run was left out.
+
+By the medians, a full run of 17 million tiny files has a rate 6% lower and takes 8% more CPU, much as with 3883f87. But the first run of 0.3.0 had the lowest rate of all six.
+The ranges of the two builds overlap or touch in every row of the benchmarks, so these three runs alone settle no difference.
+
+The host was nearly quiet: the cores waited 7 to 22 s a run for the host's, which is 0.4 to 1.2% of their time, against 45 to 1,599 s with 281acfa and 9.4 s at most with 25c938b.
+Every run of d282285 waited longer than every run of 0.3.0, which may count slightly against it; the waiting is known only for whole runs.
+
+| Seconds | 0.3.0 | d282285 |
+|---|---|---|
+| The whole run | 61.1, 57.9, 58.0 | 59.6, 59.0, 58.9 |
+| Its CPU, as the host measured it | 890.5, 835.5, 857.6 | 897.2, 867.9, 856.4 |
+| The cores' waiting for the host's, summed | 11.33, 9.57, 7.35 | 11.92, 16.44, 21.77 |
+
+**Method.** Only the three benchmarks, once each in a run, as `bench/run.py NAME --scale S --no-judge`, without the sequence that came before them [with 3883f87](#the-comparison-with-3883f87).
+Every run exited 0 and reported all three. The results had only Sheaf's own audit.
+
+| Benchmark | Figure | 0.3.0 | d282285 | Ratio of the medians |
+|---|---|---|---|---|
+| `rate_tiny --scale 0.85` | Million files a second | 1.242, 1.373, 1.371 | 1.289, 1.284, 1.275 | 0.94 |
+| | CPU s a GB | 116, 107, 112 | 122, 121, 116 | 1.08 |
+| `rate_real --scale 0.6` | GB/s | 3.76, 4.98, 4.75 | 3.72, 4.72, 4.77 | 0.99 |
+| | CPU s a GB | 5.46, 3.33, 3.38 | 4.77, 3.33, 3.49 | 1.03 |
+| `full --scale 0.5` | The full run, s | 10.2, 10.2, 10.1 | 10.1, 10.3, 10.1 | 0.99 |
+| | Its walk, s | 8.79, 8.72, 8.69 | 8.63, 8.74, 8.53 | 0.99 |
+| | The rest of it, s | 1.38, 1.50, 1.44 | 1.47, 1.60, 1.57 | 1.09 |
+| | A night with no change, s | 0.446, 0.534, 0.452 | 0.523, 0.432, 0.438 | 0.97 |
+| | A night with 1% changed, s | 1.22, 1.28, 1.28 | 1.27, 1.37, 1.30 | 1.02 |
+| | A night with the group of 5% changed, s | 1.20, 1.40, 1.51 | 1.27, 1.28, 1.32 | 0.91 |
+| | A rescan, s | 6.97, 7.36, 7.29 | 7.14, 7.06, 6.91 | 0.97 |
+| | Catalog, bytes an entry | 33.7, 33.7, 33.7 | 33.7, 33.7, 33.7 | 1.00 |
+
+The first `rate_real` of each build was again its slowest, and took the most CPU.
+
+**Not measured:** restores and the rest of the sequence, commits after d282285, and the kinds of work listed as not measured with 3883f87.
 
 ## The comparison with 281acfa, on a busy host
 
@@ -73,7 +111,7 @@ Every command exited 0, and `diff -r --no-dereference` found each copy of `/usr/
 
 The likely causes for restores are the [sync before names are given](restore-and-lost-writes.md) and the [mark on each directory](restore-among-live-files.md). No cause was timed apart, for restores or for backups.
 
-**The headline figures**, as last measured on a quiet host. After that sequence, each run went on with three benchmarks of [Performance](../docs/performance.md), once each, as `bench/run.py NAME --scale S --no-judge`. Every backup was `complete` by Sheaf's own audit.
+**The three benchmarks.** After that sequence, each run went on with three benchmarks of [Performance](../docs/performance.md), once each, as `bench/run.py NAME --scale S --no-judge`. Every backup was `complete` by Sheaf's own audit.
 
 | Benchmark | Figure | 0.3.0 | 3883f87 | Ratio of the medians |
 |---|---|---|---|---|
@@ -134,4 +172,4 @@ The runs spread more than those with 3883f87. The first of 0.3.0 was its fastest
 
 25c938b and 3883f87 did not take turns on one machine, so only their ratios to 0.3.0 can be compared.
 
-**Not measured:** `rate_tiny`, `rate_real` and `full`. Those ran with 3883f87, which gives the headline figures, and on a busy host with 281acfa. Nor was anything else measured that is listed as not measured above, but for the commits up to 25c938b.
+**Not measured:** `rate_tiny`, `rate_real` and `full`. Those ran with 3883f87, with d282285, which gives the headline figures, and on a busy host with 281acfa. Nor was anything else measured that is listed as not measured above, but for the commits up to 25c938b.
