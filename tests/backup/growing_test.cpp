@@ -53,6 +53,7 @@ class LiveFile {
   Writer writer = Writer::kStill;
   uint64_t percent = 0;
   uint64_t writes_left = 0;
+  bool changes_hands = false;             // with each version
   std::set<Cells> states;                 // tonight's
   std::map<uint64_t, uint64_t> readings;  // of each cell, tonight
 
@@ -86,6 +87,10 @@ class OneFileSource final : public Source {
     const uint64_t size = file_.cells.size() * kCellBytes;
     capture.attributes = {.type = FileType::kRegular, .size = size, .mtime = wallClock()};
     capture.version = file_.version;
+    if (file_.changes_hands) {
+      capture.attributes.uid = capture.attributes.gid = capture.attributes.mode = file_.version;
+      capture.attributes.xattrs = {{"user.version", std::to_string(file_.version)}};
+    }
     if (request.read_limit == 0 || size > request.read_limit || request.known_version == file_.version) return {};
     uint64_t next_data = 0;
     const Outcome outcome = read(handle, capture.version, {0, size}, capture.contents.emplace(), next_data);
@@ -210,6 +215,20 @@ TEST(Growing, WhatIsSavedWasOnceTheFileAndWhatIsOnlyAppendedToIsSaved) {
   EXPECT_GT(tally.whole, 0);
   EXPECT_GT(tally.prefixes, 0);
   EXPECT_GT(tally.skipped, 0);
+}
+
+TEST(Growing, TheOwnerAndTheModeAreThoseOfTheVersionThatIsSaved) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem&) {
+    LiveFile file(1);
+    file.changes_hands = true;
+    file.writer = Writer::kAppend;
+    file.percent = 60;
+    file.writes_left = 80;
+    const ObjectRecord record = night(site, file).records.at(kFile);
+    const Attributes& saved = record.attributes;
+    EXPECT_THAT((std::array{saved.uid, saved.gid, saved.mode}), testing::Each(record.version));
+    EXPECT_EQ(saved.xattrs.at(0).value, std::to_string(record.version));
+  });
 }
 
 TEST(Growing, ALaterNightReadsTheOldPartOnce) {

@@ -73,6 +73,12 @@ class Ends {
     record.attributes.size = now.attributes.size;
     record.attributes.mtime = now.attributes.mtime;
     record.attributes.ctime = now.attributes.ctime;
+    // What is new may be for other eyes. Where ids go by path, it may even be another file.
+    record.attributes.mode = now.attributes.mode;
+    if (now.lacks != 0) return;
+    record.attributes.uid = now.attributes.uid;
+    record.attributes.gid = now.attributes.gid;
+    record.attributes.xattrs = now.attributes.xattrs;
   }
 
   bool leaveToRanges(const Capture& now) {
