@@ -127,3 +127,28 @@ def test_a_run_that_was_given_a_time_goes_on_only_with_that(repo, owned):
     assert "with --time" in repo("backup", tree, code=2).stderr
     assert "with --time 2020-01-01T12:00:00Z" in repo("backup", tree, "--time", "2020-01-02", code=2).stderr
     repo.backup(tree, "--time", "2020-01-01T12:00Z")
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: a subvolume that a view lacks inherits nothing")
+def test_a_subvolume_that_the_first_view_lacks_keeps_its_copy_without_crossing(repo, owned):
+    home = owned(Local, "btrfs").path / "home"
+    for subvolume in (home, home / "nested"):
+        run("btrfs", "subvolume", "create", subvolume)
+    write(home / "nested/file")
+    repo.backup(home, *FEW)
+    assert b"nested/file" in repo.paths()
+    repo.backup(home, *FEW, *by_view(home), code=3)
+    if b"nested/file" not in repo.paths():
+        raise KeyError("nested/file")
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: it is listed as hidden for one night")
+def test_a_mount_at_the_name_of_a_directory_that_has_moved_hides_nothing(repo, owned):
+    tree = owned(Local, "ext4").path / "tree"
+    write(tree / "d/old")
+    repo.backup(tree, "--cross-mounts", *FEW)
+    (tree / "d").rename(tree / "aside")
+    write(owned(Local, "tmpfs", tree / "d").path / "new")
+    repo.backup(tree, "--cross-mounts", *FEW)
+    if listed(repo):
+        raise KeyError(listed(repo))

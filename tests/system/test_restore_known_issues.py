@@ -69,3 +69,12 @@ def test_a_restore_after_an_abort_vouches_only_for_what_it_has_seen(repo, out, t
     write(out / "doc", b"garbage")
     if repo(*command, code=None).code == 0:
         expect(out / "doc", b"january")
+
+
+@known_issue("the second pass cannot tell a user's work from damage")
+def test_a_resumed_restore_spares_an_edit_of_a_finished_file(repo, out, tmp_path):
+    command = stopped(repo, out, tmp_path)
+    assert (out / "doc").read_bytes() == b"january"
+    write(out / "doc", b"an edit")
+    repo(*command, code=None)
+    expect(out / "doc", b"an edit")
