@@ -90,6 +90,8 @@ class OneFileSource final : public Source {
     if (file_.changes_hands) {
       capture.attributes.uid = capture.attributes.gid = capture.attributes.mode = file_.version;
       capture.attributes.xattrs = {{"user.version", std::to_string(file_.version)}};
+      if (file_.version == 1) capture.attributes.xattrs = {{"trusted.hidden later", ""}};
+      if (file_.version > 1) capture.lacks = EOVERFLOW;
     }
     if (request.read_limit == 0 || size > request.read_limit || request.known_version == file_.version) return {};
     uint64_t next_data = 0;
@@ -224,10 +226,13 @@ TEST(Growing, TheOwnerAndTheModeAreThoseOfTheVersionThatIsSaved) {
     file.writer = Writer::kAppend;
     file.percent = 60;
     file.writes_left = 80;
-    const ObjectRecord record = night(site, file).records.at(kFile);
+    const SnapshotRows rows = night(site, file);
+    const ObjectRecord& record = rows.records.at(kFile);
     const Attributes& saved = record.attributes;
     EXPECT_THAT((std::array{saved.uid, saved.gid, saved.mode}), testing::Each(record.version));
-    EXPECT_EQ(saved.xattrs.at(0).value, std::to_string(record.version));
+    EXPECT_EQ(saved.xattrs,
+              (std::vector<Xattr>{{"trusted.hidden later", ""}, {"user.version", std::to_string(record.version)}}));
+    EXPECT_EQ(std::ranges::count(rows.notes, Note::kLacksAttributes, &Note::reason), 1);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "backup/walk/growing.h"
 
 #include "backup/walk/deferred.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
@@ -75,10 +76,12 @@ class Ends {
     record.attributes.ctime = now.attributes.ctime;
     // What is new may be for other eyes. Where ids go by path, it may even be another file.
     record.attributes.mode = now.attributes.mode;
-    if (now.lacks != 0) return;
     record.attributes.uid = now.attributes.uid;
     record.attributes.gid = now.attributes.gid;
-    record.attributes.xattrs = now.attributes.xattrs;
+    Attributes shown = now.attributes;
+    if (!walk_.source.info().trust.all_xattrs) keepHiddenXattrs(record, shown);
+    record.attributes.xattrs = std::move(shown.xattrs);
+    listIfLacking(now.handle.id, FileType::kRegular, now, step_);
   }
 
   bool leaveToRanges(const Capture& now) {

@@ -36,6 +36,9 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
 // Gives up on the object for this run. It keeps its last good version, if it has one.
 void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step,
                 std::optional<Unfinished> unfinished = {});
+// A plain user is not shown these, which does not mean that they are gone.
+void keepHiddenXattrs(const ObjectRecord& previous, Attributes& attributes);
+void listIfLacking(ObjectId id, FileType type, const Capture& capture, Step& step);
 // In the step that writes its record, or finds that it stands.
 void countSaved(const FileTask& file, Step& step);
 size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Previous>& previous, Step& step);

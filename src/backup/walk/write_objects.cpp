@@ -58,17 +58,6 @@ size_t keepContents(Walk& walk, const FileTask& file, ObjectRecord record, const
   return 0;
 }
 
-// A plain user is not shown these, which does not mean that they are gone.
-void keepHiddenXattrs(const ObjectRecord& previous, Attributes& attributes) {
-  const size_t shown = attributes.xattrs.size();
-  for (const Xattr& xattr : previous.attributes.xattrs) {
-    if (xattr.name.starts_with(kRootsXattrs) && std::ranges::count(attributes.xattrs, xattr.name, &Xattr::name) == 0) {
-      attributes.xattrs.push_back(xattr);
-    }
-  }
-  if (attributes.xattrs.size() != shown) std::ranges::sort(attributes.xattrs);
-}
-
 ObjectRecord recordOf(const FileTask& file, Capture& capture) {
   if (file.type != FileType::kRegular) return {.attributes = std::move(capture.attributes)};
   return {.attributes = std::move(capture.attributes),
@@ -185,6 +174,22 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
 }
 
 }  // namespace
+
+void keepHiddenXattrs(const ObjectRecord& previous, Attributes& attributes) {
+  const size_t shown = attributes.xattrs.size();
+  for (const Xattr& xattr : previous.attributes.xattrs) {
+    if (xattr.name.starts_with(kRootsXattrs) && std::ranges::count(attributes.xattrs, xattr.name, &Xattr::name) == 0) {
+      attributes.xattrs.push_back(xattr);
+    }
+  }
+  if (attributes.xattrs.size() != shown) std::ranges::sort(attributes.xattrs);
+}
+
+void listIfLacking(ObjectId id, FileType type, const Capture& capture, Step& step) {
+  if (capture.lacks == 0) return;
+  putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
+  revisitNextRun(id, type, step);
+}
 
 std::vector<Span> storedSpans(std::vector<Span> spans, Span whole) {
   if (spans.size() == 1 && spans[0] == whole) return {};
@@ -304,10 +309,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   }
   if (previous && previous->id == id && !walk.source.info().trust.all_xattrs)
     keepHiddenXattrs(previous->record, attributes);
-  if (capture.lacks != 0) {
-    putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
-    revisitNextRun(id, file.type, step);
-  }
+  listIfLacking(id, file.type, capture, step);
   if (capture.watched && walk.state.logged) revisitNextRun(id, file.type, step);
   if (capture.restless) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
