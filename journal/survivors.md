@@ -24,3 +24,12 @@ A directory whose path has gone to one that cannot be listed is not put back for
 A run that has to close at once cannot ask, and keeps only what the night before kept.
 
 **Tests:** `Survivors.*`. The judge now accepts a removed directory as the place of something that is hidden behind an error.
+
+## The trial of mounts did not know these directories
+
+Its seed 88 then failed in about one run of twelve, with `misplaced`. In a trace, two directories had left the source, and an unrelated one could not be listed. A file in them had a new ctime, so it was kept,
+and they came with it, listed as `hidden`, in a `partial` night. That is the rule above; the oracle accepted the file, and not its directories.
+
+`was_put_back` now accepts a directory at its last place, with its last mode, if it is listed as hidden, a listing or lookup has failed, and it is or holds something that is kept, lies behind an error, or has been
+outside. An independent reader found a first version too wide in the mode and in the reason, and both were narrowed. It is still wider than needed in two ways: it accepts a directory that is outside for good, and
+a made-up name below the top of what is kept. No test plants those faults.

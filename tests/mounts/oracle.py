@@ -212,9 +212,30 @@ class Judgement:
             path = split(path)[0]
         return False
 
+    def may_have_survived(self, path: str) -> bool:
+        """Whether it is, or holds, something that a run with a failed listing may have no place for."""
+        for node in self.owners[path]:
+            has_been_outside = node.kind == "directory" and node.places and node not in self.night.always_inside
+            if node in self.old or self.behind_error(node) or has_been_outside:
+                return True
+        return any(map(self.may_have_survived, self.below.get(path, ())))
+
+    def was_put_back(self, path: str) -> bool:
+        """Whether it is a directory that is kept for such a thing: at its last place, with its last mode, listed."""
+        (above, name), entry = split(path), self.snapshot.entries[path]
+        last = [node for each in self.owners[above] for node in self.last_rows.get(Place(each, plain(name)), ())]
+        modes = [self.last_entries[old].mode for node in self.owners[path] if node in last
+                 for old in self.last_paths.get(node, ())]
+        if entry.kind != "directory" or entry.mode not in modes or self.conditions.ids is not Ids.OPENED:
+            return False
+        lines = self.snapshot.skipped
+        failed = any(line["error"] and line["reason"] in ("unlisted", "lookup_failed") for line in lines)
+        listed = any(line["reason"] == "hidden" and f"{path}/".startswith(line["path"] + "/") for line in lines)
+        return self.conditions.errors and failed and listed and self.may_have_survived(path)
+
     def may_be_old(self, path: str) -> bool:
         """Whether the entry may be what the last snapshot had."""
-        return any(node in self.old for node in self.owners[path]) or self.lies_unseen(path)
+        return any(node in self.old for node in self.owners[path]) or self.lies_unseen(path) or self.was_put_back(path)
 
     def is_last_copy(self, entry: Entry, node: Node) -> bool:
         return any(self.last_entries[path].data == entry.data for path in self.last_paths.get(node, ()))
@@ -290,7 +311,7 @@ class Judgement:
             if self.owners[above] and not any(node in there for node in owners) and not self.may_be_old(path):
                 if not (self.conditions.ids is Ids.NONE and self.can_hide(owners[0])):
                     yield Fault("misplaced", f"{path} is {self.describe(owners[0])}")
-            if "~" in name and not renamed and not self.lies_unseen(path):
+            if "~" in name and not renamed and not self.lies_unseen(path) and not self.was_put_back(path):
                 yield Fault("misplaced", f"{path} is a made-up name, and is not listed")
             found = [self.check_version(path, entry, node) for node in owners]
             if all(found):
