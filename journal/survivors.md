@@ -33,3 +33,6 @@ and they came with it, listed as `hidden`, in a `partial` night. That is the rul
 `was_put_back` now accepts a directory at its last place, with its last mode, if it is listed as hidden, a listing or lookup has failed, and it is or holds something that is kept, lies behind an error, or has been
 outside. An independent reader found a first version too wide in the mode and in the reason, and both were narrowed. It is still wider than needed in two ways: it accepts a directory that is outside for good, and
 a made-up name below the top of what is kept. No test plants those faults.
+
+About one run in 70 of that seed still failed, for the kept files themselves: one whose last name is taken stands beside it as `name~id`, and one that has lost a link by day is kept under both of its last names.
+So the rule also serves a file that is listed as kept and has its last bytes. Two names pass only if both are such. That reader has not seen this part.

@@ -221,12 +221,13 @@ class Judgement:
         return any(map(self.may_have_survived, self.below.get(path, ())))
 
     def was_put_back(self, path: str) -> bool:
-        """Whether it is a directory that is kept for such a thing: at its last place, with its last mode, listed."""
+        """Whether it is kept as or for such a thing: at its last place, with its last mode and bytes, and listed."""
         (above, name), entry = split(path), self.snapshot.entries[path]
         last = [node for each in self.owners[above] for node in self.last_rows.get(Place(each, plain(name)), ())]
-        modes = [self.last_entries[old].mode for node in self.owners[path] if node in last
-                 for old in self.last_paths.get(node, ())]
-        if entry.kind != "directory" or entry.mode not in modes or self.conditions.ids is not Ids.OPENED:
+        olds = [self.last_entries[old] for node in self.owners[path] if node in last
+                for old in self.last_paths.get(node, ())]
+        as_it_was = any((old.kind, old.mode, old.data) == (entry.kind, entry.mode, entry.data) for old in olds)
+        if not as_it_was or self.conditions.ids is not Ids.OPENED:
             return False
         lines = self.snapshot.skipped
         failed = any(line["error"] and line["reason"] in ("unlisted", "lookup_failed") for line in lines)
@@ -372,7 +373,8 @@ class Judgement:
             paths = self.paths.get(node, [])
             certain = [path for path in paths if len(self.owners[path]) == 1 and not self.is_inherited(path, node)]
             if len(certain) > night.most_links.get(node, len(node.places)):
-                if (has_ids or not self.can_hide(node)) and not any(map(self.lies_unseen, certain)):
+                kept = any(map(self.lies_unseen, certain)) or all(map(self.was_put_back, certain))
+                if (has_ids or not self.can_hide(node)) and not kept:
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
             if has_ids and node not in night.touched and node.kind != "directory":
                 if len({self.snapshot.entries[path] for path in certain}) > 1 and self.complete:
