@@ -35,4 +35,5 @@ outside. An independent reader found a first version too wide in the mode and in
 a made-up name below the top of what is kept. No test plants those faults.
 
 About one run in 70 of that seed still failed, for the kept files themselves: one whose last name is taken stands beside it as `name~id`, and one that has lost a link by day is kept under both of its last names.
-So the rule also serves a file that is listed as kept and has its last bytes. Two names pass only if both are such. That reader has not seen this part.
+So the rule also serves a file that is listed as kept and has its last bytes. Two names pass only if both are such. A second reader found that `a` beside `a~id` passed too, so the last names must now differ.
+A made-up name still passes where the plain one is free.

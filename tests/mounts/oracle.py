@@ -373,7 +373,8 @@ class Judgement:
             paths = self.paths.get(node, [])
             certain = [path for path in paths if len(self.owners[path]) == 1 and not self.is_inherited(path, node)]
             if len(certain) > night.most_links.get(node, len(node.places)):
-                kept = any(map(self.lies_unseen, certain)) or all(map(self.was_put_back, certain))
+                last_names = {(above, plain(name)) for above, name in map(split, filter(self.was_put_back, certain))}
+                kept = any(map(self.lies_unseen, certain)) or len(last_names) == len(certain)
                 if (has_ids or not self.can_hide(node)) and not kept:
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
             if has_ids and node not in night.touched and node.kind != "directory":
