@@ -78,7 +78,8 @@ bool hidesEntries(Walk& walk, const Note& note) {
   return note.reason == Note::kMountPoint || record->old || walk.table(kUnlistedTable).get(idKey(note.id));
 }
 
-void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& step) {
+void findHeir(Walk& walk, Predecessors& predecessors, Note note, Step& step) {
+  if (note.isNotInView()) note = {.reason = note.reason, .id = walk.catalog.name(note.place).value_or(NameRow{}).id};
   if (!hidesEntries(walk, note)) return;
   const bool one_name = note.reason == Note::kLookupFailed;
   const ObjectId id = one_name ? note.place.parent : note.id;

@@ -140,6 +140,11 @@ void LastPlaces::close(ObjectId id, ObjectRecord record, Step& step) const {
   step.put(kRevisitTable, idKey(id), encode(attributes.type));
 }
 
+void LastPlaces::closeIfItMayHoldNews(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = walk_.catalog.record(id);
+  if (record && !record->old && (!walk_.state.base || mayHoldNews(id, *record))) close(id, *record, step);
+}
+
 bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
   if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);

@@ -10,6 +10,10 @@ namespace sheaf {
 class LastPlaces {
  public:
   LastPlaces(Walk& walk, const Stage& stage);
+  explicit LastPlaces(Walk& walk) : walk_(walk), leaves_pending_(false) {}
+
+  // For an object that the snapshot shows at a place which the log says that it has left.
+  void closeIfItMayHoldNews(ObjectId id, Step& step);
 
   // Whether this stage keeps anything.
   bool active() const { return leaves_pending_; }

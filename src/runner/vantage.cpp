@@ -232,6 +232,9 @@ std::optional<std::string> compareRights(const Vantage& opener, const Vantage& h
   for (const auto& [place, mount] : opener.mounts) {
     const auto same = here.mounts.find(place);
     if (same == here.mounts.end()) continue;
+    const bool is_asked = !mount.idle && mount.device == 0 && mount.name != "autofs";
+    if (how.crosses && !how.resumes && is_asked && !mount.access)
+      return fmt::format("{} did not answer as the run began, so it cannot be compared", place);
     if (const auto difference = compareAccess(mount, same->second)) return fmt::format("{}: {}", place, *difference);
   }
   if (how.writes && own.largest_file < begun.largest_file) return "the run began with a higher `ulimit -f`";

@@ -14,8 +14,9 @@ constexpr size_t kMostRemembered = 65536;
 std::optional<Place> Ancestry::placeOf(ObjectId directory) {
   if (const auto found = places_.find(directory); found != places_.end()) return found->second;
   std::optional<Place> place;
-  if (std::vector<Place> places = catalog_.places(directory, 1); !places.empty()) {
-    place = std::move(places[0]);
+  // It may still have an old name, in a directory that is about to be dropped.
+  for (Place& each : catalog_.places(directory, SIZE_MAX)) {
+    if (!place || !catalog_.path(place->parent)) place = std::move(each);
   }
   if (places_.size() >= kMostRemembered) places_.clear();
   places_[directory] = place;

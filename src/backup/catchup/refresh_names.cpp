@@ -3,6 +3,7 @@
 #include "backup/catchup/worker.h"
 #include "backup/closing/order.h"
 #include "backup/last_copies.h"
+#include "backup/last_places.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/write.h"
 
@@ -114,6 +115,8 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   } else if (!outcome.gone()) {
     failLookup(step, dirty.place, dirty.old, outcome);
     row = dirty.old;
+    if (row && !row->excluded && std::ranges::count(dirty.claimants, row->id) > 0)
+      LastPlaces(tools.walk).closeIfItMayHoldNews(row->id, step);
     // Settling may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
   }

@@ -29,6 +29,8 @@ bool lostLastName(const ObjectRecord& record, uint8_t flags) {
 
 // A file's count of links must be from before these records, and not older than others.
 bool isProvedDeleted(const CatchUpTools& tools, const DirtyObject& object) {
+  // Until the rescan after a gap has ended, the log may lack a link or a move.
+  if (tools.walk.state.closing.look.marked) return false;
   const ObjectRecord& record = *object.record;
   const bool counted = record.attributes.type == FileType::kDirectory ||
                        (!record.old && record.attributes.ctime.seconds < tools.walk.known_until);

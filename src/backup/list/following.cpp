@@ -268,7 +268,7 @@ void keepLateHints(Planner& run) {
   run.state.list.of_view = true;
   tolerate(Fault::kDamaged, [&] { run.stage.tables[kLateHintsTable] = adoptHints(run); });
   const std::optional<SnapshotInfo>& base = run.state.base;
-  if (!base || !viewIsNoNewerThan(run, base->newest_time ? base->newest_time : base->contents_time)) return;
+  if (!base || !viewIsNoNewerThan(run, base->finished)) return;
   // If tonight's are lost, the empty table must show that.
   if (run.has(kLateHintsTable) || run.context.parameters.changes->hints.empty())
     addTables(run.stage.tables, {{kLateHintsTable, tableOf(run.context.base(run.state).tables, kLateHintsTable)}});

@@ -53,6 +53,17 @@ bool wasListed(CatalogView& catalog, ObjectId directory, const Entry& entry) {
   return record && !record->old;
 }
 
+// To lose a name moves a file's ctime.
+bool livesUntouched(Walk& walk, ObjectId directory, const Entry& entry) {
+  if (!walk.state.base || !walk.source.info().trust.opensById() || entry.held->type != FileType::kRegular) return false;
+  if (!wasListed(walk.base(), directory, entry)) return false;
+  const Time ctime = walk.base().record(entry.held->id)->attributes.ctime;
+  Capture now;
+  return ctime < walk.state.base->time() &&
+         walk.source.capture({entry.held->id}, FileType::kRegular, {.status_only = true}, now).ok() &&
+         now.attributes.links > 0 && now.attributes.ctime == ctime;
+}
+
 bool isError(Outcome outcome) { return outcome.code == Outcome::kFailed && !isPostponed(outcome); }
 
 }  // namespace
@@ -76,6 +87,7 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
     const Outcome outcome = opened->lookUp(entry.listed.name, handle, type);
     if (isError(outcome)) error = outcome.error;
     if (outcome.ok() && handle.id == entry.held->id) entry.listed.type = type;
+    if (outcome.gone() && livesUntouched(walk, id, entry)) error = EIO;
   });
   if (error == kLostNames) error = EIO;
 

@@ -73,9 +73,8 @@ void TimeVersions::judgeRemote(const Status& status, Moment moment, bool changed
   // Where the ctime may be the mtime, which anybody can set, one file's tells nothing of the server's clock.
   const bool unbounded = !traits_.known && (age < kWorstClockError || changed);
   if (!version.settled || unbounded) version.stand_still = kStandStill;
-  // The newest files of a quiet server always seem that young to its own clock. So that counts only within the worst
-  // error that is expected, or for a file that has changed since the last run.
-  const bool may_be_young = least_age < kLongestRemoteWrite && (age < kWorstClockError || changed);
+  // The newest files of a quiet server always seem that young to its own clock.
+  const bool may_be_young = least_age < kLongestRemoteWrite;
   version.second_read = age < kLongestRemoteWrite || may_be_young || unbounded;
 }
 
