@@ -24,8 +24,6 @@ constexpr uint64_t kMostPathsSized = 200;
 // Each has stages and staging areas of its own.
 constexpr uint64_t kMostPathsInOrder = 1000;
 constexpr std::string_view kHoldReason = "being restored to ";
-// A weekend.
-constexpr Duration kLongestBreak = 72h;
 constexpr int kMostAttempts = 3;
 constexpr Duration kPatienceWithTwin = 30s;
 
@@ -310,13 +308,6 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   return request;
 }
 
-// Of an attempt that has no run, which `status` would show and `abort` could give up.
-bool looksForgotten(Repository& repository, const RestoreParameters& parameters, const SnapshotInfo& asked) {
-  if (parameters.first_wave > 0) return std::ranges::any_of(receiptsOf(repository, parameters), &Receipt::given_up);
-  const std::optional<Time>& since = parameters.record.since;
-  return since && asked.finished.seconds - since->seconds > kLongestBreak / 1s;
-}
-
 // Takes over from the attempts before this one what they have done, and their snapshot. An open run has its own, and
 // outranks all of that. Returns the counters of the paths that have been handed over.
 Counters takeUp(Session& session, const RestoreOptions& options, Target& target, Request& request) {
@@ -335,15 +326,6 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   }
   Counters handed_over = skipWhatIsHandedOver(repository, target, parameters, request.any_source);
   if (parameters.snapshot.id == asked.id) return handed_over;
-  if (!run.open && looksForgotten(repository, parameters, asked) && parameters.overwrite != Overwrite::kNever) {
-    fail(Fault::kUsage,
-         "this restore was once begun with snapshot {}, and would now mean {}. With --overwrite, give the id that is "
-         "meant. {}",
-         parameters.snapshot.id, asked.id,
-         parameters.first_wave > 0
-             ? "That is a new restore, which also overwrites the paths that were handed over, unless you --exclude them"
-             : "Deleting the target's .sheaf-* directory forgets the first");
-  }
   if (!resumes_run)
     warn(fmt::format("going on with snapshot {}, which this restore began with", parameters.snapshot.id));
   findInSnapshot(session, options, request);
@@ -453,8 +435,6 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     releaseForRun(repository, earlier->holder);
   }
   removeEarlierStaging(*target, parameters);
-  if (request.earlier.open) putUpSign(*target, parameters, restoring::Staging::Sign::kResumed);
-  if (parameters.snapshot.id != request.named) putUpSign(*target, parameters, restoring::Staging::Sign::kOutdated);
   RunReport report;
   const auto work = [&] { report = drive(scratch, *target); };
   request.small ? holdBriefly(repository, parameters.snapshot, "a small restore", work) : work();

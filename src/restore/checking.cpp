@@ -133,10 +133,29 @@ void checkDirectories(Context& context, const RangeTask& task, Step& step) {
   }
   NameCheck(context, chanceOf(context), step).checkAll(directories);
   remarkOnGaps(context, directories, step);
-  if (chanceOf(context) == NameCheck::Chance::kLast || context.parameters.overwrite < Overwrite::kIfChanged) return;
-  bool resumed = true;
-  std::ignore = catchTrouble({}, [&] { resumed = context.staging.shows(Staging::Sign::kResumed); });
-  if (resumed) step.count(kRemoved);
+}
+
+void lookAtPlaced(Context& context, const RangeTask& task, Step& step) {
+  const std::vector<Batch::Entry> rows = takeBatch(context.table(kPlaced), TaskKind::kLook, task, step);
+  const size_t lanes = std::min(context.callsAtOnce(), rows.size());
+  parallelFor(lanes, context.callsAtOnce(), [&](size_t lane) {
+    OpenDirectory directory(context, Area::kLinks);
+    for (size_t i = rows.size() * lane / lanes; i < rows.size() * (lane + 1) / lanes; ++i) {
+      const Place place = parseNameKey(rows[i].key);
+      const auto placed = decode<PlacedName>(rows[i].value);
+      RestoreRemark::Kind kind = RestoreRemark::kFailed;
+      try {
+        const auto found =
+            directory.at(placed.directory).object().lookUp(placed.other_name.empty() ? place.name : placed.other_name);
+        if (found && glanceAt(found->status()) == placed.glance) continue;
+        if (found) kind = RestoreRemark::kKept;
+      } catch (const TargetError& failure) {
+        if (failure.error == EACCES) continue;
+      }
+      if (isRemarkedAsLacking(context.table(kRemarks), place)) continue;
+      remark(step, {kind, place, "it was restored, and has been changed or removed since"});
+    }
+  });
 }
 
 void checkNames(Context& context, const ListTask& task, Step& step) {

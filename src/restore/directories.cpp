@@ -152,7 +152,7 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     if (!directory) continue;
     const Attributes found = directory->status();
     if (found.type != FileType::kDirectory) {
-      if (!selected || !mayReplace(context.ruleFor(task.target, saved, found), saved, found))
+      if (!selected || !mayReplace(context.ruleFor(task.target, *directory, found), saved, found))
         return give_up(RestoreRemark::kKept, "type");
       removeFile(parent, name);
       continue;
@@ -196,7 +196,15 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
   } else if (context.moment.wave > 0 && record) {
     attempt(context, step, task.place, [&] { enterRootAgain(context, task, context.wanted(*record).attributes); });
   }
-  step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or("")}));
+  MadeDirectory entered{task, record.value_or("")};
+  if (const auto earlier = context.table(kEarlierDirectories).get(idKey(task.id))) {
+    entered.rights = decode<MadeDirectory>(*earlier).rights;
+  } else if (task.target.origin == Origin::kForeign) {
+    std::ignore = catchTrouble({}, [&] {
+      entered.rights = rightsOf(openObject(context.target, task.target.handle, FileType::kDirectory)->status());
+    });
+  }
+  step.put(kDirectories, idKey(task.id), encode(entered));
   return true;
 }
 

@@ -46,6 +46,9 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
   }
   const bool selected = task.whole || !context.parameters.selective;
   if (isOwn(task.target.origin) || (selected && ruleIn(task.target, context.parameters) != Overwrite::kNever)) {
+    const Bytes rights = made.rights.empty() ? made.rights : rightsOf(directory->status());
+    if (rights != made.rights && rights != rightsOf(saved))
+      return remark(step, {RestoreRemark::kKept, task.place, "its rights have been changed since the restore began"});
     return give_attributes();
   }
   // Once it is closed again, its xattrs may not be read.

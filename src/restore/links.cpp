@@ -181,7 +181,7 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
       if (work.directory.stages_locally && context.parameters.overwrite != Overwrite::kNever) {
         context.staging.removeLocal(Area::kFiles, directory.object());
       }
-      Placement(context, directory, work, record, step).link(*file);
+      Placement(context, directory, work, record, step).link(*file, made.glance);
     });
   }
   // A walker may have died while the file had the project of a directory.

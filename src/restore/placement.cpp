@@ -26,8 +26,10 @@ bool isToBeRestored(Context& context, const FileWork& work, const Bytes& name) {
   return !chosen.get(nameKey(parent, work.place.name)) || chosen.get(nameKey(parent, name));
 }
 
-void countName(Context& context, const FileWork& work, const ObjectRecord& record, Step& step) {
+void countName(Context& context, const FileWork& work, const ObjectRecord& record, const Bytes& glance, Step& step) {
   step.count("files");
+  step.put(kPlaced, nameKey(work.place.parent, work.place.name),
+           encode(PlacedName{work.directory, work.other_name, glance}));
   if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, work.id, work.place)) {
     remark(step, {RestoreRemark::kPending, work.place});
   } else if (record.old) {
@@ -103,9 +105,9 @@ void Placement::goBesideLater() {
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): once
-void Placement::link(TargetObject& file) {
-  if (linkName(file)) step_.count("files_written");
-  if (beside_) Placement(context_, directory_, *beside_, record_, step_).link(file);
+void Placement::link(TargetObject& file, const Bytes& glance) {
+  if (linkName(file, glance)) step_.count("files_written");
+  if (beside_) Placement(context_, directory_, *beside_, record_, step_).link(file, glance);
 }
 
 std::optional<StagedFile> Placement::beginWithName() {
@@ -166,7 +168,9 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
   if (!holds) {
     const std::unique_ptr<TargetObject> staging = openObject(context_.target, large.staging, FileType::kDirectory);
     const std::unique_ptr<TargetObject> file = context_.target.open(large.file, FileType::kRegular);
-    const auto may_replace = [&](const Attributes& found) { return mayReplace(ruleFor(found), saved_, found); };
+    const auto may_replace = [&](const Attributes& found) {
+      return mayReplace(ruleFor(*holder, found), saved_, found);
+    };
     const bool replaces = holder && (work_.mode == FileWork::kReplace || may_replace(holder->status()));
     // An earlier run of this task may have got as far as a mode that shuts its owner out.
     if (file && context_.parameters.own_user != 0) file->adjust({.mode = 0600});
@@ -208,10 +212,10 @@ void Placement::freeOtherNames(TargetObject& file) {
   }
 }
 
-bool Placement::linkName(TargetObject& file) {
+bool Placement::linkName(TargetObject& file, const Bytes& glance) {
   const auto is_file = [&](const auto& object) { return object && object->handle().id == file.handle().id; };
   const auto linked = [&](bool written = false) {
-    countName(context_, work_, record_, step_);
+    countName(context_, work_, record_, glance, step_);
     return written;
   };
   if (work_.directory.origin != Origin::kNew && is_file(directory_.object().lookUp(name()))) return linked();
@@ -241,6 +245,7 @@ bool Placement::linkName(TargetObject& file) {
       keep(occupant->evidence.looks_restored ? "link" : listOf(occupant->differences));
       return false;
     }
+    std::ignore = isFairGame();
     error = moveIn(file, slot.directory(), slot.name(), IfTaken::kReplace);
   }
   requireSuccess(error);
@@ -267,7 +272,7 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   const bool is_private = isOwn(work_.directory.origin) && context_.parameters.wishes.order.empty();
   if (!compared && evidence.looks_restored && is_private && wasRestoredInEarlierPass())
     evidence.contents = Match::kSame;
-  const Overwrite its_rule = ruleFor(occupant.found);
+  const Overwrite its_rule = ruleFor(*occupant.object, occupant.found);
   const auto decide = [&] { return decideOnFile(its_rule, saved_, occupant.found, evidence); };
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
@@ -397,9 +402,9 @@ ReadBack Placement::seal(TargetObject& file) {
 void Placement::complete(TargetObject& file, TargetObject& staging, const StagedFile& staged) {
   const Bytes& temporary = staged.temporary;
   const ReadBack& read_back = staged.read_back;
-  // What was older when it was judged may have been written to since.
-  const bool judges_again = rule() == Overwrite::kIfNewer && !isOwn(work_.directory.origin) && !isLarge() && !at_once_;
-  int error = moveIn(file, staging, temporary, judges_again ? IfTaken::kFail : staged.if_taken);
+  // It may have been written to since it was judged.
+  const bool stands = staged.if_taken == IfTaken::kReplace && isFairGame();
+  int error = moveIn(file, staging, temporary, stands ? IfTaken::kReplace : IfTaken::kFail);
   if (error == EEXIST || error == ENOENT || error == EISDIR) {
     at_once_ |= isLarge();
     const std::optional<Occupant> occupant = examine(directory_.object().lookUp(name()));
@@ -418,6 +423,17 @@ void Placement::complete(TargetObject& file, TargetObject& staging, const Staged
   step_.count("files_written");
   count(describe(file, read_back));
   freeOtherNames(file);
+}
+
+// Right before the name is replaced.
+bool Placement::isFairGame() {
+  const std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
+  if (!holder) return false;
+  const Attributes found = holder->status();
+  if (context_.parameters.record.isLater(found))
+    return isOwn(work_.directory.origin) || context_.staging.wasUnlinked(*holder, found);
+  if (found.links > 1 && found.type != FileType::kDirectory) context_.staging.recordAsUnlinked(*holder, found);
+  return true;
 }
 
 int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, IfTaken if_taken) {
@@ -443,6 +459,7 @@ int Placement::acrossProjects(TargetObject& file, TargetObject& directory, absl:
 
 RestoredFile Placement::describe(const TargetObject& file, const ReadBack& read_back) const {
   RestoredFile restored{work_, file.handle().id, differingFields(saved_, read_back.attributes), read_back.error};
+  restored.glance = glanceAt(read_back.attributes);
   const auto& differences = restored.differences;
   restored.placed_anew = std::ranges::find(differences, "layout") == differences.end() &&
                          isPlacedAnew(saved_.layout, read_back.attributes.layout);
@@ -463,7 +480,7 @@ void countRestored(Context& context, const RestoredFile& file, const ObjectRecor
       bytes += piece.chunk.content.size;
       return true;
     });
-    countName(context, work, record, step);
+    countName(context, work, record, file.glance, step);
     step.count("bytes", bytes);
     if (file.placed_anew) step.count("placed_anew");
     std::vector<std::string> differences = file.differences;

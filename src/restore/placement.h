@@ -43,7 +43,7 @@ class Placement {
   // All at once, for a file of any size. Returns whether the name was restored.
   bool restoreNow(std::vector<std::string> known_differences = {});
   // Makes the name a link to `file`, or failing that a copy.
-  void link(TargetObject& file);
+  void link(TargetObject& file, const Bytes& glance);
 
  private:
   struct Occupant {
@@ -55,7 +55,10 @@ class Placement {
   };
 
   const Bytes& name() const { return work_.name(); }
-  Overwrite ruleFor(const Attributes& found) const { return context_.ruleFor(work_.directory, saved_, found); }
+  Overwrite ruleFor(const TargetObject& holder, const Attributes& found) const {
+    return context_.ruleFor(work_.directory, holder, found);
+  }
+  bool isFairGame();
   Overwrite rule() const { return ruleIn(work_.directory, context_.parameters); }
   bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
 
@@ -69,7 +72,7 @@ class Placement {
   void awaitTurn(uint64_t freed);
   void publishToName(const LargeFile& large, std::optional<Match> compared);
   // Whether it has written the name.
-  bool linkName(TargetObject& file);
+  bool linkName(TargetObject& file, const Bytes& glance = {});
   void freeOtherNames(TargetObject& file);
 
   std::unique_ptr<TargetObject> create(const Staging::Slot& slot);

@@ -30,6 +30,7 @@ enum ScratchTable : TableId {
   kReplacing,                       // rank, and as kWork: large files that need room among the target's own
   kInTurn,                          // those of them that are being worked through
   kNextTurn,                        // the key in kInTurn that the next round starts at
+  kPlaced,                          // parent, name          -> PlacedName
 };
 
 enum class TaskKind : uint8_t {
@@ -54,6 +55,7 @@ enum class TaskKind : uint8_t {
   kClose,            // RangeTask
   kTakeTurns,        // TurnTask
   kClearAllButRecord,
+  kLook,  // RangeTask
 };
 
 // What the lead keeps between stages.
@@ -64,6 +66,7 @@ struct Progress {
   Counters before_wave;
   uint64_t checked = 0;  // the stamp at which the names were last checked
   uint32_t level = 0;    // of the selected paths
+  uint64_t looker = 0;   // the lead that began the last look
 };
 
 constexpr uint32_t kPasses = 2;
@@ -130,7 +133,10 @@ struct ListTask {
 struct MadeDirectory {
   DirectoryTask directory;
   Bytes record;  // empty if it is damaged
+  Bytes rights;  // as they were found, of one that was there before
 };
+
+inline Bytes rightsOf(const Attributes& a) { return encode(a.mode) + encode(a.uid) + encode(a.gid); }
 
 // The name of a file that gets its contents.
 struct FileWork {
@@ -165,7 +171,19 @@ struct RestoredFile {
   std::vector<std::string> differences;
   int error = 0;
   bool placed_anew = false;
+  Bytes glance;
 };
+
+struct PlacedName {
+  TargetDirectory directory;
+  Bytes other_name;
+  Bytes glance;
+};
+
+inline Bytes glanceAt(const Attributes& a) {
+  return encode(a.type) + encode(a.type == FileType::kRegular ? a.size : 0) + encode(a.mtime) +
+         encode(a.type == FileType::kSymlink ? 0 : a.mode) + encode(a.uid) + encode(a.gid);
+}
 
 // Fills or compares a part of a large file.
 struct PartTask {

@@ -128,11 +128,6 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
   });
 }
 
-void putUpSign(Target& target, const RestoreParameters& parameters, restoring::Staging::Sign sign) {
-  if (parameters.overwrite < Overwrite::kIfChanged) return;
-  restoring::insist(parameters, "prepare", [&] { restoring::stagingOf(target, parameters).putUp(sign); });
-}
-
 void removeEarlierStaging(Target& target, const RestoreParameters& parameters) {
   restoring::insist(parameters, "remove old temporary files from",
                     [&] { restoring::stagingOf(target, parameters).removeOtherAttempts(); });

@@ -164,12 +164,13 @@ class Preview {
     const Attributes found = occupant.attributes();
     const std::vector<std::string> differences = differingFields(saved, found);
     Evidence evidence{parent.origin, differences.empty(), /*dear_to_read=*/record.data == ObjectRecord::kChunked};
-    if (decideOnFile(parent.rule, saved, found, evidence) == Decision::kCompare) {
+    const Overwrite rule = parameters_.record.isLater(found) ? Overwrite::kNever : parent.rule;
+    if (decideOnFile(rule, saved, found, evidence) == Decision::kCompare) {
       Span all{0, saved.size};
       const auto admit = [](uint64_t /*bytes*/) { return Budget::Lease(); };
       evidence.contents = compareContents({snapshot_, contents_, id, record, admit}, occupant, all);
     }
-    const Decision decision = decideOnFile(parent.rule, saved, found, evidence);
+    const Decision decision = decideOnFile(rule, saved, found, evidence);
     if (decision == Decision::kAccept) {
       finding.action.kind = PlannedAction::kNothing;
       if (std::max(saved.links, found.links) > 1) finding.accepted = occupant.handle().id;

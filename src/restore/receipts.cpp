@@ -147,9 +147,8 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
   if (last_series < series || std::ranges::any_of(receipts, endsSeries)) receipts.clear();
   SnapshotInfo begun = parameters.snapshot;
-  if (parameters.overwrite == Overwrite::kNever && !receipts.empty() && receipts.back().given_up &&
-      receipts.back().snapshot != begun.id) {
-    warnUser(fmt::format("the restore of snapshot {} was given up, so this one starts anew", receipts.back().snapshot));
+  if (std::ranges::any_of(receipts, &Receipt::given_up)) {
+    if (!parameters.record.since) parameters.record = {.since = receipts.front().handed_over, .marks = true};
     receipts.clear();
   }
   if (!receipts.empty() && receipts.front().snapshot != begun.id &&

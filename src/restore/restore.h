@@ -61,8 +61,6 @@ std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& par
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);
 // The wave that a restore in order is at: an index of `wishes.order`, or its size for the rest.
 size_t waveOf(const RestoreParameters& parameters, const Stage& stage);
-// Once a run is open, and before this command works on it. They matter only to one that replaces whatever differs.
-void putUpSign(Target& target, const RestoreParameters& parameters, restoring::Staging::Sign sign);
 // Once a run is open: removes the staging areas of earlier runs of the same restore.
 void removeEarlierStaging(Target& target, const RestoreParameters& parameters);
 

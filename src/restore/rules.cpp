@@ -33,7 +33,7 @@ Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes&
     const Match contents = *evidence.contents;
     if (evidence.looks_restored && contents == Match::kSame) return Decision::kAccept;
     // Unless it is root, a restore cannot read back a file that it has closed to its owner.
-    if (torn && (contents == Match::kUnreadable ? evidence.looks_restored : contents != Match::kDifferent)) {
+    if (torn && (contents == Match::kUnreadable ? evidence.looks_restored : contents == Match::kTorn)) {
       return Decision::kReplace;
     }
   }

@@ -23,6 +23,7 @@ struct Planner {
   SegmentCache& cache;
   Stage& stage;
   Progress& progress;
+  uint64_t lead;
   StageCursor& cursor = progress.cursor;
 
   bool merge(std::span<const TableId> tables) const {
@@ -92,6 +93,7 @@ void forgetPass(Planner& run) {
   moveTable(run.stage.tables, kRemarks, kEarlierRemarks);
   moveTable(run.stage.tables, kDirectories, kEarlierDirectories);
   run.stage.tables.erase(kChosen);
+  run.stage.tables.erase(kPlaced);
   for (const std::string& name : resultCounters()) run.stage.counters[name] = counter(run.progress.before_wave, name);
   for (const std::string_view name : {kRemoved, kOverQuota}) run.stage.counters.erase(std::string(name));
 }
@@ -103,7 +105,8 @@ void planClearingAll(Planner& run) {
 
 void handOver(Planner& run) {
   addTables(run.stage.tables, {{kFinalRemarks, tableOf(run.stage.tables, kRemarks)}});
-  for (const TableId table : {kChosen, kRemarks, kEarlierRemarks, kEarlierDirectories}) run.stage.tables.erase(table);
+  for (const TableId table : {kPlaced, kChosen, kRemarks, kEarlierRemarks, kEarlierDirectories})
+    run.stage.tables.erase(table);
   if (run.order().empty() || run.metQuota()) return;
   const RestoreParameters& parameters = run.parameters;
   Receipt receipt{parameters.snapshot.id, parameters.target.location};
@@ -206,6 +209,16 @@ const std::vector<StageRow<Planner>> kStages{
      .shown = "closing",
      .drains = {kClosed},
      .plan = [](Planner& run) { run.cover(inputOf(kClosed), TaskKind::kClose, 0, 1); }},
+    // Whoever gives the verdict has looked at every name.
+    {.id = "look",
+     .shown = "looking",
+     .reads = {kPlaced, kRemarks},
+     .plan =
+         [](Planner& run) {
+           run.progress.looker = run.lead;
+           run.cover(kPlaced, TaskKind::kLook);
+         },
+     .jumps = {{[](Planner& run) { return run.progress.looker != run.lead; }, "look"}}},
     {.id = "hand over", .finish = handOver, .jumps = {{[](Planner& run) { return run.isLastWave(); }, "end"}}},
     {.id = "next wave", .finish = beginNextWave, .jumps = {{nullptr, "begin"}}},
     {.id = "end", .shown = "sorting", .reads = {kFinalRemarks}, .plan = [](Planner& run) { run.stage.last = true; }},
@@ -264,7 +277,7 @@ class RestoreProgram final : public Program {
 
   void advance(Stage& stage) override {
     Progress progress = progressOf(parameters_, stage);
-    Planner planner{repository_, parameters_, services_.cache, stage, progress};
+    Planner planner{repository_, parameters_, services_.cache, stage, progress, name_};
     StageDriver<Planner>(kStages, planner).advance();
     stage.state = stage.last ? encode(tableOf(stage.tables, kFinalRemarks)) : encode(progress);
   }
@@ -304,6 +317,7 @@ class RestoreProgram final : public Program {
   std::function<std::shared_ptr<Target>()> open_target_;
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<Target> target_;
+  uint64_t name_ = randomNumber();
   uint64_t first_stamp_ = 0;  // that this process has worked on
 };
 

@@ -24,6 +24,12 @@ constexpr ByteView kTheirsPrefix = "theirs-";
 
 Bytes theirName(ObjectId directory) { return fmt::format("{}{:x}-{:x}", kTheirsPrefix, directory.high, directory.low); }
 
+Bytes oldName(const TargetObject& file, const Attributes& found) {
+  const Bytes status = encode(found.size) + encode(found.mtime) + encode(found.mode) + encode(found.uid);
+  return fmt::format("{}-{:x}", theirName(file.hasLastingId() ? file.handle().id : ObjectId{}),
+                     XXH3_64bits(status.data(), status.size()));
+}
+
 bool isGone(int error) { return error == ENOENT || error == ESTALE; }
 
 // Runs `call`. False if what it works on has been removed, as another process may do at any time.
@@ -185,13 +191,8 @@ bool Staging::hasName(ByteView name) {
 void Staging::recordAsTheirs(ObjectId directory) { addName(theirName(directory)); }
 bool Staging::isTheirs(ObjectId directory) { return hasName(theirName(directory)); }
 
-void Staging::putUp(Sign sign) {
-  unlessGone([&] {
-    if (!shows(sign)) addName(nameOf(sign));
-  });
-}
-
-bool Staging::shows(Sign sign) { return hasName(nameOf(sign)); }
+void Staging::recordAsUnlinked(const TargetObject& file, const Attributes& found) { addName(oldName(file, found)); }
+bool Staging::wasUnlinked(const TargetObject& file, const Attributes& found) { return hasName(oldName(file, found)); }
 
 void Staging::removeOtherAttempts() {
   if (!attempt_.empty())

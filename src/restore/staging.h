@@ -35,6 +35,7 @@ struct RestoreRecord {
   Bytes holder;               // tells its hold from that of the same command elsewhere
 
   bool isRecent(const Attributes& found) const { return since && found.ctime >= *since; }
+  bool isLater(const Attributes& found) const { return since && found.ctime > *since; }
 };
 
 struct Area {
@@ -60,13 +61,9 @@ class Staging {
   // A directory of a user's that looks unfinished stays on record as theirs, through all attempts.
   void recordAsTheirs(ObjectId directory);
   bool isTheirs(ObjectId directory);
-  // What a command that resumes tells the walkers of the attempt, whose parameters are fixed.
-  enum class Sign : uint8_t {
-    kResumed,   // anything may have happened to the target while the run stood still
-    kOutdated,  // the command would by now mean another snapshot
-  };
-  void putUp(Sign sign);
-  bool shows(Sign sign);
+  // Replacing one name of a file moves the ctime that its other names show.
+  void recordAsUnlinked(const TargetObject& file, const Attributes& found);
+  bool wasUnlinked(const TargetObject& file, const Attributes& found);
   void removeOtherAttempts();
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
@@ -114,7 +111,6 @@ class Staging {
   };
 
   Bytes nameOf(Area area) const;
-  Bytes nameOf(Sign sign) const { return attempt_ + (sign == Sign::kResumed ? "-resumed" : "-outdated"); }
   void addName(ByteView name);
   bool hasName(ByteView name);
   Bytes localName(Area::Use use) const { return top_name_ + (use == Area::kFiles ? "-here" : "-links"); }

@@ -50,6 +50,8 @@ class RestoreWorker final : public Worker {
         return linkNames(context_, range(), step);
       case TaskKind::kCheck:
         return checkDirectories(context_, range(), step);
+      case TaskKind::kLook:
+        return lookAtPlaced(context_, range(), step);
       case TaskKind::kCheckNames:
         return checkNames(context_, decode<ListTask>(task.state), step);
       case TaskKind::kClear:
@@ -71,8 +73,8 @@ class RestoreWorker final : public Worker {
 
  private:
   static bool onlyReads(TaskKind kind) {
-    constexpr TaskKind kReaders[] = {TaskKind::kSelectOne, TaskKind::kSelect, TaskKind::kSelectAll, TaskKind::kPlan,
-                                     TaskKind::kSeparate,  TaskKind::kCheck,  TaskKind::kCheckNames};
+    constexpr TaskKind kReaders[] = {TaskKind::kSelectOne, TaskKind::kSelect, TaskKind::kSelectAll,  TaskKind::kPlan,
+                                     TaskKind::kSeparate,  TaskKind::kCheck,  TaskKind::kCheckNames, TaskKind::kLook};
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 
@@ -97,14 +99,11 @@ ObjectRecord Context::wanted(ByteView encoded) const {
   return record;
 }
 
-// Nobody has asked for an outdated snapshot to replace what was written after the restore began.
-Overwrite Context::ruleFor(const TargetDirectory& directory, const Attributes& saved, const Attributes& found) {
+// --overwrite is for what was there when the restore began.
+Overwrite Context::ruleFor(const TargetDirectory& directory, const TargetObject& holder, const Attributes& found) {
   const Overwrite rule = ruleIn(directory, parameters);
-  const std::optional<Time>& since = parameters.record.since;
-  if (rule < Overwrite::kIfChanged || !since || found.ctime <= *since) return rule;
-  // Replacing one of a file's names moves its ctime.
-  if (saved.type != FileType::kDirectory && saved.links > 1 && found.mtime <= *since) return rule;
-  return staging.shows(Staging::Sign::kOutdated) ? Overwrite::kNever : rule;
+  if (rule == Overwrite::kNever || !parameters.record.isLater(found)) return rule;
+  return staging.wasUnlinked(holder, found) ? rule : Overwrite::kNever;
 }
 
 Budget::Lease Context::admit(uint64_t bytes, Step& step) {

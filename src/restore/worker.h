@@ -51,7 +51,7 @@ struct Context : WorkerSetting {
   // A record as it is to be restored.
   ObjectRecord wanted(ByteView encoded) const;
   // The rule for a name that `found` holds. Throws TargetError.
-  Overwrite ruleFor(const TargetDirectory& directory, const Attributes& saved, const Attributes& found);
+  Overwrite ruleFor(const TargetDirectory& directory, const TargetObject& holder, const Attributes& found);
   // How many calls on the target one batch may have in flight.
   size_t callsAtOnce() const { return std::max<size_t>(1, target.habits().width * kBatchWeight / kWidth); }
   // Waits until so many bytes may be read from the repository and held in memory.
@@ -184,6 +184,7 @@ void remarkOnNotes(JoinCursor& notes, ObjectId file, const Place& place, Step& s
 void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step);
 
 void checkDirectories(Context& context, const RangeTask& task, Step& step);
+void lookAtPlaced(Context& context, const RangeTask& task, Step& step);
 void checkNames(Context& context, const ListTask& task, Step& step);
 // Remarks on the names that these directories, in id order, have lost since they were checked.
 void checkAgain(Context& context, const std::vector<DirectoryTask>& directories, Step& step);

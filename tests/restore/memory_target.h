@@ -64,6 +64,8 @@ class MemoryTarget final : public Target {
   ObjectId add(ObjectId parent, const Bytes& name, Object object) {
     const ObjectId id{kRoot.high, ++last_id_};
     objects[id] = std::move(object);
+    touch(id);
+    touch(parent);
     objects.at(parent).children[name] = id;
     return id;
   }
@@ -72,6 +74,7 @@ class MemoryTarget final : public Target {
     Object& directory = objects.at(parent);
     const ObjectId id = directory.children.extract(Bytes(name)).mapped();
     ++directory.attributes.mtime.seconds;
+    touch(id);
     if (--objects.at(id).names == 0) objects.erase(id);
   }
 
@@ -100,6 +103,7 @@ class MemoryTarget final : public Target {
       Object& self = reach();
       const uint64_t size = self.attributes.size;
       self.attributes = wanted;
+      target_.touch(handle_.id);
       self.attributes.size = size;
       target_.distort(self.attributes);
       return {shown(self)};
@@ -107,6 +111,7 @@ class MemoryTarget final : public Target {
 
     void adjust(const Adjustment& change) override {
       Attributes& now = reach().attributes;
+      target_.touch(handle_.id);
       now.uid = change.owner.value_or(now.uid);
       now.mode = change.mode.value_or(now.mode);
       now.project = change.project.value_or(now.project);
@@ -132,6 +137,7 @@ class MemoryTarget final : public Target {
       Object& self = reach();
       if (!contents.spans.empty()) requireSuccess(target_.write_error);
       addData(contents, self.data);
+      target_.touch(handle_.id);
       self.attributes.size = std::max(self.attributes.size, size);
     }
 
@@ -162,6 +168,7 @@ class MemoryTarget final : public Target {
       if (!target_.objects.contains(file.handle().id)) return ENOENT;
       if (!self.children.emplace(name, file.handle().id).second) return EEXIST;
       ++target_.objects.at(file.handle().id).names;
+      target_.touch(file.handle().id);
       return 0;
     }
 
@@ -179,6 +186,7 @@ class MemoryTarget final : public Target {
       }
       from->children.erase(Bytes(name));
       to->children[taken] = id;
+      target_.touch(id);
       for (Object* changed : {from, to}) ++changed->attributes.mtime.seconds;
       return 0;
     }
@@ -202,9 +210,10 @@ class MemoryTarget final : public Target {
       return *find(handle_.id);
     }
 
-    static Attributes shown(const Object& object) {
+    Attributes shown(const Object& object) const {
       Attributes attributes = object.attributes;
       attributes.links = object.names;
+      attributes.ctime = {target_.ctimes_[handle_.id]};
       return attributes;
     }
 
@@ -222,6 +231,10 @@ class MemoryTarget final : public Target {
     FileType type_;
   };
 
+  void touch(ObjectId id) { ctimes_[id] = ++ticks_; }
+
+  std::map<ObjectId, int64_t> ctimes_;
+  int64_t ticks_ = 0;
   Throttle throttle_;
   uint64_t last_id_ = kRoot.low;
   std::map<ObjectId, Object> synced_ = objects;
