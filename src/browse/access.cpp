@@ -71,14 +71,6 @@ Sighting lastSighting(Sighting seen, const LaterSnapshots& later) {
   return seen;
 }
 
-bool followsDirectly(const Snapshot& next, const Snapshot& last, SavedRuns& runs) {
-  if (next.info.sequence != last.info.sequence + 1) return false;
-  const std::optional<uint64_t> made_as = runs.firstSequence(next);
-  // One that was made here has built on the last one here.
-  return made_as &&
-         (next.facts.first_sequence == 0 || made_as == runs.firstSequence(last).value_or(last.info.sequence) + 1);
-}
-
 bool isOfView(const Snapshot& snapshot) {
   return snapshot.info.proof == Proof::kFrozen || !snapshot.facts.view.empty();
 }
@@ -90,55 +82,12 @@ Bytes pathOfRoot(const Snapshot& inner, const Snapshot& outer) {
   return pathWithin(path, top) ? normalPath(path.substr(top.size())) : Bytes();
 }
 
-bool isLeftOut(SnapshotReader& next, const Sighting& last, SavedRuns& runs) {
-  // The root has been narrowed, unless this is a view that lies in its own tree.
-  if (!pathOfRoot(next.snapshot(), last.snapshot->snapshot()).empty() && !isOfView(next.snapshot())) return true;
-  const FileType type = last.snapshot->requireRecord(last.id).attributes.type;
-  return std::ranges::any_of(placesOf(*last.snapshot, last.id, kMostNames), [&](const Place& place) {
-    if (next.record(place.parent)) return runs.leavesOut(next, place, type);
-    const std::optional<SnapshotEntry> namesake = next.find(last.snapshot->pathOf(place.parent));
-    return namesake && runs.leavesOut(next, {namesake->id, place.name}, type);
-  });
-}
-
-// Whether what became of it was in snapshots that have been forgotten or were never copied here, or is excluded.
-bool wentUnseen(const Sighting& last, const LaterSnapshots& later) {
-  if (last.next == later.count) return false;
-  const std::shared_ptr<SnapshotReader> next = later.open(last.next);
-  if (next->snapshot().info.source != last.snapshot->snapshot().info.source)
-    return later.runs.firstSequence(next->snapshot()) != 1;
-  return !followsDirectly(next->snapshot(), last.snapshot->snapshot(), later.runs) ||
-         isLeftOut(*next, last, later.runs);
-}
-
-// The same of a directory above, which may have been closed meanwhile.
-bool directoryWentUnseen(Sighting seen, const LaterSnapshots& later) {
-  for (std::set<ObjectId> met; seen.next < later.count && met.insert(seen.id).second;) {
-    const std::vector<Place> places = placesOf(*seen.snapshot, seen.id, 1);
-    if (places.empty()) break;
-    seen = lastSighting({seen.snapshot, seen.next, places[0].parent}, later);
-    if (wentUnseen(seen, later)) return true;
-  }
-  return false;
-}
-
 // A version that was kept has the permissions of its own day, and so has all that a mount, an error or a deadline
 // hides.
 bool isKept(const Sighting& seen, const ObjectRecord& record) {
   if (record.old || record.data == ObjectRecord::kMissing) return true;
   if (seen.snapshot->snapshot().tables.at(kNotesTable).empty()) return false;
   return staleNoteAbove(*seen.snapshot, seen.id).has_value();
-}
-
-// Editors save a file as a new one under the old name, and its directory may move on the same day.
-std::optional<ObjectId> successorIn(SnapshotReader& next, const Sighting& last) {
-  for (const Place& place : placesOf(*last.snapshot, last.id, kMostNames)) {
-    if (const std::optional<NameRow> row = next.lookUp(place.parent, place.name)) return row->id;
-  }
-  const bool is_one_source = next.snapshot().info.source == last.snapshot->snapshot().info.source;
-  if (!is_one_source && next.root() != last.snapshot->root()) return std::nullopt;
-  const std::optional<SnapshotEntry> entry = next.find(last.snapshot->pathOf(last.id));
-  return entry ? std::optional(entry->id) : std::nullopt;
 }
 
 // Adds a directory and all above it, each as it was seen last.
@@ -197,41 +146,16 @@ bool goesByPaths(const SnapshotReader& snapshot) {
   return facts.trust.ids == Trust::Ids::kByPath && !facts.release.empty();
 }
 
-// Adds what `later` tell of an object, and of each that took its name. Returns the one that the newest has.
-std::optional<Sighting> follow(Guards& guards, Sighting seen, const Attributes& saved, const LaterSnapshots& later) {
-  const std::vector<Place> places =
-      later.count > 0 ? placesOf(*seen.snapshot, seen.id, kMostNames) : std::vector<Place>();
-  for (;;) {
-    seen = lastSighting(std::move(seen), later);
-    const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
-    addSelf(guards, saved, record.attributes);
-    if (seen.next > 0) addWaysIfMoved(guards, places, seen, later);
-    if (later.lack_newest || isKept(seen, record) || wentUnseen(seen, later) || directoryWentUnseen(seen, later)) {
-      addSelf(guards, saved, forOwnerAlone(record.attributes));
-    }
-    if (seen.next == later.count) return seen;
-    const std::shared_ptr<SnapshotReader> next = later.open(seen.next);
-    const std::optional<ObjectId> successor = successorIn(*next, seen);
-    if (!successor) {
-      // Under other ids, a rename looks like a deletion.
-      if (goesByPaths(*next) || !(next->record(seen.snapshot->root()) || seen.snapshot->record(next->root())))
-        addSelf(guards, saved, forOwnerAlone(record.attributes));
-      return std::nullopt;
-    }
-    seen = {next, seen.next + 1, *successor};
-  }
-}
-
-size_t countUntil(const LaterSnapshots& later, Time time) {
-  const auto numbers = std::views::iota(size_t{0}, later.count);
-  const auto is_earlier = [&](size_t i) { return later.open(i)->snapshot().info.time() <= time; };
-  return std::ranges::partition_point(numbers, is_earlier) - numbers.begin();
-}
-
-LaterSnapshots newerThan(const LaterSnapshots& later, Time time) {
-  const size_t first = countUntil(later, time);
-  return {later.count - first, [&later, first](size_t i) { return later.open(first + i); }, later.runs,
-          later.lack_newest};
+// Others need the word of the newest snapshot on this very object. All else is for its owner alone.
+void heed(Guards& guards, const Sighting& first, const Attributes& saved, const LaterSnapshots& later) {
+  const Sighting seen = lastSighting(first, later);
+  const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
+  addSelf(guards, saved, record.attributes);
+  if (seen.next > 0) addWaysIfMoved(guards, placesOf(*first.snapshot, first.id, kMostNames), seen, later);
+  const bool namesake =
+      goesByPaths(*seen.snapshot) && saved.type != FileType::kDirectory && record.attributes.mtime != saved.mtime;
+  if (seen.next < later.count || later.lack_newest || namesake || isKept(seen, record))
+    addSelf(guards, saved, forOwnerAlone(record.attributes));
 }
 
 enum class Likeness : uint8_t { kNone, kByPath, kById };
@@ -248,47 +172,6 @@ Likeness likenessOf(SnapshotReader& outer, ByteView path, SnapshotReader& inner,
       isOfView(outer.snapshot()) || isOfView(inner.snapshot()) ||
       (path.empty() ? runs.haveSameRoot(outer.snapshot(), inner.snapshot()) : runs.crossesMounts(outer.snapshot()));
   return may_be_one ? Likeness::kByPath : Likeness::kNone;
-}
-
-// Of the other source's snapshots, the last that tells more of the object than its own source does.
-std::shared_ptr<SnapshotReader> lastWitness(const Sighting& last, const LaterSnapshots& own,
-                                            const LaterSnapshots& other) {
-  const size_t end =
-      last.next < own.count ? countUntil(other, own.open(last.next)->snapshot().info.time()) : other.count;
-  std::shared_ptr<SnapshotReader> witness = end > 0 ? other.open(end - 1) : nullptr;
-  return witness && witness->snapshot().info.time() > last.snapshot->snapshot().info.time() ? witness : nullptr;
-}
-
-// Whether the object cannot have been in `directory`, which is then an empty mount point, or of another disk.
-bool neverHeld(SnapshotReader& other, const SnapshotEntry& directory, const Sighting& last, const Attributes& known) {
-  const std::optional<SkippedName> note = firstNoteOn(other, directory.id, {});
-  if (note && note->note.reason == Note::kMountPoint) return true;
-  if (staleNoteAbove(other, directory.id)) return false;
-  const bool is_empty = other.names().scan(prefixRange(idKey(directory.id))).row() == nullptr;
-  return directory.record.attributes.ctime < (is_empty ? last.snapshot->snapshot().info.time() : known.ctime);
-}
-
-// Whether the object may have been renamed, for all that a snapshot with other ids shows at its `path`.
-bool mayHaveLeft(SnapshotReader& other, ByteView path, const Sighting& last, SavedRuns& runs) {
-  const Attributes known = last.snapshot->requireRecord(last.id).attributes;
-  const std::vector<ByteView> names = splitPath(path);
-  SnapshotEntry entry{.id = other.root(), .record = other.requireRecord(other.root())};
-  Time names_changed;
-  for (const ByteView& name : names) {
-    if (!entry.isDirectory()) return true;
-    const Place place{entry.id, Bytes(name)};
-    const std::optional<NameRow> row = other.lookUp(entry.id, name);
-    if (!row) {
-      const FileType type = &name == &names.back() ? known.type : FileType::kDirectory;
-      return !runs.leavesOut(other, place, type) && !neverHeld(other, entry, last, known);
-    }
-    names_changed = entry.record.attributes.ctime;
-    entry = {place, row->id, other.requireRecord(row->id)};
-  }
-  // Another may have taken its name.
-  const std::vector<Place> places = placesOf(*last.snapshot, last.id, 1);
-  return !names.empty() && !places.empty() && entry.record.attributes.mtime != known.mtime &&
-         names_changed != last.snapshot->requireRecord(places[0].parent).attributes.ctime;
 }
 
 }  // namespace
@@ -341,11 +224,7 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
     if (const Bytes below = pathOfRoot(snapshot->snapshot(), latest->snapshot()); !below.empty())
       addWayDown(guards, *latest, below);
   }
-  const Sighting first{snapshot, 0, id};
-  if (latest != snapshot && goesByPaths(*latest) && mayHaveLeft(*latest, snapshot->pathOf(id), first, later.runs))
-    addSelf(guards, saved, forOwnerAlone(saved));
-  if (follow(guards, first, saved, later)) return guards;
-  if (const auto namesake = latest->find(snapshot->pathOf(id))) addSelf(guards, saved, namesake->record.attributes);
+  heed(guards, {snapshot, 0, id}, saved, later);
   return guards;
 }
 
@@ -364,43 +243,25 @@ void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader
                                 ? likenessOf(*latest, normalPath(own_top.substr(top.size())), *snapshot, later.runs)
                                 : likenessOf(*snapshot, normalPath(top.substr(own_top.size())), *latest, later.runs);
   if (likeness == Likeness::kNone) return;
-  if (likeness == Likeness::kById) {
-    const Sighting seen = lastSighting({snapshot, 0, id}, later);
-    addSelf(guards, saved, seen.snapshot->requireRecord(id).attributes);
-    if (seen.snapshot != snapshot) addWaysIfMoved(guards, placesOf(*snapshot, id, kMostNames), seen, later);
-  }
-  const auto pathThere = [&](SnapshotReader& ours, ObjectId object) -> std::optional<Bytes> {
-    const Bytes root = ours.root() == snapshot->root() ? own_top : normalPath(ours.snapshot().info.location);
-    const Bytes path = normalPath(joinPath(root, ours.pathOf(object)));
-    return pathWithin(path, top) ? std::optional(normalPath(path.substr(top.size()))) : std::nullopt;
-  };
-  // The other source goes on where the object's own ends, as when that has been given another name.
-  const LaterSnapshots newer =
-      newerThan(later, (own.count > 0 ? own.open(own.count - 1) : snapshot)->snapshot().info.time());
-  if (newer.count > 0 && id == snapshot->root() && pathWithin(own_top, normalPath(latest->snapshot().info.location)))
+  const Sighting last = lastSighting({snapshot, 0, id}, own);
+  const Bytes root =
+      last.snapshot->root() == snapshot->root() ? own_top : normalPath(last.snapshot->snapshot().info.location);
+  const Bytes path = normalPath(joinPath(root, last.snapshot->pathOf(id)));
+  const bool is_newer = latest->snapshot().info.time() > last.snapshot->snapshot().info.time();
+  const bool covers = is_newer && pathWithin(path, top);
+  // Under other ids, only its times show that it is the same object.
+  const auto namesake = covers ? latest->find(normalPath(path.substr(top.size()))) : std::nullopt;
+  const Attributes known = last.snapshot->requireRecord(id).attributes;
+  const auto times = [](const Attributes& each) { return std::tie(each.ctime, each.mtime); };
+  const bool untouched = namesake && likeness == Likeness::kByPath &&
+                         times(namesake->record.attributes) == times(known) && !later.lack_newest &&
+                         !isKept({latest, later.count, namesake->id}, namesake->record);
+  if (namesake) addSelf(guards, saved, namesake->record.attributes);
+  if (latest->record(id) || (covers && !untouched)) heed(guards, {snapshot, 0, id}, saved, later);
+  if (id != snapshot->root()) return;
+  if (pathWithin(own_top, normalPath(latest->snapshot().info.location)))
     addWayThrough(guards, latest->snapshot().facts.parents);
-  if (newer.count > 0 && likeness == Likeness::kById) {
-    Guards known;
-    const std::optional<Sighting> last = follow(known, {snapshot, 0, id}, saved, own);
-    const std::optional<Bytes> path = last ? pathThere(*last->snapshot, last->id) : std::nullopt;
-    // It tells nothing of what it leaves out from the start.
-    if (last && path && (newer.open(0)->record(last->id) || mayHaveLeft(*newer.open(0), *path, *last, later.runs)))
-      follow(guards, {last->snapshot, 0, last->id}, saved, newer);
-  }
-  if (likeness == Likeness::kByPath) {
-    const Sighting last = lastSighting({snapshot, 0, id}, own);
-    const std::shared_ptr<SnapshotReader> witness = lastWitness(last, own, later);
-    if (const std::optional<Bytes> path = witness ? pathThere(*last.snapshot, id) : std::nullopt) {
-      if (const auto namesake = witness->find(*path)) addSelf(guards, saved, namesake->record.attributes);
-      if (mayHaveLeft(*witness, *path, last, later.runs))
-        addSelf(guards, saved, forOwnerAlone(last.snapshot->requireRecord(id).attributes));
-    }
-  }
-  const std::optional<Bytes> below = pathThere(*snapshot, id);
-  if (!below) return;
-  if (const auto namesake = latest->find(*below)) addSelf(guards, saved, namesake->record.attributes);
-  if (id != snapshot->root() || below->empty()) return;
-  addWayDown(guards, *latest, *below);
+  if (own_top != top && pathWithin(own_top, top)) addWayDown(guards, *latest, normalPath(own_top.substr(top.size())));
 }
 
 }  // namespace sheaf
