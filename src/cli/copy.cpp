@@ -8,6 +8,7 @@
 
 #include "base/location.h"
 #include "base/retry.h"
+#include "base/status.h"
 #include "cli/output.h"
 #include "cli/upkeep_run.h"
 #include "repository/config.h"
@@ -54,7 +55,7 @@ std::unique_ptr<Store> openOwnNotes(Session& session) {
 
 bool isMount(const std::filesystem::path& path) {
   struct statx status{};
-  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  return statusAt(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
 bool liesInUnmountedEntryOfFstab(const Location& location) {

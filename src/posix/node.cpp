@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "base/error.h"
+#include "base/status.h"
 
 namespace sheaf::posix {
 namespace {
@@ -137,13 +138,13 @@ std::string Node::realPath() const { return readLink(AT_FDCWD, procPath().c_str(
 
 Status Node::status(int flags) const {
   Status status;
-  checked(::statx(fd(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS | STATX_MNT_ID, &status));
+  checked(statusAt(fd(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS | STATX_MNT_ID, &status));
   return status;
 }
 
 uint64_t Node::mountId() const {
   Status status;
-  checked(::statx(fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status));
+  checked(statusAt(fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status));
   return status.stx_mnt_id;
 }
 

@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "base/budget.h"
+#include "base/status.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/posix/capture.h"
@@ -192,8 +193,8 @@ class PosixDirectory : public Directory {
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
       Status status;
       const auto ask = [&](int sync) {
-        return ::statx(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync,
-                       STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0;
+        return statusAt(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync,
+                        STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0;
       };
       // The server of something that is mounted there may not answer.
       if (!ask(AT_STATX_DONT_SYNC) || status.stx_mnt_id != found_.status.stx_mnt_id) return;

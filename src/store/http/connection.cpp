@@ -1,5 +1,7 @@
 #include "store/http/connection.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
@@ -14,6 +16,16 @@ constexpr long kContinueWaitMs = 100;
 constexpr curl_off_t kMaxReservedBytes = 256 * kMiB;
 // No object is larger.
 constexpr size_t kMaxResponseBytes = 5 * kGiB;
+
+// The place that libcurl was built with may be another distribution's.
+std::string systemCertificates() {
+  if (std::string file = environmentVariable("SSL_CERT_FILE"); !file.empty()) return file;
+  for (const char* file : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt",
+                           "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem", "/etc/ssl/ca-bundle.pem"}) {
+    if (::access(file, R_OK) == 0) return file;
+  }
+  return "";
+}
 
 bool isLasting(CURLcode code) {
   switch (code) {
@@ -53,6 +65,8 @@ HttpConnection::HttpConnection(const ConnectionOptions& options)
   set(CURLOPT_NOSIGNAL, 1L);
   // Otherwise giving up a request waits for the name server, on the thread of all fibers.
   set(CURLOPT_QUICK_EXIT, 1L);
+  // CURLMOPT_QUICK_EXIT, which newer releases need for the same. Older ones refuse it.
+  reinterpret_cast<CURLMcode (*)(CURLM*, int, ...)>(&curl_multi_setopt)(multi_.get(), 21, 1L);
   set(CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   set(CURLOPT_USERAGENT, "sheaf/" SHEAF_VERSION);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
@@ -64,7 +78,7 @@ HttpConnection::HttpConnection(const ConnectionOptions& options)
   const auto setIfGiven = [this](CURLoption option, const std::string& value) {
     if (!value.empty()) set(option, value.c_str());
   };
-  setIfGiven(CURLOPT_CAINFO, options.ca_file);
+  setIfGiven(CURLOPT_CAINFO, options.ca_file.empty() ? systemCertificates() : options.ca_file);
   setIfGiven(CURLOPT_SSLCERT, options.certificate_file);
   setIfGiven(CURLOPT_SSLKEY, options.key_file);
   setIfGiven(CURLOPT_AWS_SIGV4, options.aws_scope);
