@@ -6,7 +6,7 @@
 
 **Open.** No copy is lost, since `forget` keeps the night before.
 
-**What failed.** In `backup/last_entries.cpp`, such a directory inherited from itself, as one with a new id does from its path. If not even its new name was looked up, it was
+**What failed.** In `backup/keep/last_entries.cpp`, such a directory inherited from itself, as one with a new id does from its path. If not even its new name was looked up, it was
 inherited at the old one, which was pending too. That passed the test below and the sweeps of short nights. But a tester then deleted deep subtrees before a cut rescan, and the audit
 failed and listed errors that never were. By reading, a pending name can lie in a directory that has since been dropped, and the subtree was inherited there. The change was undone.
 A next try must ask that the root reaches that directory, and should leave out what its id has shown to be deleted.

@@ -4,7 +4,7 @@
 
 **Cause.** A restore is named by what was typed, with paths from the source's root. A configuration or an absolute path chooses the source without changing that name.
 
-**Fix** (`cli/restore.cpp`). Unless the command leaves the source open, another source's open run is refused, and its record and receipts are passed over.
+**Fix** (`cli/commands/restore.cpp`). Unless the command leaves the source open, another source's open run is refused, and its record and receipts are passed over.
 
 **What lost.** Hashing the source into the name would orphan the receipts of 0.3.0, and so overwrite paths that it has handed over.
 

@@ -5,7 +5,7 @@ After a narrowing, `dump` gave a namesake.
 
 **Cause.** One relative path served all of a source's snapshots, which is right only for a move.
 
-**Fix.** `cli/source_roots.cpp` gives each place its path from the widest root. A path with doubled slashes is also understood.
+**Fix.** `cli/arguments/source_roots.cpp` gives each place its path from the widest root. A path with doubled slashes is also understood.
 
 **A wrong guess.** At first any place below another with another identity was a narrowed root. A tester of the fix kept dated views in the tree's `.snapshots`, and all of its files counted as
 deleted. A view must now show that directory's id. A root that had moved before it was widened also needed its later place.

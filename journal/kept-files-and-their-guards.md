@@ -5,7 +5,7 @@ had them as `name~id` in the 0755 parent, where a restore let everybody read the
 
 **Cause.** An object that keeps its last place climbed to the first directory that still had a path.
 
-**Fix** (`backup/last_places.cpp`). The directories on the way that have lost their names stay too, as pending, with their saved attributes.
+**Fix** (`backup/keep/last_places.cpp`). The directories on the way that have lost their names stay too, as pending, with their saved attributes.
 
 **What failed.** Giving every directory on the way its last name marked names as seen gone that still stood, and a later night dropped them (seed 16618 of
 `EqualNights`). And last places can form a cycle, if one of those directories has moved into another (seeds 575, 4074 and 6430 of `Closing`). At first the

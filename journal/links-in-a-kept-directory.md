@@ -2,7 +2,7 @@
 
 **Found by** a tester's storm of renames. A directory moved behind the walk, and the unproved night kept it. A file in it that had another link elsewhere was not put back under this name.
 
-**Cause** (`backup/relist/kept.cpp`). A file that the run had met anywhere was taken to have moved there.
+**Cause** (`backup/keep/kept.cpp`). A file that the run had met anywhere was taken to have moved there.
 
 **Fix.** The name stays if the file has more links than the run has met. If several old names compete for those, all tasks rank them alike, so the audit finds none too many.
 

@@ -4,6 +4,6 @@
 
 **Why there is no proof.** Without opening by id, the run sees the same after `mv project closed/` as after `rm -r project; touch closed/other`. So it must keep both or neither, for as long as the directory stays closed.
 
-**What lost.** Keeping such directories for three nights, as an unproved night does (`backup/relist/kept.h`), only delays the loss. Its price is that on any site with one unreadable directory, every restore brings back the trees that were deleted in the last three days.
+**What lost.** Keeping such directories for three nights, as an unproved night does (`backup/keep/kept.h`), only delays the loss. Its price is that on any site with one unreadable directory, every restore brings back the trees that were deleted in the last three days.
 
 **Test.** `KeptSubtree.StaysIfItHasMovedIntoADirectoryThatCannotBeListed`, which expects the failure.

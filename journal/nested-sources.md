@@ -6,7 +6,7 @@ bytes, and the manual's `restore latest /home --path /home/ann/README --overwrit
 **Cause.** An absolute path chose the innermost source that held it, however old, and overruled the configuration. Having chosen, it also
 waived the guard on overwriting.
 
-**Fix**, in `cli/snapshot_choice.cpp`. Of the sources that hold the path, the configured ones come first. If several remain, each gives its
+**Fix**, in `cli/arguments/snapshot_choice.cpp`. Of the sources that hold the path, the configured ones come first. If several remain, each gives its
 `latest`, or its snapshot of the date, and the newest that has the path wins; the command says so. Several count as doubt, which stops an
 overwrite. `versions` and `find --all` search them all.
 

@@ -5,7 +5,7 @@ listed that tree. After a restore, others could read what she had written.
 
 **Cause.** The catch-up reads objects by id before it looks up names. `LastPlaces` then gave the fresh records their old names.
 
-**Fix** (`backup/last_places.cpp`). What is given back a name loses the rights of group and others, and its access ACL: a directory always, since nothing cheap tells
+**Fix** (`backup/keep/last_places.cpp`). What is given back a name loses the rights of group and others, and its access ACL: a directory always, since nothing cheap tells
 whether something below it is new, and a file if it has changed. The next run reads the true attributes. Only where ids are opened.
 
 Going back to the last snapshot's record would do for a file, but each cut night would read it again, and a directory would need its whole subtree put back.

@@ -6,7 +6,7 @@ night a rescan; one user's drop cost everybody their snapshots; a large director
 **Cause.** A rescan had to look at everything in one run, and read what was owed as it went. One that was cut began again at the root, and was then
 not allowed to close. A pending directory had all its saved names looked up again.
 
-**Fix** (`backup/closing/look.h`). The first night of a rescan is as before, but leaves what is owed, and drops of new names, for after its look.
+**Fix** (`backup/night/look.h`). The first night of a rescan is as before, but leaves what is owed, and drops of new names, for after its look.
 
 - With a lasting log, the next night marks every directory as unseen, owes the root, and follows the log. That is the mechanism which already served
   directories that could not be listed. It gained three rules: an object that keeps its last place is read when it turns up, so is one that moves late,

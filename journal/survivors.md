@@ -5,7 +5,7 @@ This is about sources that open by id; [the others](moved-into-an-unreadable-dir
 
 **Cause.** The old name is rightly gone, the new one cannot be seen, and what has no name is dropped.
 
-**Fix** (`backup/survivors.cpp`). If a listing or a lookup has failed, a stage before the seal asks each dropped object by its id. What is not gone, nor seen to lie outside the source, is put back
+**Fix** (`backup/keep/survivors.cpp`). If a listing or a lookup has failed, a stage before the seal asks each dropped object by its id. What is not gone, nor seen to lie outside the source, is put back
 as the last snapshot had it, and listed as `hidden`. Its directories come with it even if they are deleted, since they say who may read it. Each night drops it and asks again, so there is no count of nights.
 
 **What lost.**

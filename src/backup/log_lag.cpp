@@ -1,6 +1,6 @@
 #include "backup/log_lag.h"
 
-#include "backup/context.h"
+#include "backup/run/context.h"
 
 namespace sheaf {
 namespace {

@@ -3,14 +3,14 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/marks.h"
-#include "backup/closing/look.h"
-#include "backup/closing/order.h"
 #include "backup/kinship.h"
 #include "backup/list/following.h"
+#include "backup/night/look.h"
+#include "backup/night/order.h"
+#include "backup/night/reread.h"
 #include "backup/program.h"
-#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
-#include "backup/walk/filter.h"
+#include "backup/run/filter.h"
 
 namespace sheaf {
 namespace {

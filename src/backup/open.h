@@ -2,7 +2,7 @@
 
 // The start of a run: what it builds on, and whether it walks or starts from the log.
 
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 
 namespace sheaf {
 

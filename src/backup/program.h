@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/context.h"
+#include "backup/run/context.h"
 
 namespace sheaf {
 

@@ -1,6 +1,6 @@
 #include "backup/saved_rules.h"
 
-#include "backup/state.h"
+#include "backup/run/state.h"
 
 namespace sheaf {
 

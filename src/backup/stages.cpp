@@ -5,24 +5,24 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
-#include "backup/closing/closing.h"
-#include "backup/closing/kept_names.h"
-#include "backup/closing/look.h"
-#include "backup/closing/order.h"
-#include "backup/damage.h"
-#include "backup/last_copies.h"
+#include "backup/keep/kept.h"
+#include "backup/keep/last_copies.h"
+#include "backup/keep/survivors.h"
+#include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/list/lost_links.h"
 #include "backup/list/unsaved_links.h"
+#include "backup/night/closing.h"
+#include "backup/night/kept_names.h"
+#include "backup/night/look.h"
+#include "backup/night/order.h"
+#include "backup/night/reread.h"
 #include "backup/open.h"
-#include "backup/relist/kept.h"
 #include "backup/relist/passes.h"
 #include "backup/relist/proof.h"
-#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
-#include "backup/seal.h"
-#include "backup/survivors.h"
-#include "backup/tidy.h"
+#include "backup/seal/damage.h"
+#include "backup/seal/seal.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
@@ -72,7 +72,7 @@ const std::span<const Row> kRounds(kChores, 3);
 const std::span<const Row> kReading(kChores, 4);
 const std::span<const Row> kReadingAndTidying(kChores);
 
-// What a run with a deadline has set aside, the most urgent first (backup/closing/order.h).
+// What a run with a deadline has set aside, the most urgent first (backup/night/order.h).
 const Row kPostponedWork[] = {
   kChores[0], kChores[1], kChores[2], kChores[3],
   {.id = "first",            .due = owesFirst, .reads = {kCatalog, kNewDirectoriesTable, kOwedTable, kLargeFilesTable},

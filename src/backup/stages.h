@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 
 namespace sheaf {
 

@@ -2,16 +2,16 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
-#include "backup/closing/closing.h"
-#include "backup/damage.h"
-#include "backup/last_copies.h"
+#include "backup/keep/last_copies.h"
+#include "backup/keep/survivors.h"
+#include "backup/keep/tidy.h"
 #include "backup/list/following.h"
+#include "backup/night/closing.h"
+#include "backup/night/reread.h"
 #include "backup/relist/passes.h"
-#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
-#include "backup/seal.h"
-#include "backup/survivors.h"
-#include "backup/tidy.h"
+#include "backup/seal/damage.h"
+#include "backup/seal/seal.h"
 
 namespace sheaf {
 namespace {

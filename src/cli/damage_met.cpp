@@ -1,7 +1,7 @@
 #include "cli/damage_met.h"
 
 #include "browse/file_reader.h"
-#include "cli/output.h"
+#include "cli/output/output.h"
 #include "upkeep/check/notes.h"
 
 namespace sheaf {

@@ -1,6 +1,6 @@
 #include "cli/restore_ending.h"
 
-#include "cli/verdicts.h"
+#include "cli/output/verdicts.h"
 
 namespace sheaf {
 

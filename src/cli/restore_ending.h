@@ -2,7 +2,7 @@
 
 // The verdict of a restore. Both print the summary, and return the exit code.
 
-#include "cli/restore_output.h"
+#include "cli/output/restore_output.h"
 
 namespace sheaf {
 

@@ -6,7 +6,7 @@
 
 #include "base/location.h"
 #include "base/retry.h"
-#include "cli/output.h"
+#include "cli/output/output.h"
 #include "repository/run_folders.h"
 #include "runner/own_directories.h"
 #include "runner/runner.h"

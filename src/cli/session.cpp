@@ -8,9 +8,9 @@
 #include "base/error.h"
 #include "base/location.h"
 #include "base/process.h"
-#include "cli/output.h"
-#include "cli/progress.h"
-#include "cli/source_name.h"
+#include "cli/arguments/source_name.h"
+#include "cli/output/output.h"
+#include "cli/output/progress.h"
 #include "exclude/exclude.h"
 
 namespace sheaf {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cli/password.h"
+#include "cli/arguments/password.h"
 #include "runner/caller.h"
 
 namespace sheaf {

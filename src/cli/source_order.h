@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/configuration.h"
+#include "cli/arguments/configuration.h"
 #include "cli/session.h"
 
 namespace sheaf {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "backup/closing/state.h"
-#include "backup/tables.h"
+#include "backup/run/closing_state.h"
+#include "backup/run/tables.h"
 #include "browse/snapshot_reader.h"
 #include "engine/history.h"
 

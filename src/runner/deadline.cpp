@@ -1,6 +1,6 @@
 #include "runner/deadline.h"
 
-#include "backup/closing/closing.h"
+#include "backup/night/closing.h"
 #include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"

@@ -2,7 +2,7 @@
 
 // Where a backup's list of changes comes from.
 
-#include "backup/state.h"
+#include "backup/run/state.h"
 #include "repository/repository.h"
 
 namespace sheaf {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/state.h"
+#include "backup/run/state.h"
 #include "base/retry.h"
 #include "engine/records.h"
 #include "restore/restore.h"

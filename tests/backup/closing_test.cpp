@@ -1,7 +1,7 @@
 // Runs that are told to close at random moments, under churn, night after night.
 
-#include "backup/closing/look.h"
 #include "backup/night.h"
+#include "backup/night/look.h"
 
 namespace sheaf {
 namespace {

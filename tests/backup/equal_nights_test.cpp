@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/night.h"
-#include "backup/tables.h"
+#include "backup/run/tables.h"
 #include "repository/damage.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"

@@ -1,7 +1,7 @@
 // Nights with a deadline, on a source whose lasting log has gaps.
 
-#include "backup/closing/look.h"
 #include "backup/night.h"
+#include "backup/night/look.h"
 
 namespace sheaf {
 namespace {

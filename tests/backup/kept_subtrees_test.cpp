@@ -1,4 +1,4 @@
-// What an unproved night keeps of the last snapshot (backup/relist/kept.h, strays.cpp).
+// What an unproved night keeps of the last snapshot (backup/keep/kept.h, strays.cpp).
 
 #include <gtest/gtest-spi.h>
 

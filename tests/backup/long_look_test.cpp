@@ -1,8 +1,8 @@
 // Rescans of several nights on sources without a lasting log.
 
-#include "backup/closing/look.h"
+#include "backup/keep/kept.h"
 #include "backup/night.h"
-#include "backup/relist/kept.h"
+#include "backup/night/look.h"
 #include "repository/damage.h"
 
 namespace sheaf {

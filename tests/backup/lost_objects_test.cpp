@@ -1,7 +1,7 @@
 // The store loses what it had acknowledged.
 
 #include "backup/fixture.h"
-#include "backup/stored_objects.h"
+#include "backup/seal/stored_objects.h"
 #include "repository/pack_finder.h"
 #include "repository/sealed_object.h"
 

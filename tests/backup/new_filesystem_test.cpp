@@ -1,7 +1,7 @@
 // Short nights after a source has moved to a filesystem with other ids.
 
 #include "backup/night.h"
-#include "backup/stand_ins.h"
+#include "backup/run/stand_ins.h"
 #include "catalog/view.h"
 
 namespace sheaf {

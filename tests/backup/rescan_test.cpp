@@ -1,5 +1,5 @@
 #include "backup/fixture.h"
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 
 namespace sheaf {
 namespace {

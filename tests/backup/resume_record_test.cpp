@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "backup/state.h"
+#include "backup/run/state.h"
 
 namespace sheaf {
 namespace {

@@ -1,4 +1,4 @@
-// What has moved into a directory that cannot be listed (backup/survivors.h).
+// What has moved into a directory that cannot be listed (backup/keep/survivors.h).
 
 #include "backup/night.h"
 #include "backup/watch.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/catchup/rule.h"
+#include "backup/run/rule.h"
 #include "support/memory_site.h"
 
 namespace sheaf {

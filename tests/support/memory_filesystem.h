@@ -9,7 +9,7 @@
 #include <random>
 #include <set>
 
-#include "backup/stand_ins.h"
+#include "backup/run/stand_ins.h"
 #include "source/source.h"
 
 namespace sheaf {

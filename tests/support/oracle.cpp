@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/stand_ins.h"
+#include "backup/run/stand_ins.h"
 #include "base/codec.h"
 #include "repository/contents.h"
 #include "table/reader.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/state.h"
+#include "backup/run/state.h"
 #include "engine/local.h"
 #include "engine/run.h"
 #include "repository/bundles.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "backup/context.h"
+#include "backup/run/context.h"
 #include "exclude/exclude.h"
 
 namespace sheaf {

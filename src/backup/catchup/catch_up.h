@@ -4,7 +4,7 @@
 // All of it runs on the lead, and may be repeated.
 
 #include "backup/catchup/worker.h"
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 
 namespace sheaf {
 

@@ -1,7 +1,7 @@
 #include "backup/catchup/log_watch.h"
 
-#include "backup/tables.h"
-#include "backup/walk/tasks.h"
+#include "backup/run/tables.h"
+#include "backup/run/tasks.h"
 
 namespace sheaf {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "backup/catchup/logs.h"
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 
 namespace sheaf {
 

@@ -2,7 +2,7 @@
 
 // Positions in the change logs, and the copies that let a long walk clear them.
 
-#include "backup/context.h"
+#include "backup/run/context.h"
 
 namespace sheaf {
 

@@ -2,7 +2,7 @@
 
 // The catch-up's sets. Each is a table, so that it is sorted, free of repeats and joined by key range.
 
-#include "backup/tables.h"
+#include "backup/run/tables.h"
 #include "engine/step.h"
 #include "table/reader.h"
 

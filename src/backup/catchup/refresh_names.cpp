@@ -1,9 +1,9 @@
 // Brings the names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-#include "backup/closing/order.h"
-#include "backup/last_copies.h"
-#include "backup/last_places.h"
+#include "backup/keep/last_copies.h"
+#include "backup/keep/last_places.h"
+#include "backup/night/order.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/write.h"
 

@@ -1,7 +1,7 @@
 // Brings the objects that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-#include "backup/tidy.h"
+#include "backup/keep/tidy.h"
 
 namespace sheaf {
 namespace {

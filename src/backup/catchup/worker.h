@@ -6,7 +6,7 @@
 
 #include "backup/catchup/ancestry.h"
 #include "backup/catchup/tasks.h"
-#include "backup/summaries.h"
+#include "backup/run/summaries.h"
 #include "backup/walk/visit.h"
 #include "base/fiber.h"
 #include "engine/task_kinds.h"

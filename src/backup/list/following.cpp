@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "backup/closing/closing.h"
 #include "backup/list/lost_links.h"
 #include "backup/list/unsaved_links.h"
+#include "backup/night/closing.h"
 #include "backup/relist/tasks.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/paths.h"

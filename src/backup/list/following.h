@@ -5,7 +5,7 @@
 // rescanned with all that lies below it.
 //
 // A night that has followed its whole list before it closes has saved or listed all that this names, so the next list
-// starts from its snapshot. The later nights of a long look (backup/closing/look.h) follow their lists too, for what
+// starts from its snapshot. The later nights of a long look (backup/night/look.h) follow their lists too, for what
 // changes behind the look. If each has, the night after the look needs no rescan.
 
 #include "backup/walk/plan.h"

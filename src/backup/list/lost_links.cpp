@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "backup/summaries.h"
+#include "backup/run/summaries.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"

@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "backup/closing/closing.h"
-#include "backup/relist/kept.h"
+#include "backup/keep/kept.h"
+#include "backup/night/closing.h"
 #include "backup/relist/proof.h"
 #include "backup/relist/tasks.h"
 #include "backup/walk/paths.h"

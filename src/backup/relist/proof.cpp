@@ -1,4 +1,4 @@
-#include "backup/closing/closing.h"
+#include "backup/night/closing.h"
 #include "backup/relist/proof_tasks.h"
 
 namespace sheaf {

@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <set>
 
-#include "backup/names.h"
+#include "backup/keep/names.h"
 #include "backup/relist/tasks.h"
 
 namespace sheaf {

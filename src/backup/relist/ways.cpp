@@ -3,7 +3,7 @@
 // are asked level by level, from the deepest up. An answer from a cache may be older than those for the level below, so
 // the cache is outlasted before the first level, and before each of the top ones.
 
-#include "backup/closing/closing.h"
+#include "backup/night/closing.h"
 #include "backup/relist/proof_tasks.h"
 
 namespace sheaf {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/closing/look.h"
+#include "backup/night/look.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/entries.h"
 #include "backup/walk/sightings.h"

@@ -1,6 +1,6 @@
 #include "backup/walk/decide.h"
 
-#include "backup/tables.h"
+#include "backup/run/tables.h"
 
 namespace sheaf {
 namespace {
@@ -89,7 +89,7 @@ Next afterCapture(const Policy& policy, const Facts& facts) {
   }
   if (outcome.gone()) return Decision{Name::kErase};
   if (!facts.id || facts.type == FileType::kUnknown) return Decision{Name::kLookupFailed};
-  // A mount point has entries only if it has inherited them (backup/last_entries.h).
+  // A mount point has entries only if it has inherited them (backup/keep/last_entries.h).
   const bool is_mount_point = outcome.code == Outcome::kMountPoint && facts.type == FileType::kDirectory;
   if (facts.covers_saved && (entry.held->id != facts.id || is_mount_point)) {
     return Decision{Name::kKeep, policy.replace_names ? Object::kHideHeld : Object::kNone};

@@ -5,7 +5,7 @@
 
 #include <variant>
 
-#include "backup/walk/tasks.h"
+#include "backup/run/tasks.h"
 
 namespace sheaf {
 

@@ -3,7 +3,7 @@
 // Work that needs all of a stage's tasks to have ended, or that must be done once for an object
 // however often it was met. A stage writes it to kDeferredTable, and the next one does it, by id.
 
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 #include "backup/walk/attempts.h"
 
 namespace sheaf {

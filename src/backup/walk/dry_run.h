@@ -2,7 +2,7 @@
 
 // What a full backup would take in and leave out. It reads no contents and writes nothing.
 
-#include "backup/walk/filter.h"
+#include "backup/run/filter.h"
 
 namespace sheaf {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "backup/closing/look.h"
-#include "backup/reread.h"
+#include "backup/night/look.h"
+#include "backup/night/reread.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/write.h"

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "backup/closing/look.h"
+#include "backup/night/look.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/deferred.h"

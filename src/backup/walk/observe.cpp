@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-#include "backup/predecessors.h"
+#include "backup/walk/predecessors.h"
 
 namespace sheaf {
 namespace {
@@ -130,7 +130,7 @@ Outcome weighLostMount(Walk& walk, Directory& directory, const Node& parent, Obj
   if (outcome.code == Outcome::kHidden && walk.last().record(saved).value_or(ObjectRecord{}).old)
     outcome = directory.capture(entry.listed, {.known_id = saved}, capture = {});
   if (held) return outcome;
-  // It gets its last version before the seal (backup/last_entries.h). A mount that is there may only have new ids.
+  // It gets its last version before the seal (backup/keep/last_entries.h). A mount that is there may only have new ids.
   if (outcome.code == Outcome::kHidden) {
     capture.handle = {saved};
     if (by_path) capture.handle.id.low = mountPointId(parent.handle.id, entry.listed.name).low;

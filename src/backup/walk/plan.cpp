@@ -1,6 +1,6 @@
 #include "backup/walk/plan.h"
 
-#include "backup/closing/look.h"
+#include "backup/night/look.h"
 
 namespace sheaf {
 

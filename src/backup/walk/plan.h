@@ -2,7 +2,7 @@
 
 // The walk's rows in the table of stages, and its kinds of task.
 
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 #include "backup/walk/walk.h"
 #include "engine/task_kinds.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/closing/look.h"
+#include "backup/night/look.h"
 #include "backup/walk/absences.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"

@@ -10,7 +10,7 @@
 // breadth first: they take the tree level by level, until no large subtree is left without a task. If the walk then
 // proves long, it takes one level more.
 
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 #include "backup/walk/walk.h"
 
 namespace sheaf {

@@ -1,7 +1,7 @@
 #include "backup/walk/unseen.h"
 
-#include "backup/closing/closing.h"
-#include "backup/closing/order.h"
+#include "backup/night/closing.h"
+#include "backup/night/order.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/write.h"
 

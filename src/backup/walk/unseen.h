@@ -6,7 +6,7 @@
 // The log says nothing of what happened to it before. So kUnseenTable marks those directories, until each is listed. An
 // object whose names all lie in them is *kept*: records about it are passed over, and it is read once it turns up.
 
-#include "backup/planner.h"
+#include "backup/run/planner.h"
 #include "backup/walk/walk.h"
 
 namespace sheaf {
@@ -18,7 +18,7 @@ void forgetKept(Walk& walk, ObjectId id, Step& step);
 // For a directory whose whole listing is taken under `policy`, or that is dropped.
 void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& step);
 
-// After a rescan that was cut short, all directories are unseen and the root is owed (backup/closing/look.h).
+// After a rescan that was cut short, all directories are unseen and the root is owed (backup/night/look.h).
 bool marksAllUnseen(Planner& run);
 void planMarkingAll(Planner& run);
 void runMarkRoot(Walk& walk, bool nothing, Step& step);

@@ -2,8 +2,8 @@
 
 // What the walk's tasks share in one walker, and the functions that run them.
 
-#include "backup/planner.h"
-#include "backup/walk/filter.h"
+#include "backup/run/filter.h"
+#include "backup/run/planner.h"
 #include "backup/walk/found_directories.h"
 #include "base/budget.h"
 #include "repository/contents.h"
@@ -65,7 +65,7 @@ class Walk {
   TableReader& table(TableId id);
   Store& store();
   ContentReader& storedContents();
-  // Whether the catalog's record is from before the rereading began (backup/reread.h).
+  // Whether the catalog's record is from before the rereading began (backup/night/reread.h).
   bool predatesRereading(ObjectId id);
   // The last snapshot's catalog.
   CatalogView& base();

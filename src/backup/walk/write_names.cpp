@@ -1,8 +1,8 @@
 // From a decision about an entry to the rows of its name.
 
-#include "backup/closing/look.h"
-#include "backup/closing/order.h"
-#include "backup/last_copies.h"
+#include "backup/keep/last_copies.h"
+#include "backup/night/look.h"
+#include "backup/night/order.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 

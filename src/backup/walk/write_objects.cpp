@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "backup/closing/look.h"
-#include "backup/closing/order.h"
-#include "backup/last_places.h"
-#include "backup/predecessors.h"
-#include "backup/reread.h"
-#include "backup/tidy.h"
+#include "backup/keep/last_places.h"
+#include "backup/keep/tidy.h"
+#include "backup/night/look.h"
+#include "backup/night/order.h"
+#include "backup/night/reread.h"
 #include "backup/walk/chunks.h"
 #include "backup/walk/deferred.h"
+#include "backup/walk/predecessors.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "backup/walk/write.h"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "backup/state.h"
+#include "backup/run/state.h"
 #include "base/fiber.h"
 #include "base/retry.h"
 #include "repository/holds.h"

@@ -1,0 +1,112 @@
+#include "backup/keep/names.h"
+
+#include <algorithm>
+
+#include "backup/run/tables.h"
+#include "backup/walk/walk.h"
+
+namespace sheaf {
+namespace {
+
+// The audit drains the notes.
+Table notesIn(const Tables& tables) {
+  return tableOf(tables, hasRows(tables, inputOf(kNotesTable)) ? inputOf(kNotesTable) : kNotesTable);
+}
+
+}  // namespace
+
+NameJudge::NameJudge(SegmentCache& cache, const Tables& tables, CatalogView& catalog, uint64_t base_stamp)
+    : catalog_(catalog),
+      unlisted_(cache, tableOf(tables, kUnlistedTable)),
+      unseen_(cache, tableOf(tables, kUnseenTable)),
+      notes_(cache, notesIn(tables)),
+      base_stamp_(base_stamp) {}
+
+std::vector<NameJudge::Name> NameJudge::namesOf(ObjectId id) {
+  std::vector<Name> names;
+  for (Cursor rows = catalog_.objects.scan(partRange(id, ObjectPart::kBacklink)); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    names.push_back({{key.parent, Bytes(key.name)}, rows.row()->stamp > base_stamp_});
+  }
+  const bool met = std::ranges::any_of(names, &Name::is_new);
+  for (Name& name : names) name.outdated = met && !name.is_new;
+  return names;
+}
+
+NameJudge::Cost NameJudge::costOf(ObjectId directory) {
+  std::set<ObjectId> passed;
+  for (std::multimap<Cost, ObjectId> open{{{}, directory}}; !open.empty();) {
+    const auto [cost, id] = *open.begin();
+    open.erase(open.begin());
+    if (id == catalog_.root) return cost;
+    if (!passed.insert(id).second) continue;
+    for (const Name& name : namesOf(id))
+      open.emplace(Cost{cost.outdated + name.outdated, cost.depth + 1}, name.place.parent);
+  }
+  return {UINT32_MAX, UINT32_MAX};
+}
+
+std::multimap<NameJudge::Cost, Place> NameJudge::rank(ObjectId id) {
+  std::vector<Name> names = namesOf(id);
+  std::multimap<Cost, Place> ranked;
+  for (Name& name : names) {
+    Cost cost = names.size() > 1 ? costOf(name.place.parent) : Cost{};
+    cost.outdated += name.outdated;
+    ranked.emplace(cost, std::move(name.place));
+  }
+  return ranked;
+}
+
+bool NameJudge::hasNote(const Note& note) {
+  const Bytes key = noteKey(note);
+  const Cursor rows = notes_.scan({key, key + '\0'});
+  return rows.row() != nullptr && rows.row()->stamp > base_stamp_;
+}
+
+bool NameJudge::liesUnseen(ObjectId directory) {
+  if (unseen_.get(idKey(directory))) return true;
+  for (std::set<ObjectId> passed; passed.insert(directory).second;) {
+    if (unlisted_.get(idKey(directory)) || !catalog_.fullyListed(directory)) return true;
+    if (directory == catalog_.root) return hasNote({.reason = Note::kPending, .id = directory});
+    const std::multimap<Cost, Place> above = rank(directory);
+    if (above.empty()) break;
+    // It may only have kept its last place.
+    if (hasNote({.reason = Note::kLookupFailed, .place = above.begin()->second})) return true;
+    directory = above.begin()->second.parent;
+  }
+  return false;
+}
+
+bool NameJudge::mayHaveLeft(ObjectId id) {
+  return std::ranges::any_of(namesOf(id), [&](const Name& name) {
+    return notes_.get(noteKey({.reason = Note::kLookupFailed, .place = name.place})) || liesUnseen(name.place.parent);
+  });
+}
+
+std::set<Place> NameJudge::unseen(ObjectId id) {
+  std::set<Place> places;
+  for (Name& name : namesOf(id)) {
+    if (hasNote({.reason = Note::kLookupFailed, .place = name.place}) ||
+        (!name.is_new && liesUnseen(name.place.parent)))
+      places.insert(std::move(name.place));
+  }
+  return places;
+}
+
+bool keepsAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t seen, size_t all, Step& step) {
+  if (walk.source.allows(ClosingSource::Calls::kAll) && !walk.state.closing.blind) return false;
+  // An earlier night's count proves nothing.
+  const bool skipped = record.old || record.data == ObjectRecord::kMissing;
+  const bool stale =
+      skipped && walk.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp <= walk.state.base_stamp;
+  const uint32_t links = stale ? 0 : record.attributes.links;
+  if (seen == all || (links > 0 && (seen >= links || all <= links))) return false;
+  // A count of zero stands for none.
+  record.attributes.links = 0;
+  record.old = record.data != ObjectRecord::kMissing;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  putNote(step, {.reason = Note::kUnreadable, .id = id, .error = kPostponed.error});
+  return true;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,342 @@
+#include "backup/keep/tidy.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "backup/walk/sightings.h"
+#include "backup/walk/unseen.h"
+#include "base/fiber.h"
+
+namespace sheaf {
+namespace {
+
+// What follows the id in a key of kOrphanTable.
+constexpr ByteView kBroken = "b";
+constexpr ByteView kChunks = "c";
+constexpr ByteView kDead = "d";
+constexpr ByteView kEntries = "e";
+constexpr ByteView kTooFewLinks = "l";
+constexpr ByteView kSurplusNames = "s";
+
+// The lookups that a task has in flight.
+constexpr size_t kAtOnce = 16;
+constexpr size_t kRowsPerDrop = 16384;
+// An object is met in one more place only if it moves while it is walked.
+constexpr size_t kMostPlaces = 1024;
+constexpr size_t kMostRemembered = 250'000;
+
+struct DropTask {
+  bool entries = false;  // `range` is of the names table, and otherwise of the rows of `id`
+  KeyRange range;
+  ObjectId id;
+  std::vector<uint64_t> keep_attempts;
+  bool may_keep = false;  // the entries, at their last places
+};
+
+Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
+  const uint64_t rows = joinRows(cache, tableOf(tables, inputOf(kOrphanTable)), tableOf(tables, kObjectsTable), 256);
+  return {TidyTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
+}
+
+Partitioning salvaging(size_t width) { return {TidyTask::kSalvageNames, 4096, 0, shareOf(width, 2)}; }
+Partitioning mending(size_t width) { return {TidyTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
+
+// The seal would have to look the object up to find this out of date.
+void dropNote(ObjectId id, Step& step) { step.erase(kNotesTable, noteKey({.reason = Note::kVanished, .id = id})); }
+
+// False if it takes more than the summary.
+bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Step& step) {
+  if (!summary || summary->type == FileType::kDirectory) return false;
+  if (!summary->places.empty()) return true;
+  if (!summary->bare) return false;
+  step.erase(kObjectsTable, recordKey(id));
+  if (summary->old) dropNote(id, step);
+  return true;
+}
+
+}  // namespace
+
+void dropIfNameless(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id), {}); }
+Bytes deathKey(ObjectId id) { return idKey(id).append(kDead); }
+void dropUnusedChunks(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kChunks), {}); }
+void dropEntriesOfFile(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kEntries), {}); }
+void salvageObject(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kBroken), {}); }
+void countLinksByNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kTooFewLinks), {}); }
+void dropSurplusNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
+
+void planTidy(Planner& run) { run.partition(inputOf(kOrphanTable), tidying(run.cache, run.stage.tables, run.width)); }
+
+void planMending(Planner& run) {
+  const Table changed = newerThan(run.stage.tables[kObjectsTable], run.state.base_stamp);
+  planPartitions(run.cache, changed, mending(run.width), run.stage.tasks);
+}
+
+void planSalvagingNames(Planner& run) {
+  const Table changed = newerThan(run.stage.tables[kNamesTable], run.state.base_stamp);
+  planPartitions(run.cache, changed, salvaging(run.width), run.stage.tasks);
+}
+
+Tidier::Tidier(Walk& walk, const Stage& stage)
+    : walk_(walk),
+      state_(walk.state),
+      catalog_(walk.catalog),
+      width_(walk.source.info().width),
+      judge_(walk.cache, stage.tables, catalog_, state_.base_stamp),
+      last_places_(walk, stage),
+      orphans_(walk.cache, tableOf(stage.tables, inputOf(kOrphanTable))),
+      changed_(walk.cache, newerThan(tableOf(stage.tables, kObjectsTable), state_.base_stamp)),
+      summaries_(walk.cache, stage.tables),
+      tidying_(tidying(walk.cache, stage.tables, width_)) {}
+
+void Tidier::addTasks(TaskKinds& kinds) {
+  kinds.add(TidyTask::kTidy, *this, &Tidier::tidy);
+  kinds.add(TidyTask::kDrop, [this](const Task& task, Step& step) { drop(task.state, step); });
+  kinds.add(TidyTask::kSalvageNames, *this, &Tidier::salvageNames);
+  kinds.add(TidyTask::kMendBacklinks, *this, &Tidier::mendBacklinks);
+}
+
+void Tidier::tidy(const KeyRange& range, Step& step) {
+  if (spawnPartitions(orphans_, range, tidying_, step)) return;
+  std::vector<Bytes> keys;
+  Summaries::Scan summaries(summaries_, range);
+  for (Cursor rows = orphans_.scan(range); rows.row(); rows.next()) {
+    if (!rows.row()->value.empty()) continue;  // it has a name again
+    const ByteView key = rows.row()->key;
+    if (key.substr(kIdBytes) == kDead) continue;
+    const bool may_only_drop = key.size() == kIdBytes && !mayKeep(keyId(key));
+    const std::optional<ObjectSummary> summary = may_only_drop ? summaries.seek(keyId(key)) : std::nullopt;
+    if (!tidyBySummary(keyId(key), summary, step)) {
+      keys.emplace_back(key);
+    } else if (summary->places.empty() && !summary->missing) {
+      countDropped(keyId(key), step);
+    }
+  }
+  parallelFor(keys.size(), kAtOnce, [&](size_t i) {
+    const ObjectId id = keyId(keys[i]);
+    const ByteView what = ByteView(keys[i]).substr(kIdBytes);
+    if (what == kSurplusNames) {
+      trimNames(id, step);
+    } else if (what == kEntries) {
+      dropFormerEntries(id, step);
+    } else if (what == kBroken) {
+      salvage(id, step);
+    } else if (what == kTooFewLinks) {
+      ObjectRecord record = *catalog_.record(id);
+      record.attributes.links = catalog_.places(id, SIZE_MAX).size();
+      step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+    } else if (what == kChunks) {
+      const std::optional<ObjectRecord> record = catalog_.record(id);
+      std::vector<uint64_t> used;
+      if (record && record->data == ObjectRecord::kChunked) used.push_back(record->attempt);
+      if (record && record->unfinished) used.push_back(record->unfinished->attempt);
+      dropRows(id, partRange(id, ObjectPart::kChunk), used, step);
+    } else if (id != catalog_.root) {
+      dropIfDetached(id, step);
+    }
+  });
+}
+
+bool Tidier::mayKeep(ObjectId id) { return last_places_.active() && !orphans_.get(deathKey(id)); }
+
+void Tidier::countDropped(ObjectId id, Step& step) {
+  if (!orphans_.get(deathKey(id))) step.count(kDroppedObjectsCounter);
+}
+
+void Tidier::dropIfDetached(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  const bool file = record && record->attributes.type != FileType::kDirectory;
+  const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
+  if (places.empty()) {
+    if (record && mayKeep(id) && last_places_.keep(id, *record, step)) return;
+    dropRows(id, prefixRange(idKey(id)), {}, step);
+    if (record && record->data != ObjectRecord::kMissing) countDropped(id, step);
+    if (record && record->old) dropNote(id, step);
+    if (file) return;
+    const DropTask entries{
+        .entries = true, .range = prefixRange(idKey(id)), .may_keep = last_places_.mayKeepEntries(id)};
+    return step.spawn(makeTask(TidyTask::kDrop, entries, shareOf(width_, 64)));
+  }
+  // Directories that were listed at different times can hold one another.
+  if (file || isReached(id)) return;
+  for (const Place& place : places) {
+    takeName(id, place, step);
+    if (last_places_.active()) last_places_.list(place, step);  // its directory may be kept
+  }
+  dropIfNameless(step, id);
+}
+
+// By any way up. It remembers the ways that it finds, or renaming each directory of a deep tree would cost its square.
+bool Tidier::isReached(ObjectId directory) {
+  std::map<ObjectId, ObjectId> came_from{{directory, {}}};
+  for (std::vector<ObjectId> open{directory}; !open.empty();) {
+    const ObjectId id = open.back();
+    open.pop_back();
+    if (id == catalog_.root || reached_.contains(id)) {
+      if (reached_.size() > kMostRemembered) reached_.clear();
+      for (ObjectId below = id; below; below = came_from.at(below)) reached_.insert(below);
+      return true;
+    }
+    for (const Place& place : catalog_.places(id, kMostPlaces)) {
+      if (came_from.try_emplace(place.parent, id).second) open.push_back(place.parent);
+    }
+  }
+  return false;
+}
+
+void Tidier::takeName(ObjectId id, const Place& place, Step& step) {
+  step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+  const std::optional<NameRow> row = catalog_.name(place);
+  if (row && row->id == id) eraseName(step, place, *row);
+}
+
+void Tidier::drop(ByteView task, Step& step) {
+  const auto what = decode<DropTask>(task);
+  if (what.id) dropRows(what.id, what.entries ? prefixRange(idKey(what.id)) : what.range, what.keep_attempts, step);
+  if (what.entries) dropEntries(what.range, what.may_keep, step);
+}
+
+void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step) {
+  if (range.contains(recordKey(id))) {
+    forgetKept(walk_, id, step);
+    forgetUnseen(walk_, id, kRescan, step);
+  }
+  size_t count = 0;
+  for (Cursor rows = catalog_.objects.scan(range); rows.row(); rows.next()) {
+    const ByteView key = rows.row()->key;
+    if (++count > kRowsPerDrop) {
+      const DropTask rest{false, {Bytes(key), range.to}, id, keep_attempts};
+      return step.spawn(makeTask(TidyTask::kDrop, rest, shareOf(width_, 16)));
+    }
+    if (keep_attempts.empty() || std::ranges::count(keep_attempts, parseObjectKey(key).first) == 0)
+      step.erase(kObjectsTable, key);
+  }
+}
+
+void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
+  const std::vector<KeyRange> parts = catalog_.names.divide(range, kRowsPerDrop, 256, 0);
+  if (parts.size() > 1) {
+    for (const KeyRange& part : parts) {
+      const DropTask entries{.entries = true, .range = part, .may_keep = may_keep};
+      step.spawn(makeTask(TidyTask::kDrop, entries, shareOf(width_, 16)));
+    }
+    return;
+  }
+  for (Cursor rows = catalog_.names.scan(range); rows.row(); rows.next()) {
+    const NameRow row = decodeName(rows.row()->value);
+    const Place place = parseNameKey(rows.row()->key);
+    eraseName(step, place, row);
+    if (row.excluded) continue;
+    // Going down within the stage saves a deep tree one stage for each level.
+    if (!may_keep && row.type == FileType::kDirectory && row.id != catalog_.root &&
+        catalog_.places(row.id, 2) == std::vector{place}) {
+      step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
+    } else {
+      dropIfNameless(step, row.id);
+      if (last_places_.active() && !may_keep) step.put(kOrphanTable, deathKey(row.id), {});
+    }
+  }
+}
+
+void Tidier::dropFormerEntries(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  if (record && record->attributes.type == FileType::kDirectory) return;
+  dropRows(id, partRange(id, ObjectPart::kListed), {}, step);
+  step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
+}
+
+void Tidier::salvage(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  std::vector<Place> places = catalog_.places(id, SIZE_MAX);
+  dropFormerEntries(id, step);
+  if (!record || (places.empty() && id != catalog_.root)) {
+    for (const Place& place : places) takeName(id, place, step);
+    if (places.empty()) places.push_back(placeWithIdSuffix(catalog_, {catalog_.root}, id));
+    for (const Place& place : places) putLookupFailed(step, place, EIO);
+    step.put(kOrphanTable, deathKey(id), {});
+    return dropIfNameless(step, id);
+  }
+  if (record->attributes.type != FileType::kDirectory) return giveUpContents(step, id, *record);
+  putUnlisted(step, id, EIO);
+  if (record->old) putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+}
+
+void Tidier::salvageNames(const KeyRange& range, Step& step) {
+  TableReader changed(walk_.cache, newerThan(tableOf(walk_.tables, kNamesTable), state_.base_stamp));
+  if (spawnPartitions(changed, range, salvaging(width_), step)) return;
+  for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
+    const Place place = parseNameKey(rows.row()->key);
+    const NameRow row = catalog_.name(place).value_or(NameRow{.excluded = true});
+    const auto links = [&](ObjectId id) { return catalog_.objects.get(backlinkKey(id, place.parent, place.name)); };
+    const auto giveUp = [&](ObjectId id) {
+      takeName(id, place, step);
+      dropIfNameless(step, id);
+      putLookupFailed(step, place, EIO);
+      step.count(kSalvagedCounter);
+    };
+    const NameRow last = walk_.base().name(place).value_or(NameRow{.excluded = true});
+    if (!last.excluded && (row.excluded || row.id != last.id) && links(last.id)) giveUp(last.id);
+    if (row.excluded) continue;
+    const std::optional<ObjectRecord> record = catalog_.record(row.id);
+    if (!record || record->attributes.type != row.type || !links(row.id)) giveUp(row.id);
+  }
+}
+
+void Tidier::trimNames(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  const bool file = record && record->attributes.type != FileType::kDirectory;
+  const std::set<Place> unseen = file ? judge_.unseen(id) : std::set<Place>{};
+  std::vector<Place> places;
+  for (auto& [cost, place] : judge_.rank(id)) {
+    if (!unseen.contains(place)) places.push_back(std::move(place));
+  }
+  if (file && keepsAllNames(walk_, id, *record, places.size(), places.size() + unseen.size(), step)) return;
+  size_t keeps = id == catalog_.root ? 0 : 1;
+  // Such a count may be older than some of the names that were seen.
+  if (file && (record->attributes.links > 1 || record->old || record->data == ObjectRecord::kMissing))
+    keeps = std::max<size_t>({1, record->attributes.links, places.size()});
+  places.insert(places.end(), unseen.begin(), unseen.end());
+  for (const Place& place : places | std::views::drop(keeps)) {
+    takeName(id, place, step);
+    if (file) putNote(step, {.reason = Note::kSlipped, .place = place});
+    carryPlace(step, place);  // it may be the true one
+  }
+}
+
+void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
+  if (spawnPartitions(changed_, range, mending(width_), step)) return;
+  std::vector<std::tuple<Place, ObjectId, uint64_t>> backlinks;
+  for (Cursor rows = changed_.scan(range); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    if (key.part != ObjectPart::kBacklink || rows.row()->stamp <= state_.base_stamp) continue;
+    backlinks.emplace_back(Place{key.parent, Bytes(key.name)}, key.id, rows.row()->stamp);
+  }
+  std::ranges::sort(backlinks);
+  parallelFor(backlinks.size(), kAtOnce, [&](size_t i) {
+    const auto& [place, id, stamp] = backlinks[i];
+    const std::optional<NameRow> row = catalog_.name(place);
+    if (row && !row->excluded && row->id == id) return;
+    // The rescan after a gap has gone by the names alone.
+    if (stamp <= state_.gap_stamp) {
+      step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+      return dropIfNameless(step, id);
+    }
+    const bool parent_stays = row || catalog_.record(place.parent);
+    // The passes have taken the loser for saved, with all that lies below it.
+    if (parent_stays && !state_.logged && state_.in("seal")) return markUnsettled(id, 0, step);
+    // A name that is simply missing is no such loser, and the audit must refuse it at first.
+    // But the winner's row may have been taken back, if the log has hidden the loser's end.
+    if (!row && parent_stays && state_.catch_up.traits.names_victims) {
+      if (state_.failed_seals == 0) return;
+      putLookupFailed(step, place, EIO);
+      step.count(kSalvagedCounter);
+    }
+    if (const auto record = !row && parent_stays ? catalog_.record(id) : std::nullopt) {
+      return putName(step, place, {id, record->attributes.type});
+    }
+    if (!state_.logged) putNote(step, {.reason = Note::kSlipped, .place = place});
+    step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+    dropIfNameless(step, id);
+  });
+}
+
+}  // namespace sheaf

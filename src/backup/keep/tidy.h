@@ -1,0 +1,85 @@
+#pragma once
+
+// Removing rows that have become useless. A stage names the objects in kOrphanTable, and a later one,
+// with no walk under way, looks at each. dropIfNameless() is in tables.h.
+
+#include <set>
+
+#include "backup/keep/last_places.h"
+#include "backup/keep/names.h"
+#include "backup/run/planner.h"
+#include "backup/run/summaries.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+enum class TidyTask : uint8_t {
+  kTidy = kFirstTidyKind,
+  kDrop,
+  kMendBacklinks,
+  kStoreAgain,
+  kSalvageNames,
+  kSuspects,
+  kFindHeirs
+};
+
+// The key of kOrphanTable that says that the object is not to keep its last place (backup/keep/last_places.h).
+Bytes deathKey(ObjectId id);
+// Objects that the run has dropped, and does not know to be deleted.
+constexpr std::string_view kDroppedObjectsCounter = "objects_dropped";
+// Drops the chunks of every attempt but those that the record names.
+void dropUnusedChunks(Step& step, ObjectId id);
+// For a directory whose id has gone to something else.
+void dropEntriesOfFile(Step& step, ObjectId id);
+constexpr std::string_view kSalvagedCounter = "audit_salvaged";
+// For an object that keeps failing the audit. It becomes an error of the snapshot, with as much of it as is sound.
+void salvageObject(Step& step, ObjectId id);
+// For a file that was read after it had lost names which the snapshot rightly has.
+void countLinksByNames(Step& step, ObjectId id);
+// For an object that was met in several places as it moved, or has left a place that the run could not look at.
+void dropSurplusNames(Step& step, ObjectId id);
+
+void planTidy(Planner& run);
+// Where one stage lists a name twice and finds two objects, one row wins and both backlinks stay. These
+// tasks erase the loser's, also where the whole directory has been dropped since.
+void planMending(Planner& run);
+// If names and backlinks still disagree, each such name becomes an error.
+void planSalvagingNames(Planner& run);
+
+class Tidier {
+ public:
+  Tidier(Walk& walk, const Stage& stage);
+
+  void addTasks(TaskKinds& kinds);
+
+ private:
+  void tidy(const KeyRange& range, Step& step);
+  void drop(ByteView task, Step& step);
+  void mendBacklinks(const KeyRange& range, Step& step);
+  void dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step);
+  bool mayKeep(ObjectId id);
+  void countDropped(ObjectId id, Step& step);
+  void dropIfDetached(ObjectId id, Step& step);
+  bool isReached(ObjectId directory);
+  void takeName(ObjectId id, const Place& place, Step& step);
+  void dropEntries(const KeyRange& range, bool may_keep, Step& step);
+  void dropFormerEntries(ObjectId id, Step& step);
+  void salvage(ObjectId id, Step& step);
+  void salvageNames(const KeyRange& range, Step& step);
+  void trimNames(ObjectId id, Step& step);
+
+  Walk& walk_;
+  const BackupState& state_;
+  CatalogView& catalog_;
+  size_t width_;
+  NameJudge judge_;
+  LastPlaces last_places_;
+  TableReader orphans_;
+  TableReader changed_;
+  Summaries summaries_;
+  Partitioning tidying_;
+  std::set<ObjectId> reached_;
+};
+
+}  // namespace sheaf

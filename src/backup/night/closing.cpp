@@ -1,0 +1,143 @@
+#include "backup/night/closing.h"
+
+#include "backup/catchup/catch_up.h"
+#include "backup/keep/tidy.h"
+#include "backup/night/kept_names.h"
+#include "backup/night/look.h"
+#include "backup/night/order.h"
+#include "backup/night/reread.h"
+#include "backup/relist/proof.h"
+#include "backup/relist/tasks.h"
+#include "backup/rolling/rolling.h"
+
+namespace sheaf {
+namespace {
+
+using Calls = ClosingSource::Calls;
+
+constexpr std::string_view kClosingCounter = "closing";
+constexpr std::string_view kHurriedCounter = "closing_at_once";
+constexpr std::string_view kCutWalkCounter = "closing_in_walk";
+constexpr std::string_view kUnwalkedCounter = "closing_kept_unwalked";
+constexpr std::string_view kCutWorkCounter = "closing_in_work";
+constexpr std::string_view kDroppedCounter = "closing_dropped";
+
+bool isOneOf(const Task& task, std::initializer_list<AnyKind> kinds) {
+  return std::ranges::count(kinds, task.kind, &AnyKind::value) > 0;
+}
+
+bool marksUnseen(const Task& task) { return isOneOf(task, {WalkTask::kFindUnlisted, WalkTask::kBelowUnlisted}); }
+
+// Only a run that follows a log relies on those marks.
+bool scansCatalog(const Task& task, const BackupState& state) {
+  return isOneOf(task, {WalkTask::kById}) || (marksUnseen(task) && state.logged);
+}
+
+bool isPartOfAPass(const Task& task) {
+  if (isPartOfProof(task)) return true;
+  return isOneOf(task,
+                 {WalkTask::kRevisit, RelistTask::kRoot, RelistTask::kById, RelistTask::kDescend, RelistTask::kOldNames,
+                  RelistTask::kOwedFiles, RelistTask::kFindStrays, RelistTask::kTakeStrays});
+}
+
+// The last row takes what the first has deferred.
+bool walksTheTree(const BackupState& state) {
+  return state.mode != BackupMode::kLog && (state.in("walk/tree") || state.in("walk/damaged"));
+}
+
+void markTree(Walk& walk, bool /*nothing*/, Step& step) { leaveTreePending(walk.catalog.root, step); }
+
+}  // namespace
+
+WindDown windDownOf(const Counters& counters) {
+  if (counter(counters, kHurriedCounter) > 0) return WindDown::kAtOnce;
+  return counter(counters, kClosingCounter) > 0 ? WindDown::kBegun : WindDown::kNone;
+}
+
+bool leftNamesPending(const Counters& counters, const BackupState& state) {
+  return counter(counters, kPendingNamesCounter) > 0 || counter(counters, kDroppedCounter) > 0 || state.closing.blind;
+}
+
+Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
+    : source_(source),
+      state_(state),
+      // A pass would take the names that a look keeps for changes, and leave it unproved.
+      lacks_listings_(hasRows(stage.tables, kUnlistedTable) ||
+                      (keepsPlace(state) && counter(stage.counters, kPendingNamesCounter) > 0)),
+      keeps_old_names_(state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) {
+  source_.hideLog(state.closing.blind);
+  source_.allow(Calls::kAll);
+  windDown(source_.gone() ? WindDown::kAtOnce : windDownOf(stage.counters));
+}
+
+void Closer::windDown(WindDown level) {
+  if (level <= level_) return;
+  level_ = level;
+  // What puts names in their places goes on for as long as there is time. Passes prove nothing of a tree in part,
+  // and a move among the old names of an unfinished rescan could close a cycle.
+  const bool names =
+      (state_.in("catch-up") && !takesPostponedWork(state_) && !keeps_old_names_) || state_.in("seal/survivors");
+  const bool passes = state_.in("relist") && !lacks_listings_;
+  if (level == WindDown::kAtOnce || (!names && !passes)) return source_.allow(Calls::kNone);
+  source_.allow(passes ? Calls::kListings : Calls::kNames);
+}
+
+bool Closer::leavesUnproved(const Task& task) const {
+  return scansCatalog(task, state_) || (isPartOfAPass(task) && !source_.allows(Calls::kListings));
+}
+
+bool Closer::admits(const Task& task) const {
+  return !isPartOfShare(task) && !marksUnseen(task) && !leavesUnproved(task);
+}
+
+void Closer::account(const Task& task, Step& step) const {
+  if (!closing()) return;
+  step.count(level_ == WindDown::kAtOnce ? kHurriedCounter : kClosingCounter);
+  if (walksTheTree(state_) || scansCatalog(task, state_)) step.count(kCutWalkCounter);
+  if (state_.in("walk")) step.count(kCutWorkCounter);
+  if (leavesUnproved(task)) step.count(kDroppedCounter);
+}
+
+bool isClosing(const Planner& run) { return windDownOf(run.stage.counters) != WindDown::kNone; }
+
+bool gapStartsOver(Planner& run) {
+  if (run.state.closing.blind || !foundGap(run)) return false;
+  // Later, starting over would give up what the run has saved, and the night might end before it is back there.
+  const bool loses_nothing = run.cursor.row == "catch-up/read" && run.state.catch_up.retakes == 0;
+  run.state.closing.blind =
+      run.context.source.gone() || isClosing(run) || (run.state.closing.has_deadline && !loses_nothing);
+  return !run.state.closing.blind;
+}
+
+bool lostMovesOfWalk(Planner& run) {
+  return run.state.closing.blind && run.state.base && run.state.mode != BackupMode::kLog &&
+         counter(run.stage.counters, kDroppedObjectsCounter) > 0;
+}
+
+bool cutRescanShort(const Planner& run) {
+  const Counters& counters = run.stage.counters;
+  return run.state.walksOverRows() && counter(counters, kCutWalkCounter) + counter(counters, kUnwalkedCounter) > 0;
+}
+
+void countUnwalked(Step& step) { step.count(kUnwalkedCounter); }
+
+bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkCounter) > 0; }
+
+bool leftTreeUnproved(Planner& run) {
+  return run.state.closing.blind || counter(run.stage.counters, kDroppedCounter) > 0 || leftFullUnfinished(run) ||
+         (goesOn(run) && leftWork(run));
+}
+
+void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkTree, true)); }
+
+void addClosingTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(ClosingTask::kMarkTree, walk, markTree);
+  addLookTasks(kinds, walk);
+  kinds.add(ClosingTask::kAskForKept, walk, runAskingForKept);
+  kinds.add(ClosingTask::kFirst, walk, runFirst);
+  kinds.add(ClosingTask::kPostponed, walk, runPostponed);
+  kinds.add(ClosingTask::kQueue, walk, runQueueing);
+  kinds.add(ClosingTask::kTurn, walk, runTurn);
+}
+
+}  // namespace sheaf

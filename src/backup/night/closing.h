@@ -1,0 +1,57 @@
+#pragma once
+
+// Ending a run before its work is done, with a snapshot that lists the rest as pending (docs/nights.md).
+
+#include "backup/run/closing_source.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+// How far a run has begun to close. Its tasks count that, so it lasts once one of them is committed.
+WindDown windDownOf(const Counters& counters);
+bool isClosing(const Planner& run);
+
+// Whether some part of the tree may hold names that the catalog lacks.
+bool leftNamesPending(const Counters& counters, const BackupState& state);
+
+// One worker's part in closing.
+class Closer {
+ public:
+  Closer(ClosingSource& source, const Stage& stage, const BackupState& state);
+
+  void windDown(WindDown level);
+  bool closing() const { return level_ != WindDown::kNone; }
+  // Once it is: false for a task that only looks for more work: the whole tree is then pending.
+  bool admits(const Task& task) const;
+  // After every task, since closing may have begun while it ran.
+  void account(const Task& task, Step& step) const;
+
+ private:
+  bool leavesUnproved(const Task& task) const;
+
+  ClosingSource& source_;
+  const BackupState& state_;
+  const bool lacks_listings_;
+  const bool keeps_old_names_;
+  WindDown level_ = WindDown::kNone;
+};
+
+// For the table of stages.
+
+// A gap makes a run start over, unless it is closing, or has a deadline and has begun to catch up. It then goes on
+// without the log, and the next run rescans.
+bool gapStartsOver(Planner& run);
+// What a rescan has dropped may have moved behind it, which only the log would have told.
+bool lostMovesOfWalk(Planner& run);
+bool cutRescanShort(const Planner& run);
+// For what a rescan keeps, though its walk has not come to it.
+void countUnwalked(Step& step);
+// Whether it began to close before it had come to the end of what is owed.
+bool leftWork(const Planner& run);
+bool leftTreeUnproved(Planner& run);
+void planMarkingTree(Planner& run);
+
+void addClosingTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

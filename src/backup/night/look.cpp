@@ -1,0 +1,341 @@
+#include "backup/night/look.h"
+
+#include <algorithm>
+
+#include "backup/night/closing.h"
+#include "backup/night/order.h"
+#include "backup/walk/look_entries.h"
+#include "backup/walk/paths.h"
+#include "backup/walk/predecessors.h"
+#include "backup/walk/write.h"
+#include "engine/partition.h"
+
+namespace sheaf {
+namespace {
+
+// A long look that finds no change is not soon repeated: what is owed gets this many times as long.
+constexpr int64_t kShareOfStillTree = 8;
+// After so many gaps in one rescan, a lasting log is no help to it.
+constexpr uint32_t kMostGaps = 2;
+// The lead checks them by itself.
+constexpr size_t kMostNamesGivenBack = 1 << 18;
+
+struct DirectoryTask {
+  ObjectId id;
+  Node::Takes takes = Node::kAll;
+  Urgency urgency;
+};
+
+Partitioning lookingOn(size_t width) { return {ClosingTask::kLookOn, 1024, kIdBytes, shareOf(width, 8)}; }
+Partitioning owingDamaged(size_t width) { return {ClosingTask::kOweDamaged, 4096, kIdBytes, shareOf(width, 8)}; }
+Partitioning findingOwed(size_t width) { return {ClosingTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
+Partitioning findingSlipped(size_t width) { return {ClosingTask::kFindSlipped, 4096, 0, shareOf(width, 8)}; }
+
+int64_t millisecondsBetween(Time from, Time to) {
+  return (to.seconds - from.seconds) * 1000 + (int64_t{to.nanoseconds} - int64_t{from.nanoseconds}) / 1'000'000;
+}
+
+// It has left its path. No later night of the look tries again, unless that meets it elsewhere.
+void lose(Walk& walk, ObjectId id, Step& step) {
+  putNote(step, {.reason = Note::kVanished, .id = id});
+  noteRestless(walk, step);
+}
+
+void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
+  const std::optional<Previous> previous = walk.previous(task.id);
+  const std::optional<Bytes> path = walk.catalog.path(task.id);
+  if (!previous || !path) return;
+  PathFinder finder(walk, PathFinder::kRemembering);
+  const bool found = finder.goTo(*path).name.empty() && finder.directory().handle.id == task.id;
+  Node node = found ? finder.directory() : Node{{task.id}};
+  node.policy = kRescan;
+  node.takes = task.takes;
+  node.urgency = task.urgency;
+  Capture capture;
+  const Outcome outcome =
+      found ? walk.source.capture(node.handle, FileType::kDirectory, {}, capture) : Outcome{Outcome::kAbsent};
+  if (!walk.source.allows(ClosingSource::Calls::kAll)) {
+    putUnlisted(step, task.id, kPostponed.error);
+    return leaveListing(walk, node, step);
+  }
+  if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id)) {
+    // To be moved or removed is no error. The look is unproved for it.
+    putNote(step, {.reason = Note::kUnlisted, .id = task.id, .error = ENOENT, .is_error = false});
+    // If only an error or a mount was in the way, no list will name it.
+    if (walk.state.list.in_look) step.put(kLateHintsTable, hintKey(*path, Hint::kBelow), {});
+    return lose(walk, task.id, step);
+  }
+  takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
+}
+
+void spawnDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
+  step.spawn(makeTask(ClosingTask::kTakeDirectory, task, walk.weighRequests(kBatchConcurrency)));
+}
+
+void lookOn(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& table = walk.table(kLastUnlookedTable);
+  if (spawnPartitions(table, range, lookingOn(walk.source.info().width), step)) return;
+  for (Cursor rows = table.scan(range); rows.row();) {
+    const ObjectId id = keyId(rows.row()->key);
+    spawnDirectory(walk, {id, rows.row()->key.size() == kIdBytes ? Node::kAll : Node::kUnlooked}, step);
+    const Bytes end = prefixRange(idKey(id)).to;
+    if (end.empty()) break;
+    rows.seek(end);
+  }
+}
+
+// The last snapshot's notes tell which directories are owed something. What else they say is true for the whole look.
+void findOwed(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& notes = walk.table(kLastNotesTable);
+  if (spawnPartitions(notes, range, findingOwed(walk.source.info().width), step)) return;
+  const auto owe = [&](ObjectId directory) {
+    if (directory && !hasRow(walk, kLastUnlookedTable, idKey(directory))) oweListing(directory, std::nullopt, step);
+  };
+  for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
+    const auto note = decode<Note>(rows.row()->value);
+    const bool kept = !note.id && hasRow(walk, kLastKeptNamesTable, nameKey(note.place.parent, note.place.name));
+    if (const std::optional<NameRow> row = kept ? walk.catalog.name(note.place) : std::nullopt) {
+      // The look has seen it gone. It is given back while names are pending.
+      removeName(kRescan, note.place, *row, step);
+    } else if (!note.id && (note.isPending() || note.reason == Note::kSlipped)) {
+      // A name that was given up for another may be a true one.
+      owe(note.place.parent);
+    } else if (!note.isPending()) {
+      if (!note.id || !explainsSkip(note.reason) || note.reason == Note::kHidden) putNote(step, note);
+    } else if (const auto record = note.reason == Note::kPending ? std::nullopt : walk.catalog.record(note.id)) {
+      if (isTakenAlone(walk, note.id, *record)) {
+        owe(note.id);
+      } else {
+        for (const Place& place : walk.catalog.places(note.id, 1)) owe(place.parent);
+      }
+    }
+  }
+}
+
+// The look may have passed them before the damage was found.
+void oweDamaged(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& damaged = walk.table(kDamagedTable);
+  if (spawnPartitions(damaged, range, owingDamaged(walk.source.info().width), step)) return;
+  for (Cursor rows = damaged.scan(range); rows.row(); rows.next())
+    oweListing(keyId(rows.row()->key), std::nullopt, step);
+}
+
+void markLook(Walk& walk, bool /*nothing*/, Step& step) {
+  putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root});
+}
+
+// A name that was given up for another may be some other file's by now, and no night is left to find that out.
+void findSlipped(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader notes(walk.cache, tonightsNotes(walk.tables, walk.state));
+  if (spawnPartitions(notes, range, findingSlipped(walk.source.info().width), step)) return;
+  for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
+    if (decode<Note>(rows.row()->value).reason != Note::kSlipped) continue;
+    noteRestless(walk, step);
+    return markLook(walk, true, step);
+  }
+}
+
+// The passes and the catch-up put in what has happened since the look began. The catch-up also takes away each name
+// whose lookup was cut, and gives it back.
+bool hasFollowedChanges(const Planner& run) {
+  const Table written = newerThan(tableOf(run.stage.tables, kNamesTable), run.state.closing.walk_stamp);
+  if (written.empty() || !run.state.logged) return !written.empty();
+  TableReader names(run.cache, written);
+  TableReader before(run.cache, tableOf(run.context.base(run.state).tables, kNamesTable));
+  TableReader notes(run.cache, tonightsNotes(run.stage.tables, run.state));
+  size_t count = 0;
+  for (Cursor rows = names.scan({}, Deletions::kShow); rows.row(); rows.next()) {
+    const Row& row = *rows.row();
+    if (++count > kMostNamesGivenBack) return true;
+    if (row.stamp <= run.state.closing.walk_stamp) continue;
+    const Note cut{.reason = Note::kLookupFailed, .place = parseNameKey(row.key)};
+    if (row.deleted || before.get(row.key) != row.value || !notes.get(noteKey(cut))) return true;
+  }
+  return false;
+}
+
+bool isRestless(const Planner& run) {
+  return run.state.closing.look.restless || counter(run.stage.counters, kRestlessLookCounter) > 0;
+}
+
+}  // namespace
+
+Look lookOf(const Snapshot& snapshot) {
+  return snapshot.facts.look.empty() ? Look{} : decode<Look>(snapshot.facts.look);
+}
+
+void openLook(Planner& run, bool may_go_on) {
+  ClosingState& closing = run.state.closing;
+  const Look last = lookOf(run.context.base(run.state));
+  closing.goes_on = may_go_on && last.open;
+  if (!closing.goes_on) return;
+  closing.look = last;
+  // Nothing will read its records, and they must not fill the servers meanwhile.
+  ChangeLog* log = run.context.source.changeLog();
+  const std::string& reader = run.context.parameters.reader;
+  for (size_t each = log != nullptr && log->persistent() ? log->logs().size() : 0; each-- > 0;) {
+    const std::optional<LogPosition> end = log->end(reader, each);
+    if (end) log->clear(reader, each, end->index);
+    closing.look.lost_reader |= !end;
+  }
+}
+
+void countGap(Planner& run, const BackupResume& resume) {
+  const Look last = lookOf(run.context.base(run.state));
+  // Nights that did without the log have no place in it. If it has kept their reader, it gets another try.
+  const bool has_recovered = last.gaps >= kMostGaps && resume.logs.empty() && !last.lost_reader;
+  if (run.state.base->pending > 0 && !has_recovered) run.state.closing.look.gaps = last.gaps + 1;
+}
+
+bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on) {
+  if (!may_go_on || !resume.rescan_cut_short) return false;
+  ClosingState& closing = run.state.closing;
+  TableReader unseen(run.cache, tableOf(run.context.base(run.state).tables, kUnseenTable));
+  closing.marks_all = !lookOf(run.context.base(run.state)).marked;
+  closing.look.marked = closing.marks_all || unseen.scan({}).row() != nullptr;
+  if (closing.look.marked) closing.look.gaps = lookOf(run.context.base(run.state)).gaps;
+  return closing.look.marked || !run.context.parameters.rescan;
+}
+
+void beginLook(Planner& run) {
+  BackupState& state = run.state;
+  const BackupParameters& parameters = run.context.parameters;
+  state.closing.goes_on = state.closing.marks_all = false;
+  const Time began = state.closing.source.made.value_or(parameters.started);
+  const uint32_t gaps = state.closing.look.gaps + state.closing.look.marked;
+  state.closing.look = {
+      .began = began, .date = parameters.date.value_or(began), .stamp = state.base_stamp, .gaps = gaps};
+  const std::optional<Time>& made = state.closing.source.made;
+  state.closing.look.undated =
+      made ? !parameters.view.path.empty() && *made == parameters.view.made : state.closing.source.trust.frozen();
+  run.stage.tables.erase(kUnlookedTable);
+}
+
+bool keepsPlace(const BackupState& state) {
+  const bool walks = state.mode == BackupMode::kFull || state.mode == BackupMode::kRescan;
+  const bool log_keeps_it = state.logged && state.catch_up.persistent && state.closing.look.gaps < kMostGaps;
+  return walks && state.closing.has_deadline && state.walksOverRows() && !log_keeps_it;
+}
+
+bool goesOn(Planner& run) { return run.state.closing.goes_on; }
+
+void planLookingOn(Planner& run) { run.partition(kLastUnlookedTable, lookingOn(run.width)); }
+
+void endLooking(Planner& run) {
+  ClosingState& closing = run.state.closing;
+  closing.look_ended = run.context.services.clock();
+  closing.look.spent_ms += millisecondsBetween(run.state.walk_began, closing.look_ended);
+  closing.look.found_changes |= counter(run.stage.counters, kLookChangedCounter) > 0;
+}
+
+bool isWorthAnotherLook(const BackupState& state, Duration left) {
+  const Look& look = state.closing.look;
+  if (state.closing.blind) return true;
+  if (!state.closing.goes_on || state.result.pending > 0) return false;
+  // The next list leads on from here. A second run on a view of no known age would use up the hints for the next view.
+  if (state.list.followed || (state.list.of_view && !state.closing.source.made)) return false;
+  // The passes can take as long as the walk.
+  return state.result.verdict != Verdict::kComplete || look.found_changes ||
+         std::chrono::milliseconds(2 * look.spent_ms) < left;
+}
+
+void planFindingOwed(Planner& run) {
+  const Tables& last = run.context.base(run.state).tables;
+  run.stage.tables[kLastNotesTable] = tableOf(last, kNotesTable);
+  run.stage.tables[kLastKeptNamesTable] = tableOf(last, kKeptNamesTable);
+  run.partition(kLastNotesTable, findingOwed(run.width));
+  run.partition(kDamagedTable, owingDamaged(run.width));
+}
+
+// The stage that is being planned has its stamp already.
+void endWalking(Planner& run) { run.state.closing.walk_stamp = run.stage.stamp - 1; }
+
+void endFollowingChanges(Planner& run) {
+  run.state.closing.look.restless |= keepsPlace(run.state) && hasFollowedChanges(run);
+}
+
+bool closesAfterStillLook(Planner& run) {
+  return keepsPlace(run.state) && isClosing(run) && !isRestless(run) && !hasFollowedChanges(run);
+}
+
+bool goesOnRestless(Planner& run) { return goesOn(run) && isRestless(run); }
+
+bool mayLeaveLookUnproved(Planner& run) {
+  return goesOn(run) && !leftTreeUnproved(run) && (isRestless(run) || run.state.repairs > 0);
+}
+
+void planMarkingLook(Planner& run) {
+  if (isRestless(run)) return run.stage.tasks.push_back(makeTask(ClosingTask::kMarkLook, true));
+  planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), findingSlipped(run.width), run.stage.tasks);
+}
+
+void addLookTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(ClosingTask::kMarkLook, walk, markLook);
+  kinds.add(ClosingTask::kFindSlipped, walk, findSlipped);
+  kinds.add(ClosingTask::kLookOn, walk, lookOn);
+  kinds.add(ClosingTask::kOweDamaged, walk, oweDamaged);
+  kinds.add(ClosingTask::kFindOwed, walk, findOwed);
+  kinds.add(ClosingTask::kLoseOwed, walk, loseOwedFiles);
+  kinds.add(ClosingTask::kCopyUnlooked, walk, copyUnlooked);
+  const auto salvage = [](Walk& /*walk*/, const DirectoryTask& task, Step& step) {
+    putUnlisted(step, task.id, kKilledWalker.error);
+  };
+  kinds.add(ClosingTask::kTakeDirectory, walk, takeDirectory, +salvage);
+}
+
+void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& look) {
+  const ClosingState& closing = run.state.closing;
+  SnapshotInfo& info = snapshot.info;
+  snapshot.facts.trust.all_xattrs &= !closing.look.lacked_rights;
+  if (closing.goes_on) {
+    info.newest_time = info.time();
+    info.contents_time = closing.look.date;
+  }
+  if (info.pending == 0) return;
+  look = closing.look;
+  resume.rescan_cut_short |= look.marked;
+  if (!keepsPlace(run.state)) return;
+  look.restless = isRestless(run);
+  look.lost_reader |= closing.blind;
+  look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
+  const bool looked_at_all = !run.has(kUnlookedTable);
+  look.was_cut |= !looked_at_all;
+  if (looked_at_all) look.worked_ms += millisecondsBetween(closing.look_ended, run.context.services.clock());
+  const int64_t share = look.was_cut && !look.found_changes ? kShareOfStillTree : 1;
+  // One more night is likely to make it complete, where a new look would take several.
+  const bool nearly_done = closing.goes_on && look.was_cut && 2 * info.pending <= run.state.base->pending;
+  look.open = isClosing(run) && (!looked_at_all || nearly_done || look.worked_ms < share * look.spent_ms);
+  resume.rescan_cut_short |= closing.goes_on || !looked_at_all;
+}
+
+void carryKeptCounts(Planner& run, const Look& next) {
+  if (!keepsPlace(run.state) || !run.state.base) return;
+  Table earlier = tableOf(run.context.base(run.state).tables, kKeptTable);
+  // What earlier looks kept has now been found, dropped, or kept again.
+  if (!next.open && !leftNamesPending(run.stage.counters, run.state))
+    earlier = run.state.closing.goes_on ? newerThan(earlier, run.state.closing.look.stamp) : Table{};
+  addTables(run.stage.tables, {{kKeptTable, earlier}});
+}
+
+bool locateFile(Walk& walk, FileTask& file, Step& step) {
+  const ObjectId id = file.node.handle.id;
+  PathFinder finder(walk, PathFinder::kRemembering);
+  // If the look has seen all its names gone, to miss it is no news.
+  bool has_path = false;
+  for (const Place& place : walk.catalog.places(id, kMostPlacesOfOwed)) {
+    has_path |= walk.catalog.path(place.parent).has_value();
+    if (std::optional<Handle> handle = finder.find(id, place)) {
+      file.node.handle = std::move(*handle);
+      file.unlocated = false;
+      return true;
+    }
+  }
+  if (has_path && walk.source.allows(ClosingSource::Calls::kAll)) lose(walk, id, step);
+  return false;
+}
+
+void spawnOwedDirectory(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
+  spawnDirectory(walk, {id, Node::kOwed, urgency}, step);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,178 @@
+#include "backup/night/order.h"
+
+#include "backup/night/look.h"
+#include "backup/walk/write.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kRowsPerTask = 256;
+constexpr size_t kOwedAtOnce = 32;
+
+// A row of kNewDirectoriesTable or kOwedTable. Those of the last snapshot's kPendingTable are such rows too.
+struct Owed {
+  int64_t since = 0;
+  std::optional<ListTask> listing;  // as tonight's walk has met it
+};
+
+Partitioning partitioning(ClosingTask kind, TableId table, size_t width) {
+  return {.kind = kind,
+          .rows = kRowsPerTask,
+          .group_bytes = kIdBytes,
+          .weight = shareOf(width, 8),
+          .state = [table](const KeyRange& range) { return encode(PostponedRange{table, range}); }};
+}
+
+void plan(Planner& run, ClosingTask kind, TableId table) { run.partition(table, partitioning(kind, table, run.width)); }
+
+Urgency urgencyAt(Walk& walk, const Place& place) {
+  const std::optional<Bytes> above = walk.state.closing.first.empty() ? std::nullopt : walk.catalog.path(place.parent);
+  return above ? urgencyOf(walk.state.closing.first, *above + (above->empty() ? "" : "/") + place.name) : Urgency{};
+}
+
+bool hasEntries(Walk& walk, ObjectId directory) {
+  return walk.catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
+}
+
+// The log has covered whatever the catalog has, so an owed directory only gets what it lacks.
+void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
+  const std::optional<Previous> previous = walk.previous(id);
+  if (!previous) return;
+  const Attributes& last = previous->record.attributes;
+  if (walk.state.closing.goes_on && last.type == FileType::kDirectory)
+    return spawnOwedDirectory(walk, id, urgency, step);
+  // Tonight's look has read it.
+  const bool saved = !previous->record.old && previous->record.data != ObjectRecord::kMissing;
+  if (walk.state.closing.goes_on && saved && !previous->damaged) return;
+  // The look comes to it.
+  if (walk.state.closing.look.marked && walk.isKept(id)) return;
+  // Its note still stands.
+  if (!walk.source.allows(ClosingSource::Calls::kAll)) {
+    if (last.type == FileType::kDirectory) step.count(kPendingNamesCounter);
+    return;
+  }
+  FileTask file{.node = {{id}, kAddUnknown}, .type = last.type, .size = last.size, .alone = true, .counts = true};
+  file.node.urgency = urgency;
+  file.unlocated = walk.state.closing.goes_on;
+  if (last.type == FileType::kDirectory || last.type == FileType::kUnknown) {
+    const bool by_path = walk.filter.rules().dependsOnPath();
+    file.node.rules = walk.filter.stateAt(by_path ? walk.catalog.path(id).value_or("") : "");
+    file.node.policy = kFillIn;
+  }
+  // A linked file can be pending anew each night, until the directories have been listed (backup/keep/names.h).
+  const bool large = waitsForTurn(previous->record) || file.unlocated;
+  // If it has changed today, it waits already.
+  if (large && !urgency.first && walk.table(kLargeFilesTable).get(idKey(id))) return;
+  if (!large || !postponeLargeFile(walk, file, last, false, step)) spawnFile(walk, file, step);
+}
+
+void take(Walk& walk, TableId table, ObjectId id, ByteView row, const Urgency& urgency, Step& step) {
+  if (table == kLargeFilesTable) {
+    FileTask file = postponedFile(row);
+    file.node.urgency = urgency;
+    return spawnFile(walk, file, step);
+  }
+  std::optional<ListTask> listing = decode<Owed>(row).listing;
+  if (!listing) return takeOwed(walk, id, urgency, step);
+  listing->directory.urgency = urgency;
+  spawnListing(walk, *listing, step);
+}
+
+void forEachRow(Walk& walk, ClosingTask kind, const PostponedRange& task, Step& step,
+                const std::function<void(ObjectId, ByteView)>& body) {
+  TableReader& table = walk.table(task.table);
+  if (spawnPartitions(table, task.range, partitioning(kind, task.table, walk.source.info().width), step)) return;
+  std::vector<std::pair<ObjectId, Bytes>> found;
+  for (Cursor rows = table.scan(task.range); rows.row(); rows.next()) {
+    found.emplace_back(keyId(rows.row()->key), rows.row()->value);
+  }
+  parallelFor(found.size(), kOwedAtOnce, [&](size_t i) { body(found[i].first, found[i].second); });
+}
+
+}  // namespace
+
+void beginOrder(Planner& run) {
+  const Table pending = tableOf(run.context.base(run.state).tables, kPendingTable);
+  run.stage.tables[kLastPendingTable] = pending;
+  if (run.state.mode == BackupMode::kLog) run.stage.tables[kOwedTable] = pending;
+  ClosingState& closing = run.state.closing;
+  run.stage.tables[kLastUnlookedTable] =
+      closing.goes_on ? tableOf(run.context.base(run.state).tables, kUnlookedTable) : Table{};
+  closing.first = run.context.parameters.first;
+  closing.first_taken = closing.first.empty();
+  closing.turns = 0;
+  if (!run.context.parameters.has_deadline && pending.empty() && closing.first.empty()) return;
+  // In a first walk all directories are new.
+  closing.postponing =
+      run.state.base || !closing.first.empty() ? ClosingState::kListingsToo : ClosingState::kLargeFiles;
+}
+
+bool waitsForTurn(const ObjectRecord& record) {
+  return record.attributes.type == FileType::kRegular && (record.attributes.size > kChunkBytes || record.unfinished);
+}
+
+bool isUrgent(Walk& walk, const Place& place) { return urgencyAt(walk, place).any(); }
+
+Urgency urgencyBelow(const Walk& walk, const Node& parent, ByteView name) {
+  const std::vector<Bytes>& first = walk.state.closing.first;
+  if (first.empty() || parent.urgency.first) return {.first = parent.urgency.first};
+  if (parent.handle.id == walk.catalog.root) return urgencyOf(first, name);
+  return parent.urgency.way.empty() ? Urgency{} : urgencyOf(first, parent.urgency.way + '/' + Bytes(name));
+}
+
+bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step) {
+  const ObjectId id = listing.directory.handle.id;
+  if (walk.state.closing.postponing != ClosingState::kListingsToo || id == walk.catalog.root) return false;
+  if (listing.directory.urgency.any()) return false;
+  // A walk before a gap may have set it aside already.
+  if (!known || (walk.state.restarts > 0 && walk.table(kNewDirectoriesTable).get(idKey(id)))) {
+    step.put(kNewDirectoriesTable, idKey(id), encode(Owed{.listing = listing}));
+    return true;
+  }
+  if (!hasRows(walk.tables, kLastPendingTable) || !walk.table(kLastPendingTable).get(idKey(id))) return false;
+  const bool from_log = walk.state.mode == BackupMode::kLog;
+  if (from_log && !walk.hasUnseenEntries(id)) return true;  // kOwedTable has it
+  // A rescan first looks at what the catalog holds.
+  if (!from_log && hasEntries(walk, id)) return false;
+  oweListing(id, listing, step);
+  return true;
+}
+
+void oweListing(ObjectId id, const std::optional<ListTask>& listing, Step& step) {
+  step.put(kOwedTable, idKey(id), encode(Owed{.listing = listing}));
+}
+
+bool takesPostponedWork(const BackupState& state) { return state.cursor.row.ends_with("/later"); }
+
+void stopPostponingListings(Planner& run) {
+  run.state.closing.postponing = std::min(run.state.closing.postponing, ClosingState::kLargeFiles);
+}
+
+bool owesFirst(Planner& run) { return !run.state.closing.first_taken; }
+
+void planFirst(Planner& run) {
+  run.state.closing.first_taken = true;
+  for (const TableId table : {kNewDirectoriesTable, kOwedTable, kLargeFilesTable})
+    plan(run, ClosingTask::kFirst, table);
+}
+
+void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
+  forEachRow(walk, ClosingTask::kFirst, task, step, [&](ObjectId id, ByteView row) {
+    const std::vector<Place> places = walk.catalog.places(id, 1);
+    const Urgency urgency = places.empty() ? Urgency{} : urgencyAt(walk, places[0]);
+    if (!urgency.any()) return;
+    step.erase(task.table, idKey(id));
+    take(walk, task.table, id, row, urgency, step);
+  });
+}
+
+void planNewDirectories(Planner& run) { plan(run, ClosingTask::kPostponed, inputOf(kNewDirectoriesTable)); }
+
+void planOwed(Planner& run) { plan(run, ClosingTask::kPostponed, inputOf(kOwedTable)); }
+
+void runPostponed(Walk& walk, const PostponedRange& task, Step& step) {
+  forEachRow(walk, ClosingTask::kPostponed, task, step,
+             [&](ObjectId id, ByteView row) { take(walk, task.table, id, row, {}, step); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,125 @@
+#include "backup/night/reread.h"
+
+#include "backup/open.h"
+#include "backup/walk/paths.h"
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+enum class RereadTask : uint8_t { kVerify = kFirstRereadKind, kFind };
+
+constexpr std::string_view kDamagedBaseCounter = "base_segments_damaged";
+// Without a deadline, the time that is left is as long as the run has taken, and at least this.
+constexpr int64_t kLeastSeconds = 600;
+
+Partitioning finding(size_t width) { return {RereadTask::kFind, 1024, kIdBytes, shareOf(width, 4)}; }
+
+void verify(Walk& walk, const Segment& segment, Step& step) {
+  bool found = false;
+  const auto read = [&] { verifySegment(walk.store(), walk.sealer, segment); };
+  if (!tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, read); }) || !found)
+    step.count(kDamagedBaseCounter);
+}
+
+// An old record is read again whenever its file can be.
+bool isOwed(const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
+  const bool has_contents = record.data == ObjectRecord::kChunked || record.content.size > 0;
+  return has_contents && !record.old && (stamp <= state.until || record.unfinished);
+}
+
+std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const Place& place) {
+  if (walk.source.info().trust.opensById()) return walk.source.handleAt(id, place, {});
+  return finder.find(id, place);
+}
+
+void findOwed(Walk& walk, const KeyRange& range, Step& step) {
+  if (hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
+  if (spawnPartitions(walk.catalog.objects, range, finding(walk.source.info().width), step)) return;
+  PathFinder finder(walk, PathFinder::kRemembering);
+  std::vector<FileTask> files;
+  ObjectId directory;
+  for (Cursor rows = walk.catalog.objects.scan(range); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    if (key.part != ObjectPart::kRecord) continue;
+    const ObjectRecord record = decodeRecord(rows.row()->value);
+    if (!isOwed(record, rows.row()->stamp, walk.state.reread) || walk.isKept(key.id)) continue;
+    const std::vector<Place> places = walk.catalog.places(key.id, 1);
+    // To find all paths before any file is read could take the night. What is spawned first runs last.
+    if (!walk.source.info().trust.opensById() && !places.empty() &&
+        std::exchange(directory, places[0].parent) != places[0].parent && !files.empty()) {
+      step.spawn(
+          makeTask(RereadTask::kFind, KeyRange{idKey(key.id), range.to}, finding(walk.source.info().width).weight));
+      break;
+    }
+    std::optional<Handle> handle = places.empty() ? std::nullopt : locate(walk, finder, key.id, places[0]);
+    if (!handle && hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
+    // One that has moved since the walk is left to a later night.
+    if (!handle) {
+      if (!walk.state.reread.stores) step.count(kRereadsLeftCounter);
+      continue;
+    }
+    FileTask file{{std::move(*handle), kAddUnknown}, FileType::kRegular, record.attributes.size};
+    file.alone = true;
+    file.reading = FileTask::kSpare;
+    files.push_back(std::move(file));
+  }
+  for (const FileTask& file : files) spawnFile(walk, file, step);
+}
+
+}  // namespace
+
+bool hasNoTimeToReread(const Walk& walk) {
+  const std::optional<Time>& ends = walk.state.reread.ends;
+  return !walk.source.allows(ClosingSource::Calls::kAll) || (ends && wallClock() > *ends);
+}
+
+void openRereading(Planner& run, bool begins_full) {
+  RereadState& state = run.state.reread = {};
+  if (!run.state.base) return;
+  const Snapshot& base = run.context.base(run.state);
+  state = {.until = base.facts.reread_until, .stores = base.facts.stores_again};
+  if (base.facts.revision < kNamesRevision && !run.context.source.info().trust.exactVersions())
+    state.until = base.stamp;
+  if (begins_full) state = {.until = base.stamp, .stores = true, .in_walk = !run.context.parameters.has_deadline};
+}
+
+bool buildsFullOnBase(Planner& run) { return run.state.base && run.state.mode == BackupMode::kFull; }
+
+void planVerifyingBase(Planner& run) {
+  for (const auto& [id, table] : run.context.base(run.state).tables) {
+    for (const Segment& segment : table)
+      run.stage.tasks.push_back(makeTask(RereadTask::kVerify, segment, shareOf(run.width, 2)));
+  }
+}
+
+bool foundBaseDamaged(Planner& run) { return counter(run.stage.counters, kDamagedBaseCounter) > 0; }
+
+bool owesRereads(Planner& run) { return run.state.reread.until > 0; }
+
+void planRereads(Planner& run) {
+  RereadState& state = run.state.reread;
+  run.stage.counters.erase(std::string(kRereadsLeftCounter));
+  if (!state.stores && !run.context.parameters.has_deadline) {
+    const int64_t taken = run.context.services.clock().seconds - run.state.walk_began.seconds;
+    state.ends = Time{wallClock().seconds + std::max(taken, kLeastSeconds)};
+  }
+  run.partition(kObjectsTable, finding(run.width));
+}
+
+bool leftFullUnfinished(const Planner& run) {
+  return run.state.reread.stores && counter(run.stage.counters, kRereadsLeftCounter) > 0;
+}
+
+void describeRereads(const Planner& run, RunFacts& facts) {
+  if (counter(run.stage.counters, kRereadsLeftCounter) == 0 && !run.has(kPendingTable)) return;
+  facts.reread_until = run.state.reread.until;
+  facts.stores_again = run.state.reread.stores;
+}
+
+void addRereadTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(RereadTask::kVerify, walk, verify);
+  kinds.add(RereadTask::kFind, walk, findOwed);
+}
+
+}  // namespace sheaf

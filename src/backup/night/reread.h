@@ -1,0 +1,35 @@
+#pragma once
+
+// Reading files again that look unchanged: all of them for --full, and after an upgrade those that release 0.3.0 may
+// have taken for settled while they were being written.
+//
+// That can take many nights, so the run builds on the last snapshot like any other, and each file keeps its copy until
+// it has a new one. A file is owed a reading while its record has no higher stamp than RereadState::until. A night does
+// this last, in the time that is left. Only a --full without a deadline reads each file as its walk meets it.
+
+#include "backup/run/planner.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+// Grows with each file that is left for a later night.
+constexpr std::string_view kRereadsLeftCounter = "rereads_left";
+
+// When the run is opened.
+void openRereading(Planner& run, bool begins_full);
+
+// The rows in the table of stages. A --full is the way past a damaged snapshot, so it first checks the catalog.
+bool buildsFullOnBase(Planner& run);
+void planVerifyingBase(Planner& run);
+bool foundBaseDamaged(Planner& run);
+bool owesRereads(Planner& run);
+void planRereads(Planner& run);
+
+bool hasNoTimeToReread(const Walk& walk);
+bool leftFullUnfinished(const Planner& run);
+void describeRereads(const Planner& run, RunFacts& facts);
+
+void addRereadTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

@@ -1,0 +1,51 @@
+#pragma once
+
+// What a run keeps about its order of work and its closing (docs/nights.md).
+
+#include "model/trust.h"
+#include "source/source.h"
+
+namespace sheaf {
+
+// A rescan that may take several nights (backup/night/look.h). Snapshots store it, so fields may only be appended.
+struct Look {
+  Time began;
+  Time date;              // of its snapshots
+  uint64_t stamp = 0;     // rows up to this are older
+  bool open = false;      // the next night goes on with it, without a log
+  bool marked = false;    // or from the log: kUnseenTable has what is left
+  bool restless = false;  // some directory had changed between its beginning and its turn
+  bool was_cut = false;   // a night has ended before all that was saved had been looked at
+  bool found_changes = false;
+  bool undated = false;        // it began on a view that may be older than `began`
+  int64_t spent_ms = 0;        // on that
+  int64_t worked_ms = 0;       // on what is owed, since then
+  bool lacked_rights = false;  // one of its nights was not shown all xattrs
+  uint32_t gaps = 0;           // in a lasting log, that have made it begin anew
+  bool lost_reader = false;    // of that log, again
+  bool missed_name = false;    // the night before it has ended for a change that the log lacked
+};
+
+struct ClosingState {
+  // What the run sets aside for later rows. It only ever becomes less.
+  enum Postponing : uint8_t { kNothing, kLargeFiles, kListingsToo };
+  Postponing postponing = kNothing;
+  std::vector<Bytes> first;  // BackupParameters::first
+  bool first_taken = false;  // what had been postponed of those has been
+  uint32_t turns = 0;        // that the large files have had
+  bool has_deadline = false;
+  bool blind = false;  // it closes without the change log
+  SourceInfo source;   // for closing without the source
+  Look look;
+  bool goes_on = false;     // without a log, from where the last night's look ended
+  bool marks_all = false;   // as unseen, for a look from the log
+  uint64_t walk_stamp = 0;  // at the end of the walk
+  Time look_ended;
+};
+
+// A row of kPendingTable. Snapshots store it, so fields may only be appended.
+struct Pending {
+  int64_t since = 0;  // when the run began that first left it
+};
+
+}  // namespace sheaf

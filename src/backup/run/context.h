@@ -1,0 +1,36 @@
+#pragma once
+
+#include "backup/run/closing_source.h"
+#include "backup/run/filter.h"
+#include "backup/run/rule.h"
+#include "backup/run/state.h"
+#include "backup/run/tables.h"
+#include "engine/partition.h"
+#include "repository/repository.h"
+#include "source/source.h"
+
+namespace sheaf {
+
+// What all parts of a backup share in one process. It outlives them.
+class BackupContext {
+ public:
+  BackupContext(Repository& repository, ClosingSource& source, Services& services, BackupParameters parameters)
+      : repository(repository), source(source), services(services), parameters(std::move(parameters)) {}
+
+  // The manifest that the run builds on, loaded once. It is empty in a full run.
+  const Snapshot& base(const BackupState& state);
+  bool obeys(ChurnRule rule) const { return rule != omitted_rule; }
+
+  Repository& repository;
+  ClosingSource& source;
+  Services& services;
+  const BackupParameters parameters;
+  const Filter filter{parameters};
+  const Time began = services.clock();
+  ChurnRule omitted_rule = ChurnRule::kNone;
+
+ private:
+  std::map<std::string, Snapshot> manifests_;
+};
+
+}  // namespace sheaf

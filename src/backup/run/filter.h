@@ -1,0 +1,46 @@
+#pragma once
+
+#include "backup/run/tasks.h"
+#include "exclude/exclude.h"
+
+namespace sheaf {
+
+constexpr uint64_t kLargestCacheTag = 64 * kKiB;
+
+// Decides what a backup leaves out.
+class Filter {
+ public:
+  explicit Filter(const BackupParameters& parameters);
+
+  const ExcludeRules& rules() const { return rules_; }
+  bool excludesCaches() const { return parameters_.exclude_caches; }
+  bool hasRules() const { return !rules_.empty() || excludesCaches(); }
+  // The state of the directory at `path`.
+  Bytes stateAt(ByteView path) const;
+  // Whether the directory's entries are left out, but for its tag. Nothing if that cannot be read.
+  // A tag counts only if it belongs to root or to the directory's owner, or anyone could hide what others keep in a
+  // directory that all may write to.
+  std::optional<bool> isCache(Source& source, const Handle& handle, Directory& directory) const;
+  // The same, which also gives the tag's handle and version.
+  std::optional<bool> isCache(Source& source, const Handle& handle, Directory& directory, Capture& capture) const;
+  // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
+  std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
+  bool isCacheRule(size_t rule) const { return rule == parameters_.excludes.size(); }
+  // Anybody can give a directory such a name, so each is listed.
+  bool isRestoreRule(size_t rule) const { return rule == parameters_.excludes.size() + 2; }
+  std::vector<Bytes> ruleNames() const;
+
+ private:
+  const BackupParameters& parameters_;
+  ExcludeRules rules_;
+};
+
+// For so many of the user's first patterns, the run counts the entries that each leaves out.
+constexpr size_t kCountedRules = 64;
+// The name lasts for ever, as a step needs.
+std::string_view ruleCounter(size_t rule);
+
+// BackupResume::rules.
+Bytes describeRules(const BackupParameters& parameters);
+
+}  // namespace sheaf

@@ -1,0 +1,48 @@
+#include "backup/run/planner.h"
+
+#include "engine/merge.h"
+
+namespace sheaf {
+namespace {
+
+// The store holds a merge's rows twice until its stage ends, so large merges take turns.
+constexpr uint64_t kMergedAloneBytes = 4 * kGiB;
+constexpr size_t kFlatEnough = 3;
+
+}  // namespace
+
+bool Planner::merge(std::span<const TableId> tables) {
+  bool planned = false;
+  for (const TableId table : tables) {
+    // The notes are read once, and stay with the snapshot.
+    const size_t depth = table == kNotesTable ? kWorkingDepth : inputDepth(cache);
+    planned |= table == kCatalog ? mergeCatalog() : planMerges(stage, {table}, depth);
+  }
+  if (planned) mergeOthers();
+  return planned;
+}
+
+bool Planner::mergeCatalog(size_t deepest, size_t wanted) {
+  bool planned = false;
+  for (const TableId id : {kNamesTable, kObjectsTable}) {
+    if (overlapDepth(stage.tables[id]) <= deepest) continue;
+    const uint64_t before = storedBytes(stage.tables[id]);
+    planned |= planMerge(stage, id, wanted, Deletions::kHide, state.base_stamp);
+    if (before - storedBytes(stage.tables[id]) > kMergedAloneBytes) break;
+  }
+  return planned;
+}
+
+void Planner::mergeOthers() {
+  for (const auto& [id, table] : stage.tables) {
+    const bool borrowed = id == kReusableTable || id == kDamagedTable || id == kFormerNamesTable ||
+                          id == kFormerObjectsTable || id == kLastNotesTable;
+    if (id >= kNotesTable && id < kFirstInputTable && !borrowed) planMerges(stage, {id}, kSnapshotDepth);
+  }
+}
+
+void flattenCatalog(Planner& run) {
+  if (run.mergeCatalog(kFlatEnough, 1)) run.mergeOthers();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,58 @@
+#include "backup/run/rolling_turns.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "format/catalog.h"
+
+namespace sheaf {
+namespace {
+
+constexpr double kNight = 24 * 3600;
+// The next run is expected at most this much later than the longest interval so far, and within 30 hours.
+constexpr double kLateness = 1.25;
+// A long run or a long pause must not leave the next run owing the whole tree.
+constexpr double kMostNights = 3;
+
+double secondsBetween(Time from, Time to) {
+  return static_cast<double>(to.seconds - from.seconds) +
+         (static_cast<double>(to.nanoseconds) - from.nanoseconds) / 1e9;
+}
+
+}  // namespace
+
+bool Arc::holds(ObjectId directory) const {
+  const Bytes key = idKey(directory);
+  return (XXH3_64bits(key.data(), key.size()) - start) % kCircle < length;
+}
+
+Arc Turns::due(Duration period, Time now) const {
+  if (period <= 0s) return {cursor};
+  // After a clock that was ahead, a night's share is as good a guess as any.
+  const double elapsed = now < moved ? kNight : secondsBetween(moved, now);
+  double longest = elapsed;
+  for (size_t i = 1; i < looks.size(); ++i)
+    longest = std::max(longest, secondsBetween(looks[i - 1].time, looks[i].time));
+  const double lap = std::chrono::duration<double>(period).count() - kLateness * std::min(longest, kNight);
+  const double owed = std::min(elapsed, kMostNights * kNight);
+  if (owed >= lap) return {cursor, kCircle};
+  const auto length = static_cast<uint64_t>(std::ceil(owed / lap * kCircle));
+  return {cursor, length < kShortestArc ? 0 : length};
+}
+
+void Turns::advance(const Arc& arc, Time now) {
+  if (arc.length == 0) return;
+  for (uint64_t left = arc.length; left > 0 && !looks.empty();) {
+    const uint64_t taken = std::min(left, looks.front().length);
+    left -= taken;
+    looks.front().length -= taken;
+    if (looks.front().length == 0) looks.erase(looks.begin());
+  }
+  looks.push_back({arc.length, now});
+  cursor = (arc.start + arc.length) % kCircle;
+  moved = now;
+}
+
+}  // namespace sheaf

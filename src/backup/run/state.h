@@ -1,0 +1,107 @@
+#pragma once
+
+// What a backup run keeps in its ledger record and its stages.
+
+#include "backup/run/catchup_state.h"
+#include "backup/run/change_list.h"
+#include "backup/run/closing_state.h"
+#include "backup/run/list_state.h"
+#include "backup/run/relist_state.h"
+#include "backup/run/rolling_turns.h"
+#include "backup/run/walk_state.h"
+#include "catalog/byte_sum.h"
+#include "engine/stage_table.h"
+#include "format/catalog.h"
+#include "format/snapshot.h"
+#include "source/view.h"
+
+namespace sheaf {
+
+constexpr const char* kBackupKind = "backup";
+
+// Fixed when the run is opened.
+struct BackupParameters {
+  std::string name;  // of the source, in this repository
+  std::string location;
+  Bytes identity;  // SourceInfo::identity
+  bool cross_mounts = false;
+  std::vector<Bytes> excludes;        // gitignore patterns, in order
+  std::vector<Bytes> typed_excludes;  // those of them that stood on the command line, and not in a file
+  bool exclude_caches = false;
+  std::vector<Bytes> own_directories;  // patterns for the repository's, which are never backed up
+  bool full = false;
+  bool rescan = false;
+  uint64_t rescan_seconds = 0;  // the period of the rolling rescan; 0 for none
+  std::optional<ChangeList> changes;
+  std::string reader;  // the name of the change log registration
+  Time started;
+  std::optional<Time> date;    // the snapshot's time, if the user gave one
+  bool accept_change = false;  // of identity
+  bool recall = false;
+  View view;
+  // For RunFacts.
+  std::vector<Attributes> parents;
+  std::map<std::string, std::vector<Bytes>> configuration;
+  std::vector<Bytes> first;  // paths from the root that go ahead of the rest
+  bool has_deadline = false;
+  bool without_source = false;  // only in the jobs of `abort --keep`
+  Bytes vantage;                // what the opening command saw (runner/vantage.h)
+  Bytes landmarks;              // Source::landmarks()
+};
+
+// Snapshot::resume. Snapshots store it, so fields may only be appended.
+// Release 0.3.0 takes a further field here, or in what this holds, for damage: add to RunFacts instead.
+struct BackupResume {
+  Bytes identity;
+  Bytes rules;                   // the parameters that decide what is left out (backup/saved_rules.h)
+  Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
+  std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
+  std::optional<Turns> turns;
+  bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
+  bool full_goes_on = false;      // the run was a --full one, and has left work for the next
+};
+
+struct BackupState {
+  StageCursor cursor;
+  BackupMode mode = BackupMode::kFull;
+  std::optional<SnapshotInfo> base;
+  uint64_t base_stamp = 0;  // rows with a higher stamp are this run's
+  bool logged = false;      // a change log covers the run
+  uint32_t restarts = 0;    // of the walk, after a gap in the log or a failed seal
+  uint64_t gap_stamp = 0;   // the run has kept its rows up to this stamp, though the log about them is lost
+  uint32_t failed_seals = 0;
+  std::string seal_failure;      // why the catalog cannot become a snapshot
+  std::string rescan_reason;     // why the run walks, or walks again
+  bool has_more_rights = false;  // than the last run, so attributes that look unchanged may not be
+  std::optional<FormerSnapshot> former;
+  Time walk_began;
+  Time stage_began;
+  Time catch_up_began;
+  RoundsState rounds;
+  CatchUpState catch_up;
+  ListState list;
+  RelistState relist;
+  ClosingState closing;
+  RollingState rolling;
+  RereadState reread;
+  uint32_t repairs = 0;
+  bool gave_up_contents = false;  // that the store has lost
+  Counters before_audit;
+  SnapshotInfo result;  // in the last stage
+
+  // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
+  bool in(std::string_view part) const { return cursor.row.starts_with(part); }
+  // Whether the catalog may have rows that this walk has not written.
+  bool walksOverRows() const { return base || restarts > 0; }
+  // Whether the run is walking, with nothing to compare the tree with.
+  bool firstWalk() const { return in("walk") && !walksOverRows(); }
+};
+
+// Each part numbers its kinds of task from here on. The walk and the passes start at zero, and the audit at 56.
+constexpr uint8_t kFirstTidyKind = 48;
+constexpr uint8_t kFirstCatchUpKind = 64;
+constexpr uint8_t kFirstSealKind = 128;
+constexpr uint8_t kFirstRereadKind = 192;
+constexpr uint8_t kFirstClosingKind = 200;
+
+}  // namespace sheaf

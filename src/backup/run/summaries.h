@@ -1,0 +1,47 @@
+#pragma once
+
+// A night's changes touch most pages of the objects table, so each stage that looks its objects up reads
+// all of it. The first one notes what it saw. Later ones read that, and the few rows written since.
+
+#include "backup/run/context.h"
+
+namespace sheaf {
+
+// What it takes to give an object names, or to drop it.
+struct ObjectSummary {
+  FileType type = FileType::kUnknown;
+  uint64_t links = 0;
+  bool old = false;
+  bool missing = false;
+  bool bare = true;  // it has no rows but its record and backlinks
+  std::vector<Place> places;
+};
+
+// `objects` is at the object's record, and is moved past its backlinks.
+ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record);
+void noteSummary(Step& step, ObjectId id, const ObjectSummary& summary);
+
+class Summaries {
+ public:
+  Summaries(SegmentCache& cache, const Tables& tables);
+
+  // For one fiber, which asks for ascending ids.
+  class Scan {
+   public:
+    Scan(Summaries& summaries, KeyRange range);
+    // As the catalog has it now. Nothing means that the catalog must be asked.
+    std::optional<ObjectSummary> seek(ObjectId id);
+
+   private:
+    Summaries& summaries_;
+    KeyRange range_;
+    Cursor noted_;
+    std::optional<Cursor> recent_;
+  };
+
+ private:
+  TableReader noted_;
+  TableReader recent_;
+};
+
+}  // namespace sheaf

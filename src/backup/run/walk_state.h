@@ -1,0 +1,37 @@
+#pragma once
+
+// What the walk keeps from stage to stage.
+
+#include "model/attributes.h"
+
+namespace sheaf {
+
+// The last snapshot, in a run that does not build on it, since ids have come to mean something else. Its names are
+// kFormerNamesTable and its objects kFormerObjectsTable.
+struct FormerSnapshot {
+  ObjectId root;
+  bool is_reusable = true;  // kReusableTable has its objects, as it does until the run starts over
+};
+
+// See backup/night/reread.h.
+struct RereadState {
+  uint64_t until = 0;        // RunFacts::reread_until; 0 if nothing is owed
+  bool stores = false;       // RunFacts::stores_again
+  bool in_walk = false;      // the walk reads each file as it meets it
+  std::optional<Time> ends;  // in a run that has no deadline, and need not finish
+};
+
+// See backup/walk/rounds.h.
+struct RoundsState {
+  // Which directories wait for the next round.
+  enum Pace : uint8_t {
+    kChangedOnly,
+    kLevelByLevel,
+    kOneLevelIfLong,  // the levels have stopped early, in the hope of a short walk
+  };
+  Pace pace = kChangedOnly;
+  uint32_t count = 0;            // in a row
+  uint64_t directories_met = 0;  // before the last round
+};
+
+}  // namespace sheaf

@@ -1,0 +1,85 @@
+#include "backup/seal/damage.h"
+
+#include "backup/keep/tidy.h"
+#include "backup/seal/stored_objects.h"
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+// How many snapshots may be made while a check runs.
+constexpr uint64_t kNightsOfACheck = 32;
+
+Partitioning partitioning(size_t width) { return {TidyTask::kStoreAgain, 512, 0, shareOf(width, 8)}; }
+
+Partitioning findingHeirs(size_t width) { return {TidyTask::kFindHeirs, 16384, kIdBytes, shareOf(width, 8)}; }
+
+struct SuspectsTask {
+  Table objects;  // of a snapshot
+  KeyRange range;
+};
+
+void runSuspects(Walk& walk, const SuspectsTask& task, Step& step) {
+  const auto state = [&](const KeyRange& part) { return encode(SuspectsTask{task.objects, part}); };
+  const Partitioning how{.kind = TidyTask::kSuspects, .rows = 512, .weight = 1, .state = state};
+  if (spawnPartitions(walk.table(kDamagedTable), task.range, how, step)) return;
+  TableReader objects(walk.cache, task.objects);
+  // An older snapshot may be damaged itself, or be pruned meanwhile.
+  tolerate(Fault::kDamaged, [&] {
+    for (Cursor ids = walk.table(kDamagedTable).scan(task.range); ids.row(); ids.next()) {
+      forEachContent(objects, prefixRange(ids.row()->key), [&](ByteView, const ContentRef& content, bool) {
+        step.put(kSuspectContentsTable, encode(content), {});
+        return true;
+      });
+    }
+  });
+}
+
+void runFindHeirs(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.catalog.objects, range, findingHeirs(walk.source.info().width), step)) return;
+  TableReader& suspects = walk.table(inputOf(kSuspectContentsTable));
+  forEachContent(walk.catalog.objects, range, [&](ByteView key, const ContentRef& content, bool) {
+    if (suspects.get(encode(content)) && !walk.isDamaged(keyId(key))) step.put(kDamagedTable, idKey(keyId(key)), {});
+    return true;
+  });
+}
+
+void runStoreAgain(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.table(kDamagedTable), range, partitioning(walk.source.info().width), step)) return;
+  for (Cursor rows = walk.table(kDamagedTable).scan(range); rows.row(); rows.next()) {
+    const ObjectId id = keyId(rows.row()->key);
+    const std::optional<ObjectRecord> record = walk.catalog.record(id);
+    if (!record || record->attributes.type != FileType::kRegular) continue;
+    spawnFile(walk,
+              {.node = {{id}, kAddUnknown}, .type = FileType::kRegular, .size = record->attributes.size, .alone = true},
+              step);
+  }
+}
+
+}  // namespace
+
+void planStoreAgain(Planner& run) { run.partition(kDamagedTable, partitioning(run.width)); }
+
+bool hasDamageAndBase(Planner& run) { return run.state.base && run.has(kDamagedTable); }
+
+void planSuspectContents(Planner& run) {
+  Repository& repository = run.context.repository;
+  for (const SnapshotInfo& info : repository.snapshots([](const Error&) {})) {
+    if (info.source != run.state.base->source || info.sequence + kNightsOfACheck < run.state.base->sequence) continue;
+    const auto plan = [&] {
+      const SuspectsTask task{tableOf(repository.load(info).tables, kObjectsTable)};
+      run.stage.tasks.push_back(makeTask(TidyTask::kSuspects, task));
+    };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, plan); });
+  }
+}
+
+void planFindingHeirs(Planner& run) { run.partition(kObjectsTable, findingHeirs(run.width)); }
+
+void addDamageTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(TidyTask::kStoreAgain, walk, runStoreAgain);
+  kinds.add(TidyTask::kSuspects, walk, runSuspects);
+  kinds.add(TidyTask::kFindHeirs, walk, runFindHeirs);
+}
+
+}  // namespace sheaf

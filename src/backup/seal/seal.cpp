@@ -1,0 +1,344 @@
+#include "backup/seal/seal.h"
+
+#include <algorithm>
+
+#include "backup/catchup/catch_up.h"
+#include "backup/keep/tidy.h"
+#include "backup/list/following.h"
+#include "backup/night/closing.h"
+#include "backup/night/reread.h"
+#include "backup/open.h"
+#include "backup/rolling/rolling.h"
+#include "backup/run/filter.h"
+#include "backup/walk/sightings.h"
+#include "base/fiber.h"
+#include "engine/partition.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kSkipped = "audit_skipped";
+constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
+constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
+constexpr std::string_view kErrors = "audit_errors";
+constexpr std::string_view kOutOfReach = "audit_out_of_reach";
+constexpr std::string_view kUnproved = "audit_unproved";
+constexpr std::string_view kUnprovedRoot = "audit_unproved_root";  // several notes can become the root's one
+constexpr uint32_t kMostRepairs = 6;
+constexpr uint32_t kMostFailedSeals = 3;
+// Each note costs lookups at random places of the catalog.
+constexpr size_t kNotesAtOnce = 16;
+
+uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.info().width, 3); }
+
+// The notes without an object all share one id, so no cut respects ids.
+Partitioning sweeping(const BackupContext& context) { return {SealTask::kSweepNotes, 256, 0, weightIn(context)}; }
+
+void countSkippedBytes(const ObjectRecord& record, Step& step) {
+  const ByteSum size = ByteSum::of(record.attributes.size);
+  step.count(kSkippedBytes, size.low);
+  step.count(kSkippedBytesHigh, size.high);
+}
+
+// Of one directory at or below `top`.
+struct HiddenNames {
+  ObjectId top;
+  KeyRange range;
+};
+
+// What is kept below a hidden directory is backed up no longer, and has no notes of its own to say so.
+void weighHidden(CatalogView& catalog, const HiddenNames& part, Step& step) {
+  constexpr size_t kNamesInTask = 1024;
+  std::vector<std::pair<Place, NameRow>> names;
+  for (Cursor rows = catalog.names.scan(part.range); rows.row(); rows.next()) {
+    const ByteView key = rows.row()->key;
+    if (names.size() == kNamesInTask) {
+      step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{part.top, {Bytes(key), part.range.to}}));
+      break;
+    }
+    names.emplace_back(Place{keyId(key), Bytes(key.substr(kIdBytes))}, decodeName(rows.row()->value));
+  }
+  parallelFor(names.size(), kNotesAtOnce, [&](size_t i) {
+    const auto& [place, row] = names[i];
+    // By its first name alone, so that a link counts once, and a cycle that the audit has yet to find ends.
+    if (row.excluded || row.id == part.top || catalog.places(row.id, 1) != std::vector{place}) return;
+    if (row.type == FileType::kDirectory) {
+      return step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{part.top, prefixRange(idKey(row.id))}));
+    }
+    const std::optional<ObjectRecord> record = catalog.record(row.id);
+    if (record && !record->old && record->data != ObjectRecord::kMissing) countSkippedBytes(*record, step);
+  });
+}
+
+Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {
+  Tables tables = stage.tables;
+  moveTable(tables, inputOf(kNotesTable), kNotesTable);
+  const Snapshot& base = context.base(state);
+  return {context.services.cache, tables, context.source.info().root.id, base, weightIn(context)};
+}
+
+AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
+
+}  // namespace
+
+void mergeForSnapshot(Planner& run) {
+  run.stage.tables.erase(kSummaryTable);
+  carryNeededObjects(run);
+  run.mergeCatalog(kSnapshotDepth);
+  for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) planMerges(run.stage, {id}, kWorkingDepth);
+  planMerges(run.stage, {kPackPlacesTable}, kWorkingDepth);
+  if (!run.stage.tasks.empty()) run.mergeOthers();
+}
+
+void planAudit(Planner& run) {
+  run.stage.tables.erase(kPackUsesTable);
+  run.state.before_audit = run.stage.counters;
+  run.stage.tasks = makeAuditor(run.context, run.stage, run.state).tasks();
+  run.partition(inputOf(kNotesTable), sweeping(run.context));
+}
+
+void endAudit(Planner& run) {
+  std::string& failure = run.state.seal_failure;
+  if (run.has(kDefectsTable)) {
+    TableReader defects(run.cache, run.stage.tables[kDefectsTable]);
+    const Cursor first = defects.scan({});
+    failure = fmt::format("its audit found that object {} {}", formatId(keyId(first.row()->key)), first.row()->value);
+  } else if (totalsOf(run).roots != (run.state.base ? 0 : 1)) {
+    failure = "its audit found no root directory";
+  } else if (needsRepair(run) && run.state.repairs == kMostRepairs) {
+    failure = "its audit found that names and objects do not match";
+  }
+}
+
+bool needsRepair(Planner& run) {
+  return !totalsOf(run).names_match || run.has(kOrphanTable) || run.has(kUnsettledTable);
+}
+
+void planRepair(Planner& run) {
+  run.stage.tables.erase(kParentsTable);
+  ++run.state.repairs;
+  if (totalsOf(run).names_match) return;
+  // Which names are too many can be told only once the backlinks are true.
+  const bool salvages = counter(run.stage.counters, kSalvagedCounter) > 0 || run.state.failed_seals > 0;
+  if (!salvages || run.state.repairs == 1) run.stage.tables.erase(kOrphanTable);
+  planMending(run);
+  if (salvages && run.state.repairs > 1) planSalvagingNames(run);
+}
+
+void planCycleCheck(Planner& run) { planReach(run.cache, run.stage); }
+
+void endCycleCheck(Planner& run) {
+  if (!totalsOf(run).all_reached) run.state.seal_failure = "its audit found directories that the root does not reach";
+}
+
+bool sealFailed(Planner& run) { return !run.state.seal_failure.empty(); }
+
+void startOverAfterFailedSeal(Planner& run) {
+  const std::string failure = std::exchange(run.state.seal_failure, {});
+  if (++run.state.failed_seals == kMostFailedSeals) {
+    fail(Fault::kDamaged,
+         "the run will not become a snapshot: {}, also after new walks. Give it up with `sheaf abort`, run `sheaf "
+         "check`, and back up again",
+         failure);
+  }
+  startOver(run, failure);
+}
+
+void stageSnapshot(Planner& run) {
+  BackupContext& context = run.context;
+  Stage& stage = run.stage;
+  BackupState& state = run.state;
+  const BackupParameters& parameters = context.parameters;
+  const AuditTotals totals = totalsOf(run);
+  const auto swept = [&](std::string_view name) {
+    return counter(stage.counters, name) - counter(state.before_audit, name);
+  };
+  const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
+  const std::optional<ByteSum> summed =
+      state.base ? decode<BackupResume>(context.base(state).resume).bytes : std::nullopt;
+  const ByteSum bytes = summed.value_or(ByteSum::of(base.bytes)) + totals.bytes;
+  const uint64_t unproved = swept(kUnproved) + std::min<uint64_t>(swept(kUnprovedRoot), 1);
+  Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
+  snapshot.info = {
+      .id = context.services.run,
+      .source = parameters.name,
+      .sequence = state.result.sequence,
+      .location = parameters.location,
+      .started = parameters.started,
+      .finished = context.services.clock(),
+      .verdict = swept(kErrors) + unproved + swept(kOutOfReach) == 0 ? Verdict::kComplete : Verdict::kPartial,
+      .mode = state.mode,
+      .proof = state.logged ? Proof::kLog : Proof::kRelisting,
+      .files = base.files + totals.files,
+      .directories = base.directories + totals.directories,
+      .bytes = bytes.value(),
+      .skipped = swept(kSkipped),
+      .skipped_bytes = ByteSum{swept(kSkippedBytes), swept(kSkippedBytesHigh)}.value(),
+      .errors = swept(kErrors),
+      .unproved = unproved,
+      .out_of_reach = swept(kOutOfReach)};
+  if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
+  if (state.logged) snapshot.info.contents_time = state.catch_up_began;
+  if (state.closing.source.made) snapshot.info.contents_time = state.closing.source.made;
+  if (parameters.date) snapshot.info.contents_time = parameters.date;
+  snapshot.facts = {.trust = context.source.info().trust,
+                    .release = SHEAF_VERSION,
+                    .rescan_reason = state.rescan_reason,
+                    .view = parameters.view.path,
+                    .bytes_added = counter(stage.counters, "bytes_stored"),
+                    .parents = parameters.parents,
+                    .configuration = parameters.configuration};
+  snapshot.info.bytes_added = snapshot.facts.bytes_added;
+  state.rolling.rescan_was_cut = state.base && cutRescanShort(run);
+  const Turns turns = turnsAfter(state);
+  snapshot.facts.birth = state.closing.source.birth;
+  snapshot.facts.server = state.closing.source.server;
+  snapshot.facts.rolling_cursor = turns.cursor;
+  snapshot.facts.oldest_look = turns.oldestLook();
+  snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
+  snapshot.facts.revision = kNamesRevision;
+  snapshot.facts.lists_objects = true;
+  snapshot.facts.unbroken_since = context.began;
+  describeRereads(run, snapshot.facts);
+  // What a rescan has not seen has the attributes that the last run could see.
+  const bool saw_all = state.mode != BackupMode::kLog && state.mode != BackupMode::kList && !run.has(kUnlistedTable) &&
+                       !cutRescanShort(run);
+  if (state.base && !saw_all) snapshot.facts.trust.all_xattrs &= context.base(state).facts.trust.all_xattrs;
+  // Only a rescan finds all that was lost with what has been salvaged.
+  const bool salvaged = counter(stage.counters, kSalvagedCounter) > 0;
+  const Bytes logs = salvaged ? Bytes() : resumeLogs(state);
+  BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
+  describePending(run, snapshot, resume);
+  if (!salvaged) describeList(run, snapshot);
+  if (!resume.logs.empty()) snapshot.facts.log_seen = seenInLogs(state);
+  snapshot.resume = encode(resume);
+  // What is carried over serves only a run that starts from the log, or from a list.
+  const TableId end = !resume.logs.empty() ? kFirstScratchTable
+                      : parameters.changes ? kLateHintsTable + 1
+                                           : kRevisitTable;
+  for (TableId id = 0; id < end; ++id) {
+    if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
+  }
+  storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
+                 tableOf(stage.tables, kPackPlacesTable));
+  for (const TableId id : {kPendingTable, kKeptTable, kUnlookedTable, kKeptNamesTable, kNeededTable}) {
+    if (run.has(id)) snapshot.tables[id] = stage.tables[id];
+  }
+  state.result = context.repository.stageManifest(snapshot);
+  // What is left are the reports that the run has dealt with.
+  std::erase_if(stage.tables[kDamagedTable],
+                [&](const Segment& segment) { return wasWrittenBy(segment, snapshot.info.id); });
+  stage.last = true;
+}
+
+Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog)
+    : context_(context),
+      state_(state),
+      catalog_(catalog),
+      judge_(context.services.cache, stage.tables, catalog, state.base_stamp),
+      auditor_(makeAuditor(context, stage, state)),
+      reach_(context.services.cache, stage.tables),
+      notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
+      pending_(context, stage),
+      left_unproved_(state.closing.blind || windDownOf(stage.counters) != WindDown::kNone),
+      packs_(context, stage, state, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
+
+void Sealing::addTasks(TaskKinds& kinds) {
+  kinds.add(SealTask::kSweepNotes, *this, &Sealing::sweepNotes);
+  kinds.add(SealTask::kWeighHidden, catalog_, &weighHidden);
+  packs_.addTasks(kinds);
+  for (const AuditTask kind : {AuditTask::kNames, AuditTask::kObjects})
+    kinds.add(kind, std::bind_front(&Sealing::audit, this));
+  for (const AuditTask kind : {AuditTask::kDropLeaves, AuditTask::kFollowParents})
+    kinds.add(kind, std::bind_front(&Reach::run, &reach_));
+}
+
+void Sealing::audit(const Task& task, Step& step) {
+  const auto defect = [&](const Defect& found) {
+    if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
+    // A directory is met twice if it is mounted twice, or if its parent had two ids.
+    const bool met_twice = context_.parameters.cross_mounts || state_.catch_up.retakes == kMostRetakes;
+    if (found.surplus_names && (met_twice || left_unproved_ || judge_.mayHaveLeft(found.id)))
+      return dropSurplusNames(step, found.id);
+    if (found.surplus_names && !state_.catch_up.traits.names_victims &&
+        catalog_.record(found.id)->attributes.type != FileType::kDirectory)
+      return countLinksByNames(step, found.id);
+    // A new walk may do better, but it takes time, and has to start from the last snapshot.
+    if (state_.failed_seals > 0 || left_unproved_) {
+      step.count(kSalvagedCounter);
+      if (!found.surplus_names) return salvageObject(step, found.id);
+      for (const Place& place : catalog_.places(found.id, SIZE_MAX)) putLookupFailed(step, place, EIO);
+      return dropSurplusNames(step, found.id);
+    }
+    step.put(kDefectsTable, idKey(found.id), found.what);
+    step.put(kDamagedTable, idKey(found.id), {});
+  };
+  const auto doubtful = [&](ObjectId id) {
+    if (!state_.logged) return markUnsettled(id, 0, step);
+    if (!judge_.unseen(id).empty()) dropSurplusNames(step, id);
+  };
+  const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
+  PackUses packs;
+  const auto content = [&](ObjectId, const ContentRef& used) { packs.add(used); };
+  auditor_.run(task, step,
+               {.defect = defect, .content = content, .doubtful = doubtful, .unused_chunks = unused_chunks});
+  packs.write(step);
+}
+
+// Whether a note that some stage wrote is still true of the catalog.
+bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record) {
+  if (record && explainsSkip(note.reason)) {
+    // One reason stands for them all.
+    const bool skipped = record->old || record->data == ObjectRecord::kMissing;
+    if (skipped && noteKey(*reasonToSkip(notes_, note.id, state_.base_stamp)) == noteKey(note)) return true;
+    if (skipped && note.reason != Note::kHidden) return false;
+    if (note.reason != Note::kHidden) return note.reason == Note::kMountPoint;
+  }
+  if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
+  if (stamp <= state_.base_stamp) return false;
+  if (note.reason == Note::kUnproved) return record || !note.keepsUnseenTree();
+  if (record || !note.path.empty()) return true;
+  if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
+  // With no log, another file may have taken the name of one that lives on unsaved.
+  const bool if_free = state_.logged && (note.reason == Note::kVanished || note.reason == Note::kSlipped);
+  return !if_free || !catalog_.name(note.place);
+}
+
+void Sealing::sweepNotes(const KeyRange& range, Step& step) {
+  if (spawnPartitions(notes_, range, sweeping(context_), step)) return;
+  std::vector<std::pair<Note, uint64_t>> stamped;
+  for (Cursor rows = notes_.scan(range); rows.row(); rows.next()) {
+    stamped.emplace_back(decode<Note>(rows.row()->value), rows.row()->stamp);
+  }
+  parallelFor(stamped.size(), kNotesAtOnce, [&](size_t i) {
+    auto& [note, stamp] = stamped[i];
+    const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
+    if (!holds(note, stamp, record)) return;
+    if (note.reason == Note::kUnproved) {
+      // The doubt is the whole tree's, so it outlives the directory.
+      if (!record) note = {.reason = Note::kUnproved, .id = catalog_.root};
+      putNote(step, note);
+      return step.count(note.id == catalog_.root ? kUnprovedRoot : kUnproved);
+    }
+    // An earlier run left it, and this one had the time. So it lies behind an error or a mount, and waits for no night.
+    if (note.isPending() && !left_unproved_ && record) {
+      note.error = EAGAIN;
+      // Otherwise the run has passed it over, and must not be complete. A long look that does so is unproved.
+      const bool is_file = record->attributes.type != FileType::kDirectory;
+      if (is_file && !state_.closing.goes_on && !judge_.mayHaveLeft(note.id)) note.is_error = true;
+      step.put(kRevisitTable, idKey(note.id), encode(record->attributes.type));
+    }
+    // An older release stored it as no error.
+    if (note.isOutOfReach()) note.is_error.reset();
+    putNote(step, note);
+    if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
+    step.count(note.isOutOfReach() ? kOutOfReach : note.isError() ? kErrors : kSkipped);
+    if (!record || !explainsSkip(note.reason)) return;
+    countSkippedBytes(*record, step);
+    if (note.reason == Note::kHidden && record->attributes.type == FileType::kDirectory) {
+      step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{note.id, prefixRange(idKey(note.id))}));
+    }
+  });
+}
+
+}  // namespace sheaf

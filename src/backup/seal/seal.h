@@ -1,0 +1,64 @@
+#pragma once
+
+// The end of a run: its notes are swept, its rows audited, and its manifest written.
+
+#include "backup/keep/names.h"
+#include "backup/run/planner.h"
+#include "backup/seal/pending.h"
+#include "backup/seal/stored_objects.h"
+#include "catalog/audit.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+enum class SealTask : uint8_t {
+  kSweepNotes = kFirstSealKind,
+  kCheckPacks,
+  kCheckObjects,
+  kFindLostFiles,
+  kFindLastCopies,
+  kCopyChunks,
+  kWeighHidden,
+  kListOlderPacks,
+  kCheckOlderPacks
+};
+
+void mergeForSnapshot(Planner& run);
+void planAudit(Planner& run);
+void endAudit(Planner& run);
+// If so, the catalog is repaired, and audited again.
+bool needsRepair(Planner& run);
+void planRepair(Planner& run);
+void planCycleCheck(Planner& run);
+void endCycleCheck(Planner& run);
+// Whether one of those has found what no repair can mend.
+bool sealFailed(Planner& run);
+// A new walk makes a new catalog. Throws Error(kDamaged) if that has been tried often enough.
+void startOverAfterFailedSeal(Planner& run);
+// Stores the manifest, sets `state.result`, and ends the run.
+void stageSnapshot(Planner& run);
+
+// Runs the tasks of planAudit().
+class Sealing {
+ public:
+  Sealing(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog);
+  void addTasks(TaskKinds& kinds);
+
+ private:
+  void audit(const Task& task, Step& step);
+  void sweepNotes(const KeyRange& range, Step& step);
+  bool holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record);
+
+  BackupContext& context_;
+  const BackupState& state_;
+  CatalogView& catalog_;
+  NameJudge judge_;
+  Auditor auditor_;
+  Reach reach_;
+  TableReader notes_;
+  PendingTally pending_;
+  const bool left_unproved_;  // the run is closing, so a name that has moved may still have its old row
+  PackChecker packs_;
+};
+
+}  // namespace sheaf

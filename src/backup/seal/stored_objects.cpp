@@ -1,0 +1,182 @@
+#include "backup/seal/stored_objects.h"
+
+#include "backup/seal/seal.h"
+#include "base/fiber.h"
+#include "repository/twins.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kLostPacksCounter = "packs_lost";
+constexpr std::string_view kToReadCounter = "lost_files_to_read";
+constexpr std::string_view kGivenUpCounter = "lost_files_given_up";
+constexpr size_t kRequestsAtOnce = 16;
+
+Partitioning checking(size_t width) { return {SealTask::kCheckPacks, 256, 0, shareOf(width, 4)}; }
+Partitioning finding(size_t width) { return {SealTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
+Partitioning checkingObjects(size_t width) { return {SealTask::kCheckObjects, 4096, 0, shareOf(width, 4)}; }
+Partitioning listingOlder(size_t width) { return {SealTask::kListOlderPacks, 65536, kIdBytes, shareOf(width, 8)}; }
+Partitioning checkingOlder(size_t width) { return {SealTask::kCheckOlderPacks, 4096, 0, shareOf(width, 4)}; }
+
+}  // namespace
+
+void forEachContent(TableReader& objects, const KeyRange& range, const ContentVisitor& visit) {
+  std::optional<uint64_t> attempt;
+  for (Cursor rows = objects.scan(range); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    ContentRef content;
+    if (key.part == ObjectPart::kRecord) {
+      const ObjectRecord record = decodeRecord(rows.row()->value);
+      attempt = record.data == ObjectRecord::kChunked ? std::optional(record.attempt) : std::nullopt;
+      content = record.content;
+    } else if (key.part == ObjectPart::kChunk) {
+      content = decode<Chunk>(rows.row()->value).content;
+    }
+    const bool unfinished = key.part == ObjectPart::kChunk && key.first != attempt;
+    if (content.size != 0 && !visit(rows.row()->key, content, unfinished)) return;
+  }
+}
+
+void PackUses::add(const ContentRef& content) {
+  ContentRef& last = last_[content.pack];
+  last = std::max(last, content);
+}
+
+// A pack is written whole, so any of its blocks speaks for it.
+void PackUses::write(Step& step) const {
+  for (const auto& [pack, content] : last_) step.put(kPackUsesTable, encode(pack), encode(content));
+}
+
+void planPackCheck(Planner& run) {
+  run.partition(inputOf(kPackUsesTable), checking(run.width));
+  run.partition(kNeededTable, checkingObjects(run.width));
+}
+
+bool mustFindOlderPacks(Planner& run) { return run.has(kGoneTable) || baseListsNoObjects(run.context, run.state); }
+
+void planListingOlderPacks(Planner& run) { run.partition(kObjectsTable, listingOlder(run.width)); }
+
+void planOlderPackCheck(Planner& run) { run.partition(inputOf(kPackUsesTable), checkingOlder(run.width)); }
+
+void endOlderPackCheck(Planner& run) { run.stage.tables.erase(kGoneTable); }
+
+bool foundAllPacks(Planner& run) {
+  return counter(run.stage.counters, kLostPacksCounter) == counter(run.state.before_audit, kLostPacksCounter);
+}
+
+void planFindingLostFiles(Planner& run) { run.partition(kObjectsTable, finding(run.width)); }
+
+void endFindingLostFiles(Planner& run) {
+  run.state.gave_up_contents = true;
+  if (run.added(kToReadCounter) > 0 || run.added(kGivenUpCounter) == 0) {
+    run.state.seal_failure = "the store has lost contents that the snapshot needs";
+  }
+}
+
+bool wasWrittenBy(const Segment& segment, const std::string& run) {
+  return segment.object.starts_with("segments/" + run + "/");
+}
+
+std::optional<std::string> lostSegment(Store& store, const Tables& tables, const std::string& run) {
+  std::vector<const Segment*> own;
+  for (const auto& [id, table] : tables) {
+    for (const Segment& segment : table) {
+      if (wasWrittenBy(segment, run)) own.push_back(&segment);
+    }
+  }
+  std::optional<std::string> lost;
+  parallelFor(own.size(), kRequestsAtOnce, [&](size_t i) {
+    if (!isWhole(store, own[i]->object, own[i]->size)) lost = own[i]->object;
+  });
+  return lost;
+}
+
+PackChecker::PackChecker(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog,
+                         bool gives_up)
+    : catalog_(catalog),
+      uses_(context.services.cache, tableOf(stage.tables, inputOf(kPackUsesTable))),
+      damaged_(context.services.cache, tableOf(stage.tables, kDamagedTable)),
+      contents_(context.repository.store(), context.repository.sealer()),
+      objects_(context, stage, state),
+      width_(context.source.info().width),
+      gives_up_(gives_up) {
+  contents_.useOpenRun(context.services.run, tableOf(stage.tables, kPackPlacesTable));
+}
+
+void PackChecker::addTasks(TaskKinds& kinds) {
+  kinds.add(SealTask::kCheckPacks, *this, &PackChecker::checkUses);
+  kinds.add(SealTask::kCheckObjects, *this, &PackChecker::checkObjects);
+  kinds.add(SealTask::kListOlderPacks, *this, &PackChecker::listOlderPacks);
+  kinds.add(SealTask::kCheckOlderPacks, *this, &PackChecker::checkOlderPacks);
+  kinds.add(SealTask::kFindLostFiles, *this, &PackChecker::findLostFiles);
+}
+
+std::vector<ContentRef> PackChecker::usesIn(const KeyRange& range) {
+  std::vector<ContentRef> contents;
+  for (Cursor rows = uses_.scan(range); rows.row(); rows.next())
+    contents.push_back(decode<ContentRef>(rows.row()->value));
+  return contents;
+}
+
+void PackChecker::check(const ContentRef& content, Step& step) {
+  if (const std::optional<PackHolder> holder = contents_.holderOf(content))
+    return noteNeeded(step, content.pack, *holder);
+  step.count(kLostPacksCounter);
+}
+
+void PackChecker::checkUses(const KeyRange& range, Step& step) {
+  if (spawnPartitions(uses_, range, checking(width_), step)) return;
+  const std::vector<ContentRef> contents = usesIn(range);
+  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) { check(contents[i], step); });
+}
+
+void PackChecker::checkObjects(const KeyRange& range, Step& step) {
+  if (!spawnPartitions(objects_.table(), range, checkingObjects(width_), step)) objects_.check(range, step);
+}
+
+void PackChecker::listOlderPacks(const KeyRange& range, Step& step) {
+  if (spawnPartitions(catalog_.objects, range, listingOlder(width_), step)) return;
+  std::map<uint64_t, bool> suspect_runs;
+  PackUses uses;
+  forEachContent(catalog_.objects, range, [&](ByteView, const ContentRef& content, bool) {
+    const auto [suspect, is_new] = suspect_runs.try_emplace(content.pack.run);
+    if (is_new) suspect->second = objects_.runMayHaveMoved(content.pack);
+    if (suspect->second) uses.add(content);
+    return true;
+  });
+  uses.write(step);
+}
+
+void PackChecker::checkOlderPacks(const KeyRange& range, Step& step) {
+  if (spawnPartitions(uses_, range, checkingOlder(width_), step)) return;
+  const std::vector<ContentRef> contents = usesIn(range);
+  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) {
+    if (objects_.mayHaveMoved(contents[i].pack)) check(contents[i], step);
+  });
+}
+
+void PackChecker::findLostFiles(const KeyRange& range, Step& step) {
+  if (spawnPartitions(catalog_.objects, range, finding(width_), step)) return;
+  ObjectId last_lost;
+  forEachContent(catalog_.objects, range, [&](ByteView key, const ContentRef& content, bool unfinished) {
+    const ObjectId id = keyId(key);
+    if (id == last_lost || contents_.holds(content)) return true;
+    if (unfinished) {
+      // The night that goes on with the file reads the gap.
+      step.erase(kObjectsTable, key);
+      step.count(kGivenUpCounter);
+      return true;
+    }
+    last_lost = id;
+    if (gives_up_ || damaged_.get(idKey(id))) {
+      giveUpContents(step, id, *catalog_.record(id));
+      step.count(kGivenUpCounter);
+    } else {
+      step.put(kDamagedTable, idKey(id), {});
+      step.count(kToReadCounter);
+    }
+    return true;
+  });
+}
+
+}  // namespace sheaf

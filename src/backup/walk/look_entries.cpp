@@ -1,0 +1,219 @@
+// What a look makes of the listings and entries that the walk meets, and of those that it closes before.
+
+#include "backup/walk/look_entries.h"
+
+#include <algorithm>
+
+#include "backup/night/order.h"
+#include "backup/walk/decide.h"
+#include "backup/walk/write.h"
+
+namespace sheaf {
+namespace {
+
+// A server's clock may be this far behind.
+constexpr int64_t kSlackSeconds = 10;
+constexpr size_t kRowsPerCopy = 16384;
+// More in one directory are a drop, which waits with what is owed.
+constexpr size_t kNewNamesAtOnce = 64;
+
+bool wasUnlooked(Walk& walk, ObjectId directory, const Entry& entry) {
+  return hasRow(walk, kLastUnlookedTable, nameKey(directory, entry.listed.name));
+}
+
+bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
+
+bool isSaved(const Entry& entry) { return !entry.isUnheld() && !entry.held->excluded; }
+
+// As far as the listing alone tells, the catalog has another object under that name, or none.
+bool isNew(const Entry& entry) {
+  const DirectoryEntry& listed = entry.listed;
+  if (!isSaved(entry)) return true;
+  if (listed.id) return listed.id != entry.held->id;
+  return listed.type != FileType::kUnknown && listed.type != entry.held->type;
+}
+
+// A file that an earlier night has looked at, and left unread.
+bool isOwed(Walk& walk, ObjectId directory, const Entry& entry) {
+  return isSaved(entry) && entry.held->type != FileType::kDirectory &&
+         hasRow(walk, kLastPendingTable, idKey(entry.held->id)) && !wasUnlooked(walk, directory, entry);
+}
+
+bool isSmallAndOwed(Walk& walk, ObjectId directory, const Entry& entry) {
+  if (!isOwed(walk, directory, entry)) return false;
+  return !isTakenAlone(walk, entry.held->id, walk.catalog.record(entry.held->id).value_or(ObjectRecord{}));
+}
+
+bool wasRead(Walk& walk, ObjectId id) {
+  const std::optional<ObjectRecord> record = walk.catalog.record(id);
+  return record && !record->old && record->data != ObjectRecord::kMissing;
+}
+
+// It may have been set aside as small, and its file have been met under another name since. This name may have another.
+bool isOwedAndWasMet(Walk& walk, ObjectId directory, const Entry& entry) {
+  if (!isOwed(walk, directory, entry)) return false;
+  const auto is_new = [&](const Place& place) {
+    return walk.base().name(place).value_or(NameRow{}).id != entry.held->id;
+  };
+  return wasRead(walk, entry.held->id) ||
+         std::ranges::any_of(walk.catalog.places(entry.held->id, kMostPlacesOfOwed), is_new);
+}
+
+bool hasOtherNumber(const Walk& walk, const Entry& entry) {
+  const uint64_t held = walk.source.numberOf(entry.held->id);
+  return held != 0 && entry.listed.number != 0 && entry.listed.number != held;
+}
+
+// A saved entry that the run has closed before. One that is owed is found by any of its file's names, so this one must
+// be known to be still that file's.
+bool needsLook(Walk& walk, ObjectId directory, const Entry& entry) {
+  return isSaved(entry) && (!isOwed(walk, directory, entry) || isNew(entry) || hasOtherNumber(walk, entry));
+}
+
+// Reading what is owed could take the whole night, in which nobody's edits would be found.
+void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {
+  const ObjectId id = directory.handle.id;
+  const bool drop = hasRow(walk, kLastPendingTable, idKey(id)) ||
+                    std::ranges::count_if(entries, std::mem_fn(&Entry::isUnheld)) > std::ptrdiff_t{kNewNamesAtOnce};
+  const size_t postponed = std::erase_if(entries, [&](const Entry& entry) {
+    const bool waits =
+        entry.isUnheld() ? drop : isSmallAndOwed(walk, id, entry) && !isNew(entry) && !hasOtherNumber(walk, entry);
+    return waits && !urgencyBelow(walk, directory, entry.listed.name).any();
+  });
+  if (postponed == 0) return;
+  Node rest = directory;
+  rest.takes = Node::kOwed;
+  oweListing(id, ListTask{std::move(rest)}, step);
+}
+
+// A subdirectory that surely has the name still is left by its id, which spares the next night this listing.
+void leaveUnlooked(Walk& walk, ObjectId directory, const Entry& entry, Step& step) {
+  const NameRow& held = *entry.held;
+  const DirectoryEntry& listed = entry.listed;
+  const bool same =
+      listed.id ? listed.id == held.id : listed.number != 0 && listed.number == walk.source.numberOf(held.id);
+  if (held.type != FileType::kDirectory || !same || isNew(entry))
+    return step.put(kUnlookedTable, nameKey(directory, listed.name), {});
+  putUnlisted(step, held.id, kPostponed.error);
+  leaveListing(walk, {{held.id}, kRescan}, step);
+}
+
+}  // namespace
+
+// A listing would leave it to a later stage, which a short night may never reach.
+bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record) {
+  const bool linked = record.attributes.links > 1 || walk.catalog.places(id, 2).size() > 1;
+  const bool may_have_grown = record.old && walk.state.closing.goes_on;
+  return record.attributes.type == FileType::kDirectory || linked || may_have_grown || waitsForTurn(record);
+}
+
+void copyUnlooked(Walk& walk, const KeyRange& range, Step& step) {
+  size_t count = 0;
+  for (Cursor rows = walk.table(kLastUnlookedTable).scan(range); rows.row(); rows.next()) {
+    if (++count > kRowsPerCopy)
+      return step.spawn(makeTask(ClosingTask::kCopyUnlooked, KeyRange{Bytes(rows.row()->key), range.to}));
+    step.put(kUnlookedTable, rows.row()->key, {});
+  }
+}
+
+void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {
+  const ObjectId id = directory.handle.id;
+  if (directory.policy == kFillIn) {
+    std::erase_if(entries, std::not_fn(isNew));
+  } else if (directory.policy != kRescan) {
+    return;
+  } else if (directory.takes == Node::kOwed) {
+    std::erase_if(entries, [&](const Entry& entry) {
+      return !isNew(entry) && !isSmallAndOwed(walk, id, entry) && !isOwedAndWasMet(walk, id, entry);
+    });
+  } else if (directory.takes == Node::kUnlooked) {
+    std::erase_if(entries, [&](const Entry& entry) { return !wasUnlooked(walk, id, entry); });
+  } else if ((walk.state.in("walk/tree") || walk.state.in("list")) &&
+             walk.state.closing.postponing == ClosingState::kListingsToo) {
+    postponeOwed(walk, directory, entries, step);
+  }
+}
+
+Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
+  if (!keepsPlace(walk.state) || !(walk.state.in("walk") || walk.state.in("list"))) return {};
+  const bool frozen = walk.source.info().trust.frozen();
+  if (frozen && !walk.state.closing.goes_on) return {};
+  Capture now;
+  const Outcome outcome = walk.source.capture(directory, FileType::kDirectory, {.status_only = true}, now);
+  if (isPostponed(outcome)) return outcome;
+  const Look& look = walk.state.closing.look;
+  const Attributes& attributes = now.attributes;
+  bool still = outcome.ok() && !look.undated && attributes.ctime.seconds < look.began.seconds - kSlackSeconds;
+  // A record needs no clock: one from before the look can prove it still, and a later one that it was not.
+  const Cursor rows = walk.catalog.objects.scan(partRange(directory.id, ObjectPart::kRecord));
+  if (const ObjectRecord last = rows.row() ? decodeRecord(rows.row()->value) : ObjectRecord{.old = true};
+      outcome.ok() && !last.old) {
+    const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
+    still = rows.row()->stamp <= look.stamp ? still || (same && (last.settled || frozen)) : still && same;
+  }
+  if (!still) noteRestless(walk, step);
+  return {};
+}
+
+void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) {
+  if (!facts.captured || !keepsPlace(walk.state) || !walk.state.in("walk")) return;
+  const Entry& entry = *facts.entry;
+  const ObjectId id = parent.handle.id;
+  if (isPostponed(*facts.captured) && needsLook(walk, id, entry) &&
+      (entry.held->type != FileType::kDirectory || !facts.id)) {
+    leaveUnlooked(walk, id, entry, step);
+  }
+  const bool same = facts.previous && facts.previous->record.attributes.ctime == facts.capture.attributes.ctime;
+  if (facts.captured->ok() && !same && isLooking(walk.state)) step.count(kLookChangedCounter);
+  const uint64_t number = facts.captured->ok() ? walk.source.numberOf(facts.id) : 0;
+  const bool replaced = number != 0 && entry.listed.number != 0 && number != entry.listed.number && facts.id &&
+                        facts.type != FileType::kDirectory;
+  if (facts.captured->gone() || replaced) noteRestless(walk, step);
+}
+
+void noteRestless(const Walk& walk, Step& step) {
+  if (keepsPlace(walk.state)) step.count(kRestlessLookCounter);
+}
+
+void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step) {
+  if (spawnNameRanges(walk, walk.catalog.names, ClosingTask::kLoseOwed, task, kBatchEntries, step)) return;
+  for (Cursor rows = walk.catalog.names.scan(task.range); rows.row(); rows.next()) {
+    const Entry entry{{parseNameKey(rows.row()->key).name}, decodeName(rows.row()->value)};
+    if (isOwed(walk, task.directory.handle.id, entry) && !wasRead(walk, entry.held->id))
+      skipObject(walk, {{{entry.held->id}, kRescan}, entry.held->type}, {Outcome::kAbsent}, {}, step);
+  }
+}
+
+void leaveListing(Walk& walk, const Node& directory, Step& step) {
+  if (!keepsPlace(walk.state) || !walk.state.in("walk")) return;
+  const Bytes key = idKey(directory.handle.id);
+  if (directory.takes == Node::kUnlooked) return copyUnlooked(walk, prefixRange(key), step);
+  if (directory.takes == Node::kAll && walk.catalog.names.scan(prefixRange(key)).row())
+    step.put(kUnlookedTable, key, {});
+}
+
+void leaveEntries(Walk& walk, const BatchTask& batch, Step& step) {
+  const ObjectId id = batch.directory.handle.id;
+  const bool from_log = walk.state.closing.look.marked && batch.directory.policy == kRescan;
+  if (!from_log && !(keepsPlace(walk.state) && walk.state.in("walk"))) return;
+  for (const Entry& entry : batch.entries) {
+    if (from_log && entry.held) {
+      failEntry(walk, batch.directory, entry, kPostponed, step);
+    } else if (!from_log && needsLook(walk, id, entry)) {
+      leaveUnlooked(walk, id, entry, step);
+    }
+  }
+}
+
+void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, const ObjectRecord& saved, Step& step) {
+  if (!keepsPlace(walk.state) || !walk.state.in("walk") || file.type != FileType::kRegular || file.links > 1) return;
+  // It waits behind what is owed, so to come back for it first would only take that time away.
+  if (waitsForTurn(saved)) return;
+  // Reading a young file again is part of the look. If the next look began first, it would ask for the same.
+  const bool unchanged = attributes.type != FileType::kUnknown && attributes.ctime == saved.attributes.ctime;
+  if (saved.settled || !(unchanged || (isLooking(walk.state) && attributes.type == FileType::kUnknown))) return;
+  for (const Place& place : walk.catalog.places(file.node.handle.id, 1))
+    step.put(kUnlookedTable, nameKey(place.parent, place.name), {});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,83 @@
+#include "backup/walk/predecessors.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "backup/run/stand_ins.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kChunksPerTask = 8192;
+constexpr size_t kMostLinks = 1024;
+constexpr uint64_t kNoVersion = UINT64_MAX;
+
+struct ChunkCopy {
+  ObjectId to;
+  KeyRange range;  // in the last snapshot
+};
+
+void copyChunks(Walk& walk, ChunkCopy task, Step& step) {
+  size_t count = 0;
+  for (Cursor rows = walk.last().objects.scan(task.range); rows.row(); rows.next()) {
+    if (++count > kChunksPerTask) {
+      task.range.from = rows.row()->key;
+      return step.spawn(makeTask(LastCopyTask::kCopyChunks, task));
+    }
+    step.put(kObjectsTable, idKey(task.to).append(rows.row()->key.substr(kIdBytes)), rows.row()->value);
+  }
+}
+
+}  // namespace
+
+Table tonightsNotes(const Tables& tables, const BackupState& state) {
+  return newerThan(tableOf(tables, kNotesTable), state.base_stamp);
+}
+
+bool isCopyOfAnother(const ObjectRecord& record) { return record.version == kNoVersion; }
+
+ObjectId Predecessors::entryOf(ObjectId directory, ByteView name, FileType type) {
+  const std::optional<NameRow> row = directory ? last_.name({directory, Bytes(name)}) : std::nullopt;
+  return row && !row->excluded && row->type == type ? row->id : ObjectId{};
+}
+
+ObjectId Predecessors::directoryFor(ObjectId id) {
+  if (const auto found = directories_.find(id); found != directories_.end()) return found->second;
+  if (walk_.state.base && last_.record(id)) return directories_[id] = id;
+  const std::optional<Bytes> path = walk_.catalog.path(id);
+  ObjectId directory = path ? last_.root : ObjectId{};
+  for (const auto name : std::views::split(path ? ByteView(*path) : ByteView(), '/')) {
+    directory = entryOf(directory, ByteView(name.begin(), name.end()), FileType::kDirectory);
+  }
+  return directories_[id] = directory;
+}
+
+bool Predecessors::hasMoved(ObjectId id, const Place& former) {
+  // Without a base, the ids of the two snapshots have nothing to do with each other.
+  if (!walk_.state.base || isStandIn(id)) return false;
+  return std::ranges::any_of(walk_.catalog.places(id, kMostLinks), [&](const Place& place) {
+    if (place == former) return true;
+    // A link that the last snapshot had split off is no new one.
+    return !last_.objects.get(backlinkKey(id, place.parent, place.name)) &&
+           !isStandIn(last_.name(place).value_or(NameRow{}).id);
+  });
+}
+
+std::optional<ObjectRecord> Predecessors::copyOf(ObjectId former) {
+  std::optional<ObjectRecord> copy = last_.record(former);
+  if (!copy || copy->data == ObjectRecord::kMissing) return std::nullopt;
+  copy->unfinished.reset();
+  return copy;
+}
+
+void Predecessors::put(ObjectId id, ObjectId former, ObjectRecord copy, Step& step) {
+  copy.settled = false;
+  if (copy.attributes.type == FileType::kRegular) copy.version = kNoVersion;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(copy));
+  if (copy.data != ObjectRecord::kChunked) return;
+  copyChunks(walk_, {id, {chunkKey(former, copy.attempt, 0), chunkKey(former, copy.attempt, UINT64_MAX)}}, step);
+}
+
+void addChunkCopyTasks(TaskKinds& kinds, Walk& walk) { kinds.add(LastCopyTask::kCopyChunks, walk, copyChunks); }
+
+}  // namespace sheaf

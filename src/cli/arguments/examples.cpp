@@ -1,0 +1,74 @@
+// The examples of the help and of the manual page. tests/system/test_help.py checks that each of them parses.
+
+#include "cli/arguments/help.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::pair<std::string_view, std::string_view> kExamples[] = {
+    {"", R"(# Make a repository, back up into it, and get a directory back.
+sheaf -r /backup/repo init
+sheaf -r /backup/repo backup /home
+sheaf -r /backup/repo restore latest /tmp/out --path alice/thesis)"},
+    {"abort", R"(# Give up the stopped backup of the source 'home'.
+sheaf abort home)"},
+    {"backup", R"(# Stop at six in the morning; the same command goes on from there.
+sheaf backup /lustre/projects --exclude '*.tmp' --stop-at 06:00
+# Back up every source of a configuration file, or one of them.
+sheaf -c /etc/sheaf/site.toml backup
+sheaf -c /etc/sheaf/site.toml backup home)"},
+    {"check", R"(# Run weekly, this reads all contents once a quarter.
+sheaf check --instalments 13)"},
+    {"diff", R"(# What has changed since the last backup?
+sheaf diff latest /home)"},
+    {"du", R"(# Who has the most?
+sheaf du latest --by owner)"},
+    {"dump", R"(# Read one file without restoring it.
+sheaf dump latest alice/notes.txt)"},
+    {"find", R"(# Find files by name.
+sheaf find latest --name '*.tex')"},
+    {"forget", R"(# See what a policy would forget; without --dry-run it does.
+sheaf forget --source home --keep-daily 30 --keep-monthly 12 --dry-run)"},
+    {"init", R"(# A repository in S3, for a cluster.
+sheaf -r s3:https://s3.example.org/backups/home init --ledger etcd://e1:2379,e2:2379,e3:2379)"},
+    {"join", R"(# On each further machine, before or after the backup has started.
+sheaf join --wait)"},
+    {"key", R"(# Change the password.
+sheaf key passwd --new-password-file /etc/sheaf/password.new)"},
+    {"limit", R"(# Go gently during the day, and lift the cap in the evening.
+sheaf limit --max-ops 2000
+sheaf limit --max-ops 0)"},
+    {"explain", R"(# Is this backed up?
+sheaf explain /home/alice/thesis/thesis.tex)"},
+    {"ls", R"(# List a directory as it was.
+sheaf ls latest alice -l)"},
+    {"mount", R"(# Browse all snapshots.
+sheaf mount /mnt/backups)"},
+    {"prune", R"(# See how much space would come back.
+sheaf prune --dry-run)"},
+    {"restore", R"(# One directory, into a new place.
+sheaf restore latest:/home/alice/thesis /tmp/thesis
+# Tuesday's file, beside today's.
+sheaf restore 2026-03-03 /home --path /home/alice/thesis/thesis.tex --suffix .tue
+# A lost filesystem, the urgent projects first.
+sheaf restore 3fa9 /mnt/new --in-order urgent.txt
+# Everything that differs, in place.
+sheaf restore latest /home --source home --overwrite if-changed)"},
+    {"snapshots", R"(# The snapshots of one source.
+sheaf snapshots --source home)"},
+    {"status", R"(# Is anything running, and when will it end?
+sheaf status)"},
+    {"versions", R"(# When did this file change?
+sheaf versions alice/thesis/thesis.tex)"},
+};
+
+}  // namespace
+
+std::string_view examplesOf(std::string_view command) {
+  for (const auto& [name, examples] : kExamples) {
+    if (name == command) return examples;
+  }
+  return {};
+}
+
+}  // namespace sheaf

@@ -1,0 +1,88 @@
+#include "cli/arguments/run_choice.h"
+
+#include <filesystem>
+
+#include "base/retry.h"
+#include "repository/places.h"
+#include "runner/backup_run.h"
+#include "upkeep/copy/copy.h"
+#include "upkeep/prune/prune.h"
+
+namespace sheaf {
+namespace {
+
+[[noreturn]] void failSeveral(const std::vector<Run>& runs) {
+  std::string names;
+  for (const Run& run : runs) names += " " + run.name;
+  fail(Fault::kUsage, "several runs are open; name one of:{}", names);
+}
+
+}  // namespace
+
+std::vector<std::unique_ptr<Runner>> RunChoice::places(Session& session) const {
+  std::vector<std::unique_ptr<Runner>> found;
+  found.push_back(std::make_unique<Runner>(session, runner));
+  RunnerOptions own = runner;
+  if (runner.scratch.empty() && tolerate(Fault::kUsage, [&] { own.scratch = defaultScratch(session); })) {
+    if (std::error_code error; std::filesystem::exists(own.scratch, error))
+      found.push_back(std::make_unique<Runner>(session, own));
+  }
+  return found;
+}
+
+bool RunChoice::names(const Run& run) const {
+  return name.empty() || run.name == name || run.name == backupRunName(name) || run.id == name;
+}
+
+std::vector<Run> RunChoice::all(Workspace& workspace) const {
+  std::vector<Run> runs = listRuns(workspace);
+  std::erase_if(runs, [this](const Run& run) { return !run.live() || !names(run); });
+  return runs;
+}
+
+std::optional<Run> RunChoice::find(Workspace& workspace) const {
+  const std::vector<Run> runs = all(workspace);
+  if (runs.empty()) return std::nullopt;
+  if (runs.size() == 1) return runs.front();
+  failSeveral(runs);
+}
+
+Run RunChoice::require(Workspace& workspace, std::string_view advice) const {
+  std::optional<Run> run = find(workspace);
+  if (!run) fail(Fault::kNotFound, "no run is open{}", advice);
+  return std::move(*run);
+}
+
+bool livesInRepository(const Run& run) { return run.kind == kBackupKind || run.kind == kCopyKind; }
+
+void requirePlaceOf(Session& session, const Run& run) {
+  if (livesInRepository(run) || run.kind == kPruneKind) requireKnownPlace(session.repository());
+}
+
+void addRunChoice(CLI::App& app, RunChoice& choice) {
+  app.add_option("run", choice.name, "The run or its source, where several are open");
+  app.add_option("--scratch", choice.runner.scratch, "The --scratch that the run was given, if any")
+      ->type_name("LOCATION");
+}
+
+Action onChosenRun(CLI::App& app, const std::function<Exit(Session&, Runner&, const RunChoice&)>& act,
+                   void (*add_options)(CLI::App&, RunnerOptions&)) {
+  auto choice = std::make_shared<RunChoice>();
+  addRunChoice(app, *choice);
+  if (add_options != nullptr) add_options(app, choice->runner);
+  return [choice, act, command = app.get_name()](Session& session) {
+    const std::vector<std::unique_ptr<Runner>> places = choice->places(session);
+    Runner& shared = *places.front();
+    // Other machines cannot join what is in this one's own scratch directory.
+    if (places.size() == 1 || command == "join") return act(session, shared, *choice);
+    const std::vector<Run> own = choice->all(places.back()->workspace());
+    std::vector<Run> runs = choice->all(shared.workspace());
+    if (runs.empty()) return act(session, *places.back(), *choice);
+    // The repository's run is meant, but to give up the wrong one would lose its work.
+    runs.insert(runs.end(), own.begin(), own.end());
+    if (!own.empty() && command == "abort") failSeveral(runs);
+    return act(session, shared, *choice);
+  };
+}
+
+}  // namespace sheaf

@@ -1,0 +1,37 @@
+#pragma once
+
+// Which run a command is about, for the commands that act on one that is open.
+
+#include "cli/arguments/runner_options.h"
+#include "cli/command.h"
+#include "runner/runner.h"
+
+namespace sheaf {
+
+struct RunChoice {
+  RunnerOptions runner;
+  std::string name;  // with or without "backup-", or an id; empty for any
+
+  // Where runs may be open: at --scratch, or else in the repository and in this account's own scratch directory.
+  std::vector<std::unique_ptr<Runner>> places(Session& session) const;
+  bool names(const Run& run) const;
+  // The live runs that it names.
+  std::vector<Run> all(Workspace& workspace) const;
+  // The only one, or nothing. Throws Error(kUsage) if there are several.
+  std::optional<Run> find(Workspace& workspace) const;
+  // Likewise, but none throws Error(kNotFound), whose message ends with `advice`.
+  Run require(Workspace& workspace, std::string_view advice = {}) const;
+};
+
+// Whether the run's workspace is the repository, and no scratch place.
+bool livesInRepository(const Run& run);
+// For a command that works on a run: if that writes to the repository, this must not be a copy of its files.
+void requirePlaceOf(Session& session, const Run& run);
+
+// The positional RUN, and --scratch.
+void addRunChoice(CLI::App& app, RunChoice& choice);
+// Adds those. The action calls `act` with the workspace open that holds the run.
+Action onChosenRun(CLI::App& app, const std::function<Exit(Session&, Runner&, const RunChoice&)>& act,
+                   void (*add_options)(CLI::App&, RunnerOptions&) = nullptr);
+
+}  // namespace sheaf

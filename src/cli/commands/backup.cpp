@@ -1,0 +1,328 @@
+#include <charconv>
+#include <filesystem>
+#include <regex>
+
+#include "backup/log_lag.h"
+#include "backup/night/look.h"
+#include "backup/program.h"
+#include "base/retry.h"
+#include "cli/arguments/criteria.h"
+#include "cli/arguments/exclude_advice.h"
+#include "cli/arguments/runner_options.h"
+#include "cli/arguments/source_name.h"
+#include "cli/command.h"
+#include "cli/output/backup_output.h"
+#include "cli/output/output.h"
+#include "cli/output/snapshot_output.h"
+#include "engine/local_caps.h"
+#include "engine/survey.h"
+#include "runner/backup_run.h"
+#include "runner/backup_view.h"
+#include "runner/deadline.h"
+#include "runner/stopping.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  BackupParameters parameters;
+  std::vector<std::string> exclude_files;
+  bool dry_run = false;
+  bool detailed_exit = false;
+  std::string time;
+  std::string rescan_every = "7d";
+  ListOrigin changes;
+  ViewCommands view;
+  RunnerOptions runner;
+  LimitOptions limits;
+};
+
+uint64_t parsePeriod(const std::string& text) {
+  // `forget` has m for months.
+  const std::map<std::string_view, uint64_t> units{{"s", 1}, {"min", 60}, {"h", 3600}, {"d", 86400}, {"w", 604800}};
+  uint16_t number = 0;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  const auto unit = units.find(rest);
+  if (text == "0") return 0;
+  if (error == std::errc() && unit != units.end()) return number * unit->second;
+  fail(Fault::kUsage, "--rescan-every takes 0, or up to 65535 with s, min, h, d or w, as in 7d; not {}",
+       sheaf::quoted(text));
+}
+
+// From the source's root, with no slash at either end.
+Bytes pathInSource(const std::string& location, const std::string& typed) {
+  fs::path path = fs::path(typed).lexically_normal();
+  if (path.is_absolute()) path = path.lexically_relative(location);
+  std::string text = path;
+  if (text.ends_with('/')) text.pop_back();
+  if (text.empty() || text == "." || *path.begin() == "..") {
+    fail(Fault::kUsage, "--first {} is not below {}", sheaf::quoted(typed), sheaf::quoted(location));
+  }
+  return text;
+}
+
+std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
+  std::unique_ptr<Source> source =
+      openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
+  parameters.identity = source->info().identity;
+  parameters.landmarks = source->landmarks();
+  return source;
+}
+
+Exit tryOut(Session& session, Options& options) {
+  BackupParameters& parameters = options.parameters;
+  const std::unique_ptr<Source> source = openSourceOf(parameters);
+  parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
+  Exit exit = Exit::kIncomplete;
+  const auto stopped = unlessStopped(session, options.runner.stop_at, 0s, [&] {
+    race({[&] { holdToLimits(source->throttle(), options.limits.over({})); },
+          [&] { exit = printDryRun(session, *source, parameters); }});
+  });
+  if (stopped) warn("the dry run is incomplete: " + *stopped);
+  return exit;
+}
+
+Exit reportNoRun(Session& session, const BackupParameters& parameters, const std::string& reason) {
+  const RunReport report{.run = {.state = Run::kAborted},
+                         .failure = fmt::format("incomplete: {}, before the run began", reason),
+                         .exit = Exit::kIncomplete};
+  return printBackupSummary(session, report, parameters.name, {}, {});
+}
+
+bool leavesTimeToLookAgain(const RunReport& report, const Options& options) {
+  const std::string& stop_at = options.runner.stop_at;
+  // A list cannot be read from the standard input twice.
+  if (report.run.state != Run::kClosed || stop_at.empty() || options.changes.file == "-") return false;
+  const Duration left = timeUntil(stop_at);
+  return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(decode<BackupState>(report.run.result), left);
+}
+
+Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper& views) {
+  BackupParameters& parameters = options.parameters;
+  std::unique_ptr<Source> source;
+  OpenedRun opened;
+  const auto open = [&](const View& view) {
+    parameters.view = view;
+    source = openSourceOf(parameters);
+    opened = openBackupRun(session, runner, *source, parameters, options.changes);
+  };
+  const auto stopped = unlessStopped(session, options.runner.stop_at, kOvertime, [&] {
+    // A timer's plain backup may open its run at the very moment of a rescan's.
+    for (bool again = parameters.full || parameters.rescan; again;) {
+      if (tolerate(Fault::kUsage, [&] { views.take(open); })) return;
+      views.leave();
+      again = outwaitLesserRun(runner.workspace(), parameters);
+    }
+    views.take(open);
+  });
+  if (stopped) return reportNoRun(session, parameters, *stopped);
+  const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
+  if (opened.resumed && !session.quiet && !session.json) {
+    warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
+    if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
+  }
+  RunReport report = runner.drive(opened.run);
+  if (leavesTimeToLookAgain(report, options)) {
+    const SnapshotInfo made = decode<BackupState>(report.run.result).result;
+    if (!session.quiet && !session.json) {
+      warn(fmt::format("snapshot {} has the tree as of {}; the rest of the night goes to what has changed since",
+                       made.id, formatLocalTime(made.time())));
+    }
+    parameters.started = wallClock();
+    parameters.full = false;
+    const auto open_next = [&] { opened = openBackupRun(session, runner, *source, parameters, options.changes); };
+    if (!unlessStopped(session, options.runner.stop_at, kOvertime, open_next)) {
+      applyLimits(runner.workspace(), opened, options.limits);
+      report = runner.drive(opened.run);
+    }
+  }
+  if (report.run.state == Run::kClosed && !session.quiet &&
+      decode<BackupState>(report.run.result).result.mode == BackupMode::kFull) {
+    warnOfIdlePatterns(decode<BackupParameters>(opened.run.parameters).excludes, report.run.counters);
+  }
+  return printBackupSummary(session, report, parameters.name, stateOf(session, runner, report.run, parameters),
+                            source->info().trust);
+}
+
+void leaveView(Session& session, const Options& options, const std::function<void()>& leave) {
+  const std::string& stop_at = options.runner.stop_at;
+  if (stop_at.empty()) return leave();
+  // A view that stays burdens production all day, so its release may take as long again as the night was.
+  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), leave)) return;
+  session.stop_requested = true;
+  warn("there was no time to release the view. The next backup does");
+}
+
+// The source's time has passed, and it may still hang, so not even its path is looked up.
+Exit publishWhatIsSaved(Session& session, Options options, const std::string& stop_at) {
+  HangGuard::stopAt(stop_at);
+  options.runner.stop_at = stop_at;
+  options.runner.winds_down = !stop_at.empty();
+  Runner runner(session, options.runner);
+  Workspace& workspace = runner.workspace();
+  const std::optional<Run> run = findRun(workspace, backupRunName(options.parameters.name));
+  // Its second turn has ended it, or another command has.
+  if (!run || !run->live()) return Exit::kComplete;
+  if (isRunning(workspace, *run) || loadStage(workspace, *run).state.empty()) return Exit::kIncomplete;
+  const auto begun = decode<BackupParameters>(loadParameters(workspace, *run));
+  warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", begun.name));
+  const RunReport report = closeWithoutSource(session, runner, *run);
+  const BackupState state = stateOf(session, runner, report.run, begun);
+  const Exit exit = printBackupSummary(session, report, begun.name, state, state.closing.source.trust);
+  ViewKeeper views(session, workspace, options.view, begun);
+  leaveView(session, options, [&] { views.leaveEarlier(); });
+  return exit;
+}
+
+Exit backUpSource(Session& session, Options& options) {
+  BackupParameters& parameters = options.parameters;
+  parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
+  const std::string& stop_at = options.runner.stop_at;
+  if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { session.access(); })) {
+    session.stop_requested = true;
+    return reportNoRun(session, parameters, kOutOfTime);
+  }
+  Runner runner(session, options.runner);
+  ViewKeeper views(session, runner.workspace(), options.view, parameters);
+  finishEndingRun(session, runner, parameters);
+  if (session.gave_way) return Exit::kIncomplete;
+  Exit exit = Exit::kFailed;
+  std::exception_ptr failure;
+  try {
+    exit = openAndDrive(session, options, runner, views);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  leaveView(session, options, [&] { views.leave(); });
+  if (failure) std::rethrow_exception(failure);
+  return exit;
+}
+
+Exit backUp(Session& session, Options options) {
+  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by);
+  BackupParameters& parameters = options.parameters;
+  session.detailed_exit = options.detailed_exit;
+  parameters.configuration = session.options;
+  if (!session.config_file.empty()) parameters.configuration["config"] = {session.configurationPlace()};
+  parameters.typed_excludes = session.typed_options["exclude"];
+  parameters.started = wallClock();
+  parameters.rescan_seconds = parsePeriod(options.rescan_every);
+  if (!options.time.empty()) parameters.date = parsePastTime(options.time);
+  if (parameters.date > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
+  std::vector<Bytes> patterns;
+  for (const std::string& file : options.exclude_files)
+    std::ranges::copy(session.excludeFile(file), std::back_inserter(patterns));
+  parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
+  const ExcludeRules checked(parameters.excludes);
+  warnOfForeignPatterns(parameters.excludes);
+  const std::string typed = parameters.location;
+  parameters.location = normalLocation(typed);
+  for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
+  for (const std::string& root : {parameters.location, typed}) {
+    refuseAbsolutePatterns(parameters.excludes, root, {}, [&](ByteView path) {
+      std::error_code error;
+      return fs::exists(parameters.location + Bytes(path), error);
+    });
+  }
+  if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
+  return options.dry_run ? tryOut(session, options) : backUpSource(session, options);
+}
+
+Exit release(Session& session, BackupParameters parameters) {
+  parameters.location = normalLocation(parameters.location);
+  if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
+  Runner runner(session, {});
+  const std::optional<Run> run = findRun(runner.workspace(), backupRunName(parameters.name));
+  if (run && run->live())
+    fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
+  if (!run && !session.repository().head(parameters.name)) {
+    fail(Fault::kNotFound, "{} was never backed up here; if it was under another name, give --name", parameters.name);
+  }
+  const bool released = releaseLog(parameters.location, logReader(session.access().id, parameters.name));
+  if (session.json) {
+    printJson({{"type", "summary"}, {"source", parameters.name}, {"released", released}});
+  } else if (!session.quiet) {
+    fmt::print("{}: {}\n", parameters.name,
+               released ? "its change log keeps no more records for this repository" : "it has no lasting change log");
+  }
+  return Exit::kComplete;
+}
+
+void addSourceChoice(CLI::App& app, BackupParameters& parameters) {
+  app.add_option("SOURCE", parameters.location, "A directory, or simfs://host:port/path")->required();
+  app.add_option("--name", parameters.name, "The source's name in the repository; by default made from its location")
+      ->each(checkName);
+}
+
+const Command kRelease("release", "Let go of the change log of a source that is no longer backed up",
+                       [](CLI::App& app) -> Action {
+                         auto parameters = std::make_shared<BackupParameters>();
+                         addSourceChoice(app, *parameters);
+                         return [parameters](Session& session) { return release(session, *parameters); };
+                       });
+
+const Command kCommand("backup", "Back up a source, or resume its open run", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  BackupParameters& parameters = options->parameters;
+  addSourceChoice(app, parameters);
+  CLI::Option* full = app.add_flag("--full", parameters.full, "Read and store everything again");
+  app.add_flag("--rescan", parameters.rescan,
+               "Compare every entry with the last snapshot, and not only what the log names")
+      ->excludes(full);
+  app.add_option("--rescan-every", options->rescan_every,
+                 "Look at every entry this often, a share each run, whatever the log or the list says; 0 for never")
+      ->type_name("AGE")
+      ->each(parsePeriod)
+      ->capture_default_str();
+  CLI::Option* list = app.add_option("--changes", options->changes.file, "Look only at what this list of changes names")
+                          ->type_name("FILE");
+  app.add_option("--changes-command", options->changes.command, "The same for the list that this shell command prints")
+      ->type_name("COMMAND")
+      ->excludes(list);
+  app.add_option("-e,--exclude", parameters.excludes, "Leave out what matches this gitignore pattern")
+      ->type_name("PATTERN")
+      ->each([](const std::string& pattern) { const ExcludeRules checked({pattern}); })
+      ->allow_extra_args(false);
+  app.add_option("--exclude-file", options->exclude_files, "Read such patterns from a file")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  app.add_option("--first", parameters.first,
+                 "Save this ahead of the rest: a path from the source's root, or an absolute one")
+      ->type_name("PATH")
+      ->allow_extra_args(false);
+  app.add_flag("--exclude-caches", parameters.exclude_caches,
+               "Leave out the contents of directories with a CACHEDIR.TAG");
+  app.add_flag("--cross-mounts", parameters.cross_mounts,
+               "Go into other filesystems that are mounted below the source");
+  app.add_flag("--recall", parameters.recall, "Read files that are on tape, and so bring them back to disk");
+  CLI::Option* make_view =
+      app.add_option("--make-view", options->view.make,
+                     "Read the snapshot of the source that this shell command makes, and whose path it prints")
+          ->type_name("COMMAND");
+  app.add_option("--release-view", options->view.release, "Run this when the run has ended; $SHEAF_VIEW is that path")
+      ->type_name("COMMAND")
+      ->needs(make_view);
+  app.add_flag("--accept-new-filesystem", parameters.accept_change,
+               "Go on, with a full backup, if the source is not the filesystem that it was");
+  app.add_option("--changelog-user", parameters.reader,
+                 "Read Lustre's change logs as this user, or as one for each target")
+      ->type_name("clN[,clN...]")
+      ->check([](const std::string& users) {
+        return std::regex_match(users, std::regex("cl[0-9]{1,9}(,cl[0-9]{1,9})*")) ? ""
+                                                                                   : "give ids such as cl1 or cl1,cl4";
+      });
+  app.add_flag("-n,--dry-run", options->dry_run, "Store nothing, and show what each rule would leave out");
+  app.add_flag("--detailed-exit-code", options->detailed_exit,
+               "Exit with 5, and not 3, if the snapshot is partial though nothing failed");
+  app.add_option("--time", options->time, "Date the snapshot so, and not now")
+      ->type_name("'YYYY-MM-DD[ HH:MM:SS]'")
+      ->each(parsePastTime);
+  addRunnerOptions(app, options->runner);
+  addLimitOptions(app, options->limits);
+  return [options](Session& session) { return backUp(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf

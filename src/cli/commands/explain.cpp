@@ -1,0 +1,273 @@
+// Whether a path is backed up, as of when, and if not, why.
+
+#include <ranges>
+
+#include "backup/saved_rules.h"
+#include "base/retry.h"
+#include "browse/file_reader.h"
+#include "browse/skipped.h"
+#include "cli/arguments/source_roots.h"
+#include "cli/output/browsing.h"
+#include "exclude/exclude.h"
+#include "upkeep/check/notes.h"
+
+namespace sheaf {
+namespace {
+
+struct ExplainOptions {
+  std::string path;
+  std::string source;
+};
+
+struct Explanation {
+  std::string_view state;
+  std::string text;  // it follows the path
+  Json details = Json::object();
+};
+
+// Where a path leaves what the snapshot has.
+struct Way {
+  ObjectId reached;
+  Bytes path;            // of that
+  ByteView missing;      // the next name, if the path goes on
+  bool goes_on = false;  // beyond that name
+  Bytes exclude_state;
+  ObjectId parent;  // of what was reached
+};
+
+struct Rules {
+  explicit Rules(const Snapshot& snapshot)
+      : saved(rulesOf(snapshot)), patterns(saved.allPatterns()), compiled(patterns) {}
+
+  SavedRules saved;
+  std::vector<Bytes> patterns;
+  ExcludeRules compiled;
+};
+
+Way follow(SnapshotReader& snapshot, const ExcludeRules& rules, ByteView path) {
+  Way way{.reached = snapshot.root(), .exclude_state = rules.rootState()};
+  const std::vector<ByteView> names = splitPath(path);
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<NameRow> row = snapshot.lookUp(way.reached, names[i]);
+    if (!row) {
+      way.missing = names[i];
+      way.goes_on = i + 1 < names.size();
+      break;
+    }
+    way = {row->id, joinPath(way.path, names[i]), {}, false, rules.descend(way.exclude_state, names[i]), way.reached};
+  }
+  return way;
+}
+
+Explanation skippedAs(std::string_view state, const std::string& lead, const SkippedName& skipped) {
+  const std::string cause = causeOf(skipped.note);
+  return {state,
+          fmt::format("{} {}{}{}", lead, skipped.meaning, cause.empty() ? "" : ": ", cause),
+          {{"reason", skipped.reason}}};
+}
+
+// What says that the run did not look at all that lies below the directory.
+std::optional<SkippedName> staleAbove(SnapshotReader& snapshot, ObjectId directory) {
+  const std::optional<Note> note = staleNoteAbove(snapshot, directory);
+  return note ? firstNoteOn(snapshot, note->id, note->place) : std::nullopt;
+}
+
+Explanation explainPresent(SnapshotReader& snapshot, const Way& way) {
+  const ObjectId id = way.reached;
+  const ObjectRecord record = snapshot.requireRecord(id);
+  const std::optional<SkippedName> note = firstNoteOn(snapshot, id, {});
+  const std::string modified = formatTime(record.attributes.mtime);
+  if (record.data == ObjectRecord::kMissing) {
+    return note ? skippedAs("skipped", "is NOT backed up: it", *note) : Explanation{"skipped", "is NOT backed up"};
+  }
+  if (const auto above = note ? std::nullopt : staleAbove(snapshot, way.parent)) {
+    const std::string lead = "is backed up as it was modified at " + modified + ", and may have changed since: ";
+    return skippedAs("old", lead + shownPath(above->path), *above);
+  }
+  if (!note) return {"saved", "is backed up, as it was modified at " + modified, {{"mtime", modified}}};
+  return record.old ? skippedAs("old", "is backed up only as it was modified at " + modified + ", since it", *note)
+                    : skippedAs("in_part", "is backed up, but it", *note);
+}
+
+// It reads the pieces that lie in packs which a check or a restore has named.
+bool isDamaged(Repository& repository, const SnapshotInfo& info, ObjectId id) {
+  const std::vector<PackId> named = loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs;
+  if (named.empty()) return false;
+  const std::set suspects(named.begin(), named.end());
+  OpenSnapshot open(repository, info);
+  const ObjectRecord record = open.reader.requireRecord(id);
+  if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
+  ContentReader contents(repository.store(), repository.sealer());
+  return !tolerate(Fault::kDamaged, [&] {
+    forEachPiece(open.reader, id, record, {0, record.attributes.size}, [&](const FilePiece& piece) {
+      if (piece.chunk.content.size > 0 && suspects.contains(piece.chunk.content.pack)) readPiece(contents, piece);
+      return true;
+    });
+  });
+}
+
+Explanation withDamage(Explanation explanation, bool damaged) {
+  if (!damaged) return explanation;
+  explanation.text += ". But that copy is DAMAGED";
+  explanation.details["damaged"] = true;
+  return explanation;
+}
+
+bool isCache(Repository& repository, SnapshotReader& snapshot, ObjectId directory) {
+  const std::optional<NameRow> row = snapshot.lookUp(directory, kCacheTagName);
+  if (!row) return false;
+  const ObjectRecord tag = snapshot.requireRecord(row->id);
+  if (tag.data != ObjectRecord::kWhole) return false;
+  if (tag.attributes.uid != 0 && tag.attributes.uid != snapshot.requireRecord(directory).attributes.uid) return false;
+  ContentReader contents(repository.store(), repository.sealer());
+  return isCacheTag(readRange(snapshot, contents, row->id, tag, {0, kKiB}));
+}
+
+// `was_directory` is what the last snapshot to have the path says.
+std::optional<Explanation> explainAbsent(Repository& repository, SnapshotReader& snapshot, const Way& way,
+                                         const Rules& rules, std::optional<bool> was_directory) {
+  const std::string left_out = shownPath(joinPath(way.path, way.missing));
+  const auto match = [&](bool is_directory) {
+    return rules.compiled.match(way.exclude_state, way.missing, is_directory);
+  };
+  const bool is_directory = way.goes_on || was_directory.value_or(false);
+  std::optional<size_t> rule = match(is_directory);
+  const bool only_as_directory = !rule && !is_directory && !was_directory;
+  if (only_as_directory) rule = match(true);
+  if (rule && *rule >= rules.saved.excludes.size()) {
+    return {{"excluded", fmt::format("is NOT backed up: {} belongs to the repository", left_out)}};
+  }
+  if (rule) {
+    const std::string& pattern = rules.patterns.at(*rule);
+    Explanation excluded{"excluded",
+                         fmt::format("is NOT backed up: the pattern {} excludes {}{}", sheaf::quoted(pattern), left_out,
+                                     only_as_directory ? ", if that is a directory" : "")};
+    setBytes(excluded.details, "pattern", pattern);
+    return excluded;
+  }
+  if (rules.saved.exclude_caches && isCache(repository, snapshot, way.reached)) {
+    return {{"excluded", fmt::format("is NOT backed up: {} is marked as a cache", shownPath(way.path))}};
+  }
+  if (const auto note = firstNoteOn(snapshot, {}, {way.reached, Bytes(way.missing)})) {
+    return skippedAs("skipped", "is NOT backed up: " + left_out, *note);
+  }
+  if (const auto note = firstNoteOn(snapshot, way.reached, {})) {
+    return skippedAs("skipped", "is NOT backed up: " + shownPath(way.path), *note);
+  }
+  if (snapshot.requireRecord(way.reached).attributes.type != FileType::kSymlink) {
+    const std::optional<SkippedName> above = staleAbove(snapshot, way.reached);
+    if (!above) return std::nullopt;
+    return skippedAs("skipped", "is NOT backed up, if it exists: " + shownPath(above->path), *above);
+  }
+  return {{"behind_link", fmt::format("lies behind the link {}, which is saved as a link", shownPath(way.path))}};
+}
+
+struct LastSeen {
+  SnapshotInfo info;
+  bool is_directory = false;
+  ObjectId id;
+  bool damaged = false;
+};
+
+std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<SnapshotInfo>& snapshots,
+                                   const SourceRoots& roots) {
+  constexpr size_t kAtOnce = 32;
+  SegmentCache cache(repository.store(), repository.sealer());
+  std::optional<LastSeen> last;
+  parallelFor(snapshots.size(), kAtOnce, [&](size_t age) {
+    const SnapshotInfo& info = snapshots[snapshots.size() - 1 - age];
+    const auto isOutdone = [&] { return last && last->info.sequence > info.sequence; };
+    const std::optional<Bytes> path = roots.pathIn(info);
+    if (!path || isOutdone()) return;
+    const bool read = tolerate(Fault::kDamaged, [&] {
+      const std::optional<SnapshotEntry> entry = SnapshotReader(cache, repository.load(info)).find(*path);
+      if (entry && !isOutdone()) last = {info, entry->isDirectory(), entry->id};
+    });
+    if (!read) warn(fmt::format("snapshot {} is damaged, so nothing tells whether it has the path", info.id));
+  });
+  if (last) last->damaged = isDamaged(repository, last->info, last->id);
+  return last;
+}
+
+Explanation withLastSeen(Explanation explanation, const std::optional<LastSeen>& seen) {
+  if (!seen) return explanation;
+  explanation.text +=
+      fmt::format(". The last snapshot that has it is {}, of {}", seen->info.id, formatTime(seen->info.time()));
+  explanation.details["last_snapshot"] = seen->info.id;
+  return withDamage(std::move(explanation), seen->damaged);
+}
+
+Explanation explainIn(Session& session, const SnapshotInfo& latest, const ExplainOptions& options) {
+  std::vector<SnapshotInfo> all;
+  const auto readRoots = [&] {
+    if (all.empty()) all = snapshotsOf(session, latest.source, {}, [](const Error& error) { warn(error.what()); });
+    return SourceRoots(session.repository(), all, options.path);
+  };
+  const bool is_plain = !isAbsolute(options.path) || belowSource(latest, options.path);
+  const std::optional<Bytes> path = is_plain ? pathIn(latest, options.path) : readRoots().pathIn(latest);
+  if (!path) {
+    return withLastSeen({"outside", "is NOT backed up: its source no longer holds it"},
+                        lastToHave(session.repository(), all, readRoots()));
+  }
+  OpenSnapshot open(session.repository(), latest);
+  const Rules rules(open.reader.snapshot());
+  const Way way = follow(open.reader, rules.compiled, *path);
+  if (way.missing.empty())
+    return withDamage(explainPresent(open.reader, way), isDamaged(session.repository(), latest, way.reached));
+  const SourceRoots roots = readRoots();
+  const std::optional<LastSeen> seen = lastToHave(session.repository(), all, roots);
+  const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };
+  if (options.path.starts_with('/') && way.path.empty() && !seen && std::ranges::none_of(all, holds)) {
+    return {"outside", "is NOT backed up: it lies in no source"};
+  }
+  std::optional<Explanation> found = explainAbsent(session.repository(), open.reader, way, rules,
+                                                   seen ? std::optional(seen->is_directory) : std::nullopt);
+  if (!found && latest.unproved > 0) {
+    found = {"skipped",
+             "is NOT backed up, if it exists: the tree did not hold still, so what moved may be missing",
+             {{"reason", "unproved"}}};
+  }
+  if (found || seen) return withLastSeen(found.value_or(Explanation{"deleted", "has been deleted or moved"}), seen);
+  return {"unknown", fmt::format("is in no snapshot: {} held no {} at that time, so it is newer or mistyped",
+                                 shownPath(way.path), shownPath(way.missing))};
+}
+
+void print(const Session& session, const ExplainOptions& options, const SnapshotInfo& latest,
+           const Explanation& explanation) {
+  if (session.json) {
+    Json line{{"type", "explanation"}, {"state", explanation.state}};
+    setBytes(line, "path", options.path);
+    setBytes(line, "text", explanation.text);
+    line.update({{"source", latest.source}, {"snapshot", latest.id}, {"time", formatTime(latest.time())}});
+    line.update(explanation.details);
+    printJson(line);
+  } else {
+    writeOutput(fmt::format("{} {}.\nThe latest snapshot of {} is {}, of {}.\n", shownPath(options.path),
+                            explanation.text, latest.source, latest.id, formatTime(latest.time())));
+  }
+}
+
+// A relative path may be of any source. Each that knows something of it answers, or else all do.
+Exit explain(Session& session, const ExplainOptions& options) {
+  const bool of_any = !isAbsolute(options.path) && session.isAmbiguous("latest", options.source);
+  std::vector<std::pair<SnapshotInfo, Explanation>> answers;
+  for (const std::string& source : of_any ? session.sourceNames() : std::set{options.source}) {
+    const SnapshotInfo latest = SnapshotChoice{"latest", source}.findWhole(session, options.path);
+    answers.emplace_back(latest, explainIn(session, latest, options));
+  }
+  const auto knowsNothing = [](const auto& answer) { return answer.second.state == "unknown"; };
+  if (!std::ranges::all_of(answers, knowsNothing)) std::erase_if(answers, knowsNothing);
+  for (const auto& [latest, explanation] : answers) print(session, options, latest, explanation);
+  return Exit::kComplete;
+}
+
+const Command kCommand("explain", "Tell whether a path is backed up, as of when, and if not, why",
+                       [](CLI::App& app) -> Action {
+                         auto options = std::make_shared<ExplainOptions>();
+                         app.add_option("PATH", options->path, "Absolute, or from the source's root")->required();
+                         app.add_option("--source", options->source, "The source with this name or location");
+                         return [options](Session& session) { return explain(session, *options); };
+                       });
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,44 @@
+#include "backup/run/state.h"
+#include "cli/arguments/run_choice.h"
+#include "cli/output/output.h"
+#include "repository/places.h"
+#include "restore/restore.h"
+
+namespace sheaf {
+namespace {
+
+Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options) {
+  const Run run = choice.require(runner.workspace());
+  const Limits limits = options.over(readLimits(runner.workspace(), run.name));
+  if (options != LimitOptions()) {
+    if (run.kind != kBackupKind && run.kind != kRestoreKind) {
+      fail(Fault::kUsage, "only backups and restores have caps, and {} is neither", run.name);
+    }
+    if (livesInRepository(run)) refuseIfCopy(session.repository());
+    writeLimits(runner.workspace(), run.name, limits);
+  }
+  const uint64_t operations = limits.operations_per_second;
+  const uint64_t bytes = limits.bytes_per_second;
+  const bool greedy = limits.greedy;
+  if (session.json) {
+    printJson(
+        {{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}, {"greedy", greedy}});
+  } else {
+    fmt::print("{}: requests to each metadata server {}; reading {}{}\n", run.name,
+               operations == 0 ? "not capped" : fmt::format("at most {}/s", operations),
+               bytes == 0 ? "not capped" : fmt::format("at most {}/s", formatBytes(bytes)),
+               greedy ? "" : "; yielding to users");
+  }
+  return Exit::kComplete;
+}
+
+const Command kCommand("limit", "Show or change the open run's caps", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<LimitOptions>();
+  addLimitOptions(app, *options);
+  return onChosenRun(app, [options](Session& session, Runner& runner, const RunChoice& choice) {
+    return limit(session, runner, choice, *options);
+  });
+});
+
+}  // namespace
+}  // namespace sheaf

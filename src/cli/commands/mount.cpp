@@ -1,0 +1,88 @@
+#include "browse/mount.h"
+
+#include <filesystem>
+
+#include "backup/run/state.h"
+#include "backup/saved_rules.h"
+#include "cli/arguments/source_name.h"
+#include "cli/output/browsing.h"
+#include "exclude/exclude.h"
+#include "runner/own_directories.h"
+#include "source/view.h"
+#include "upkeep/copy/copy.h"
+
+namespace sheaf {
+namespace {
+
+class RunsOfBackups final : public SavedRuns {
+ public:
+  explicit RunsOfBackups(Store& store) : store_(store) {}
+
+  bool haveSameRoot(const Snapshot& one, const Snapshot& other) override {
+    const Bytes first = decode<BackupResume>(one.resume).identity;
+    const Bytes second = decode<BackupResume>(other.resume).identity;
+    return first == second || areSnapshotsOfOneTree(first, second);
+  }
+
+  bool crossesMounts(const Snapshot& snapshot) override { return rulesOf(snapshot).cross_mounts; }
+
+  bool leavesOut(SnapshotReader& snapshot, const Place& place, FileType type) override {
+    const SavedRules saved = rulesOf(snapshot.snapshot());
+    if (saved.exclude_caches && snapshot.lookUp(place.parent, kCacheTagName)) return true;
+    const std::vector<Bytes> patterns = saved.allPatterns();
+    const ExcludeRules& rules = compiled_.try_emplace(patterns, patterns).first->second;
+    Bytes state = rules.rootState();
+    const Bytes path = rules.dependsOnPath() ? snapshot.pathOf(place.parent) : "";
+    for (const ByteView name : splitPath(path)) state = rules.descend(state, name);
+    return rules.match(state, place.name, type == FileType::kDirectory).has_value();
+  }
+
+  std::optional<uint64_t> firstSequence(const Snapshot& snapshot) override {
+    if (const auto known = sequences_.find(snapshot.info.id); known != sequences_.end()) return known->second;
+    const std::optional<uint64_t> sequence = firstSequenceOf(store_, snapshot);
+    return sequences_[snapshot.info.id] = sequence;
+  }
+
+ private:
+  Store& store_;
+  std::map<std::vector<Bytes>, ExcludeRules> compiled_;
+  std::map<std::string, std::optional<uint64_t>> sequences_;
+};
+
+Exit mount(Session& session, MountOptions options) {
+  Repository& repository = session.repository();
+  std::error_code ignored;
+  if (!std::filesystem::is_directory(options.directory, ignored)) {
+    fail(Fault::kNotFound, "there is no directory {} to mount on", shownPath(options.directory));
+  }
+  // It would wait for its own answers, and no signal could end it.
+  if (!ownDirectoriesIn(resolvedLocation(options.directory), {session.access().location, session.access().ledger})
+           .empty()) {
+    fail(Fault::kUsage, "{} holds the repository or lies in it: mount elsewhere", shownPath(options.directory));
+  }
+  options.source = session.sourceNamed(options.source);
+  options.format_time = [](Time time) { return formatTime(time); };
+  RunsOfBackups runs(repository.store());
+  serveSnapshots(repository, options, runs, [&] {
+    if (session.json) {
+      Json line{{"type", "mounted"}, {"shared", options.shared}};
+      setBytes(line, "directory", options.directory);
+      printJson(line);
+    } else if (!session.quiet) {
+      writeOutput(
+          fmt::format("The snapshots are in {}. To end, press Ctrl-C or unmount it.\n", shownPath(options.directory)));
+    }
+  });
+  return Exit::kComplete;
+}
+
+const Command kCommand("mount", "Show all snapshots as a read-only filesystem", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<MountOptions>();
+  app.add_option("DIRECTORY", options->directory, "Where to mount it")->required();
+  app.add_flag("--allow-other", options->shared, "Let every user see what the saved permissions allow them");
+  app.add_option("--source", options->source, "Show only this source, by its name or location");
+  return [options](Session& session) { return mount(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,188 @@
+#include <fmt/ranges.h>
+
+#include "backup/run/state.h"
+#include "base/retry.h"
+#include "cli/arguments/run_choice.h"
+#include "cli/output/output.h"
+#include "cli/output/pending_output.h"
+#include "cli/output/progress.h"
+#include "engine/survey.h"
+#include "restore/restore.h"
+#include "runner/backup_run.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxValuesShown = 5;
+
+struct Status {
+  Run run;
+  RunSurvey survey;
+  bool running = false;
+  Outlook outlook;
+  Limits limits;
+  std::string subject;  // such as "backup of /home"
+  std::map<std::string, std::vector<Bytes>> options;
+  std::string rescan_reason;
+  std::vector<Bytes> order;  // of a restore
+  size_t under_way = 0;      // of those; their number for the rest
+};
+
+void describe(Workspace& workspace, Status& status) {
+  const Run run = withParameters(workspace, status.run);
+  if (run.kind == kBackupKind) {
+    const auto parameters = decode<BackupParameters>(run.parameters);
+    status.subject = "backup of " + sheaf::quoted(parameters.location);
+    status.options = parameters.configuration;
+    for (const char* shown_otherwise : {"source", "max-ops", "max-rate"}) status.options.erase(shown_otherwise);
+    const Stage stage = loadStage(workspace, run);
+    if (!stage.state.empty()) status.rescan_reason = decode<BackupState>(stage.state).rescan_reason;
+  } else if (run.kind == kRestoreKind) {
+    const auto parameters = decode<RestoreParameters>(run.parameters);
+    status.subject =
+        fmt::format("restore of snapshot {} to {}", parameters.snapshot.id, sheaf::quoted(parameters.target.location));
+    status.order = parameters.wishes.order;
+    if (!status.order.empty()) status.under_way = waveOf(parameters, loadStage(workspace, run));
+  }
+}
+
+// Each path of a restore in order, and at last the rest, which has none.
+void forEachTurn(const Status& status, const std::function<void(ByteView path, const char* state)>& visit) {
+  for (size_t turn = 0; !status.order.empty() && turn <= status.order.size(); ++turn) {
+    visit(turn < status.order.size() ? status.order[turn] : Bytes(),
+          turn < status.under_way ? "done" : (turn == status.under_way ? "under way" : "waiting"));
+  }
+}
+
+Status statusOf(Workspace& workspace, const Run& run) {
+  Status status{.run = run, .running = isRunning(workspace, run), .subject = run.kind};
+  status.survey = surveyRun(workspace, run);
+  if (run.revision != kRunRevision) return status;
+  status.outlook = readOutlook(workspace, run);
+  if (!status.running) status.outlook.seconds_left.reset();
+  tolerate(Fault::kDamaged, [&] { status.limits = readLimits(workspace, run.name); });
+  // The run may have moved on.
+  tolerate(Fault::kNotFound, [&] { describe(workspace, status); });
+  return status;
+}
+
+void printAsJson(const Status& status) {
+  const auto& [run, survey] = std::tie(status.run, status.survey);
+  Json line{{"type", "status"},
+            {"verdict", "incomplete"},
+            {"run", run.id},
+            {"name", run.name},
+            {"kind", run.kind},
+            {"started", formatTime(run.started)},
+            {"phase", survey.phase},
+            {"lead", survey.lead},
+            {"saved", counter(survey.counters, "files")},
+            {"bytes_read", counter(survey.counters, "bytes_read")},
+            {"shards_open", survey.open.size()},
+            {"shards_done", survey.shards_done},
+            {"running", status.running},
+            {"release", run.release},
+            {"options", status.options}};
+  if (!status.rescan_reason.empty()) line["rescan_reason"] = status.rescan_reason;
+  line.update(outlookJson(status.outlook));
+  printJson(line);
+  forEachTurn(status, [&](ByteView path, const char* state) {
+    Json turn{{"type", "turn"}, {"run", status.run.id}, {"state", state}};
+    setBytes(turn, "path", path);
+    printJson(turn);
+  });
+  for (const ShardState& shard : survey.open) {
+    printJson({{"type", "shard"},
+               {"run", run.id},
+               {"shard", shard.id},
+               {"job", shard.record.fenced ? "" : shard.record.writer},
+               {"tasks", shard.record.tasks},
+               {"saved", counter(shard.record.counters, "files")}});
+  }
+}
+
+std::string optionsText(const Status& status) {
+  std::vector<std::string> words;
+  for (const auto& [name, values] : status.options) {
+    for (size_t i = 0; i < std::min(values.size(), kMaxValuesShown); ++i) {
+      if (values[i] == "false") continue;
+      words.push_back(values[i] == "true" ? "--" + name : fmt::format("--{} {}", name, sheaf::quoted(values[i])));
+    }
+    if (values.size() > kMaxValuesShown) words.push_back(fmt::format("(and {} more)", values.size() - kMaxValuesShown));
+  }
+  const uint64_t operations = status.limits.operations_per_second;
+  const uint64_t bytes = status.limits.bytes_per_second;
+  if (operations > 0) words.push_back(fmt::format("--max-ops {}", operations));
+  if (bytes > 0) words.push_back(fmt::format("--max-rate {}", bytes));
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
+void printAsText(const Status& status) {
+  const auto& [run, survey] = std::tie(status.run, status.survey);
+  fmt::print("{}: the {} is {}. It began at {}.\n", run.name, status.subject,
+             status.running ? "running, and still incomplete" : "stopped and incomplete", formatLocalTime(run.started));
+  if (run.revision != kRunRevision) {
+    return fmt::print("  Sheaf {} began it, and only that can finish it{}. `sheaf abort {}` gives it up.\n",
+                      run.release, run.kind == kBackupKind ? ", or publish its work with `sheaf abort --keep`" : "",
+                      run.name);
+  }
+  const bool has_files = run.kind == kBackupKind || run.kind == kRestoreKind;
+  fmt::print("  Phase: {}. {}{} read{}.\n", survey.phase,
+             has_files ? fmt::format("{} files {}, ", counter(survey.counters, "files"), doneWord(run.kind)) : "",
+             formatBytes(counter(survey.counters, "bytes_read")), outlookText(status.outlook));
+  if (!status.rescan_reason.empty()) fmt::print("  It looks at every entry, since {}.\n", status.rescan_reason);
+  if (const std::string options = optionsText(status); !options.empty()) fmt::print("  Options: {}\n", options);
+  forEachTurn(status, [](ByteView path, const char* state) {
+    fmt::print("  {:<9}  {}\n", state, path.empty() ? "(the rest)" : sheaf::quoted(path));
+  });
+  if (!status.running) fmt::print("  The same command resumes it, and `sheaf abort {}` gives it up.\n", run.name);
+}
+
+// The newest snapshots that are incomplete. A run's record tells which it made or builds on, unless it was given up.
+std::vector<SnapshotInfo> incompleteHeads(Session& session, Workspace& workspace, const RunChoice& choice) {
+  std::vector<SnapshotInfo> heads;
+  for (const Run& run : listRuns(workspace)) {
+    if (run.kind != kBackupKind || !choice.names(run)) continue;
+    const bool legible = run.revision == kRunRevision;
+    std::optional<SnapshotInfo> head;
+    if (legible && run.state == Run::kClosed) head = decode<BackupState>(run.result).result;
+    if (!legible || run.state == Run::kAborted)
+      head = session.repository().head(run.name.substr(backupRunName("").size()));
+    tolerate(Fault::kNotFound, [&] {
+      const Bytes state = legible && run.live() ? loadStage(workspace, run).state : Bytes();
+      if (!state.empty()) head = decode<BackupState>(state).base;
+    });
+    if (head && head->pending > 0) heads.push_back(*head);
+  }
+  return heads;
+}
+
+Exit status(Session& session, const RunChoice& choice) {
+  const std::vector<std::unique_ptr<Runner>> places = choice.places(session);
+  std::vector<std::pair<Workspace*, Run>> runs;
+  for (const std::unique_ptr<Runner>& place : places) {
+    for (const Run& run : choice.all(place->workspace())) runs.emplace_back(&place->workspace(), run);
+  }
+  std::vector<Status> found(runs.size());
+  parallelFor(runs.size(), runs.size(), [&](size_t i) { found[i] = statusOf(*runs[i].first, runs[i].second); });
+  std::erase_if(found, [](const Status& each) { return each.survey.phase == RunSurvey::kEnded; });
+  std::ranges::for_each(found, session.json ? printAsJson : printAsText);
+  if (found.empty() && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
+  if (found.empty() && !session.json) fmt::print("no run is open\n");
+  for (const SnapshotInfo& head : incompleteHeads(session, places.front()->workspace(), choice)) {
+    // Its source may have been removed since.
+    tolerate(Fault::kNotFound,
+             [&] { printPending(head, describePendingWork(session.repository(), head), session.json); });
+  }
+  return Exit::kComplete;
+}
+
+const Command kCommand("status", "Show what is running or stopped, and how far it has come",
+                       [](CLI::App& app) -> Action {
+                         auto choice = std::make_shared<RunChoice>();
+                         addRunChoice(app, *choice);
+                         return [choice](Session& session) { return status(session, *choice); };
+                       });
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,153 @@
+#include "upkeep/verify/verify.h"
+
+#include <charconv>
+#include <cmath>
+
+#include "backup/run/state.h"
+#include "base/location.h"
+#include "cli/output/browsing.h"
+#include "cli/output/verdicts.h"
+#include "cli/upkeep_run.h"
+#include "repository/places.h"
+
+namespace sheaf {
+namespace {
+
+// By default a hundredth, but all of a small snapshot.
+constexpr uint64_t kUsualSample = kWholeSample / 100;
+constexpr uint64_t kLeastFiles = 1000;
+
+struct Options {
+  SnapshotChoice snapshot;
+  std::string sample;
+  bool no_compare = false;
+  RunnerOptions runner;
+};
+
+uint64_t sampleOf(const std::string& text, const SnapshotInfo& info) {
+  if (text.empty()) return std::clamp(kWholeSample * kLeastFiles / (info.files + 1), kUsualSample, kWholeSample);
+  const bool percent = text.ends_with('%');
+  const char* end = text.data() + text.size() - (percent ? 1 : 0);
+  double share = 0;
+  const bool parsed = std::from_chars(text.data(), end, share).ptr == end;
+  share /= percent ? 100 : 1;
+  if (parsed && share > 0 && share <= 1) return static_cast<uint64_t>(std::ceil(share * kWholeSample));
+  fail(Fault::kUsage, "--sample takes a share above 0 and up to 1, such as 0.05 or 5%");
+}
+
+// The drill goes on without a source that is not there, as after a disaster.
+void chooseLiveSource(Repository& repository, VerifyParameters& parameters) {
+  const SnapshotInfo& info = parameters.snapshot;
+  const Bytes identity = decode<BackupResume>(repository.load(info).resume).identity;
+  std::string why = "it is another filesystem now";
+  try {
+    if (const Location place = parseLocation(info.location); place.isPath() && !lookUp(place))
+      fail(Fault::kUnavailable, "it has not answered for {} s", kLongestLookup / 1s);
+    const bool same = openSource({info.location})->kinship(identity) == Kinship::kSame;
+    parameters.by_times = !same && info.proof == Proof::kFrozen;
+    if (same || parameters.by_times) {
+      parameters.source = SourceOptions{info.location};
+      return;
+    }
+  } catch (const Error& error) {
+    why = error.what();
+  }
+  warn(fmt::format("nothing is compared with {}: {}", sheaf::quoted(info.location), why));
+}
+
+void printReport(Session& session, const VerifyParameters& parameters, const RunReport& report,
+                 const DrillRecord& drill) {
+  const SnapshotInfo& info = parameters.snapshot;
+  const uint64_t bytes = counter(report.run.counters, "bytes_read");
+  const double share = static_cast<double>(counter(report.run.counters, kSampleDrawn)) / kWholeSample;
+  if (session.json) {
+    return printJson({{"type", "summary"},
+                      {"verdict", drill.failures == 0 ? "passed" : "failed"},
+                      {"time", formatTime(drill.finished)},
+                      {"repository", session.access().id},
+                      {"snapshot", info.id},
+                      {"source", info.source},
+                      {"sample", share},
+                      {"pieces", drill.pieces},
+                      {"pieces_compared", drill.pieces_compared},
+                      {"bytes_read", bytes},
+                      {"failures", drill.failures},
+                      {"seconds", report.seconds}});
+  }
+  fmt::print("Restore drill of {}, in repository {}\n", formatTime(drill.finished), session.access().id);
+  fmt::print("Snapshot {} of {}, from {}\n", info.id, info.source, formatTime(info.time()));
+  fmt::print("Read {:g}% of it: {} small files and chunks, {}. Compared {} of those with the source.\n", share * 100,
+             drill.pieces, formatBytes(bytes), drill.pieces_compared);
+  fmt::print("{}\n", drill.failures == 0 ? "It passed." : fmt::format("It failed for {} files.", drill.failures));
+}
+
+Exit drill(Session& session, const Options& options) {
+  Repository& repository = session.repository();
+  VerifyParameters parameters{.snapshot = options.snapshot.find(session), .seed = randomNumber()};
+  parameters.location = describePlace(repository);
+  const SnapshotInfo& info = parameters.snapshot;
+  parameters.sample = sampleOf(options.sample, info);
+  if (options.sample.empty()) parameters.least_pieces = kLeastFiles;
+  if (!options.no_compare) chooseLiveSource(repository, parameters);
+  ScratchRun scratch(session, options.runner, ScratchRun::isSmall(info.files, info.bytes));
+  const RunReport report = scratch.drive({"verify-" + info.source, kVerifyKind, encode(parameters)});
+  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+
+  return tellOfDrill(session, scratch.cache(), report);
+}
+
+// The latest is that of each source. One's failure holds up no other.
+Exit runVerify(Session& session, Options options) {
+  if (options.snapshot.name != "latest" || !options.snapshot.source.empty()) return drill(session, options);
+  std::set<std::string> sources;
+  for (const auto& [name, path] : session.configured_paths) sources.insert(name);
+  if (sources.empty() && session.isAmbiguous("latest", "")) sources = session.sourceNames();
+  if (sources.size() < 2) return drill(session, options);
+  Exit worst = Exit::kComplete;
+  for (const std::string& source : sources) {
+    options.snapshot.source = source;
+    Exit exit = Exit::kFailed;
+    try {
+      exit = session.stop_requested ? Exit::kIncomplete : drill(session, options);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kUsage || error.fault() == Fault::kUnavailable) throw;
+      warn(fmt::format("{}: {}", source, error.what()));
+    }
+    if (worst != Exit::kFailed && exit != Exit::kComplete) worst = exit;
+  }
+  return worst;
+}
+
+const Command kCommand("verify", "Drill a restore: read a sample, and compare it with the source",
+                       [](CLI::App& app) -> Action {
+                         auto options = std::make_shared<Options>();
+                         addSnapshotChoice(app, options->snapshot);
+                         app.add_option("--sample", options->sample,
+                                        "The share to read, such as 5%; by default 1%, or about 1,000 files")
+                             ->type_name("SHARE");
+                         app.add_flag("--no-compare", options->no_compare, "Leave the source alone");
+                         addScratchOptions(app, options->runner);
+                         return [options](Session& session) { return runVerify(session, *options); };
+                       });
+
+}  // namespace
+
+Exit tellOfDrill(Session& session, SegmentCache& scratch, const RunReport& report) {
+  const auto parameters = decode<VerifyParameters>(report.run.parameters);
+  LinePrinter out;
+  forEachFailure(scratch, report.run.result, [&](ByteView path, ByteView why) {
+    if (!session.json) return out.print(fmt::format("failed: {}: {}", shownPath(path), why));
+    Json line = {{"type", "failure"}};
+    setBytes(line, "path", path);
+    setBytes(line, "message", why);
+    out.print(line);
+  });
+  out.flush();
+  const std::optional<DrillRecord> drill =
+      drillRecordOf(parameters.snapshot, scratch, report.run.result, report.run.counters, wallClock());
+  if (!drill) fail(Fault::kFailed, "the sample holds no file, so it proves nothing: give a larger --sample");
+  printReport(session, parameters, report, *drill);
+  return drill->failures == 0 ? Exit::kComplete : Exit::kFailed;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,148 @@
+#include "cli/output/backup_output.h"
+
+#include "backup/rolling/rolling.h"
+#include "backup/walk/dry_run.h"
+#include "cli/output/output.h"
+
+namespace sheaf {
+namespace {
+
+void printRule(const Session& session, const char* type, const DryRun::Rule& rule, Json line = {}) {
+  if (!session.json) {
+    fmt::print("{}: {} files, {} directories, {}\n",
+               rule.name.empty() ? "would back up" : "left out by " + sheaf::quoted(rule.name), rule.files,
+               rule.directories, formatBytes(rule.bytes));
+    return;
+  }
+  Json whole{{"type", type}, {"files", rule.files}, {"directories", rule.directories}, {"bytes", rule.bytes}};
+  if (!rule.name.empty()) setBytes(whole, "rule", rule.name);
+  if (!line.empty()) whole.update(line);
+  printJson(whole);
+}
+
+Json trustJson(const Trust& trust) {
+  return {{"ids", std::array{"by-path", "stable", "openable"}.at(static_cast<size_t>(trust.ids))},
+          {"versions", std::array{"times", "exact", "frozen"}.at(static_cast<size_t>(trust.versions))},
+          {"changes", std::array{"none", "list", "this-run", "lasting"}.at(static_cast<size_t>(trust.changes))}};
+}
+
+void printTrust(const Trust& trust) {
+  const Json parts = trustJson(trust);
+  fmt::print("the source's ids: {}; versions: {}; record of changes: {}\n", parts["ids"].get<std::string>(),
+             parts["versions"].get<std::string>(), parts["changes"].get<std::string>());
+}
+
+void printForPeople(const SnapshotInfo& info, const RunReport& report) {
+  fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info.verdict),
+             modeName(info.mode), info.files, info.directories, formatBytes(info.bytes));
+  fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
+             formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
+             report.seconds);
+  if (info.proof == Proof::kRelisting && info.unproved == 0) {
+    fmt::print("with no change log, completeness was checked by listing again\n");
+  }
+  if (info.unproved > 0) {
+    fmt::print(
+        "the tree is unproved: {} directories did not hold still, so what moved during the run may be missing. See "
+        "`sheaf skipped {}`\nfor a complete snapshot, give the run a change log (as root, on a local filesystem or "
+        "Lustre), read a snapshot of the filesystem (--make-view), exclude those directories, or run at a quieter "
+        "time\n",
+        info.unproved, info.id);
+  }
+  if (info.out_of_reach > 0) {
+    fmt::print(
+        "{} out of reach: on tape, locked, leased or not in the view, so their present contents may not be stored. See "
+        "`sheaf skipped "
+        "{}`\n"
+        "for a complete snapshot, give --recall, unlock them, or exclude them\n",
+        info.out_of_reach, info.id);
+  }
+  if (info.pending > 0) {
+    fmt::print("{} pending, with {} in the files among them: the next run goes on. See `sheaf skipped {}`\n",
+               info.pending, formatBytes(info.pending_bytes), info.id);
+  }
+  if (info.skipped + info.errors > 0) {
+    fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);
+  }
+}
+
+}  // namespace
+
+Exit printDryRun(const Session& session, Source& source, const BackupParameters& parameters) {
+  const DryRun result = dryRun(source, parameters, [&](ByteView path, ByteView rule) {
+    if (session.quiet) return;
+    if (!session.json) return fmt::print("leave out {}  ({})\n", sheaf::quoted(path), sheaf::quoted(rule));
+    Json line{{"type", "excluded"}};
+    setBytes(line, "path", path);
+    setBytes(line, "rule", rule);
+    printJson(line);
+  });
+  for (size_t index = 0; index < result.rules.size(); ++index) {
+    const DryRun::Rule& rule = result.rules[index];
+    if (index < parameters.excludes.size() || rule.files + rule.directories > 0) printRule(session, "rule", rule);
+  }
+  Json more = trustJson(source.info().trust);
+  more.update({{"dry_run", true}, {"errors", result.errors}});
+  if (!session.json && !session.quiet) printTrust(source.info().trust);
+  printRule(session, "summary", result.kept, more);
+  if (result.errors == 0) return Exit::kComplete;
+  warn(fmt::format("{} entries could not be read", result.errors));
+  return Exit::kPartial;
+}
+
+Exit printBackupSummary(const Session& session, const RunReport& report, const std::string& source,
+                        const BackupState& state, Trust trust) {
+  if (!state.logged && trust.changes != Trust::Changes::kList) trust.changes = Trust::Changes::kNone;
+  const bool finished = report.exit == Exit::kComplete;
+  SnapshotInfo info = finished ? state.result : SnapshotInfo{.mode = state.mode};
+  if (!finished) {
+    info.files = counter(report.run.counters, "files");
+    info.directories = counter(report.run.counters, "directories");
+    warn(report.run.live() ? fmt::format("incomplete: {}. The same command resumes the run", report.failure)
+                           : report.failure);
+  }
+  const uint64_t missed = counter(report.run.counters, kMissedChangesCounter);
+  const std::optional<Time> oldest_look = finished ? turnsAfter(state).oldestLook() : std::nullopt;
+  if (session.json) {
+    Json line{{"type", "summary"},
+              {"verdict", finished ? verdictName(info.verdict) : "incomplete"},
+              {"snapshot", finished ? Json(info.id) : Json()},
+              {"source", source},
+              {"mode", modeName(info.mode)},
+              {"proof", finished ? Json(proofName(info.proof)) : Json()},
+              {"files", info.files},
+              {"directories", info.directories},
+              {"bytes", info.bytes},
+              {"skipped", info.skipped},
+              {"errors", info.errors},
+              {"unproved", info.unproved},
+              {"out_of_reach", info.out_of_reach},
+              {"pending", info.pending},
+              {"pending_bytes", info.pending_bytes}};
+    for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
+      line[name] = counter(report.counters, name);
+    }
+    if (!state.rescan_reason.empty()) line["rescan_reason"] = state.rescan_reason;
+    line["missed_changes"] = missed;
+    line["oldest_look"] = oldest_look ? Json(formatTime(*oldest_look, /*exact=*/true)) : Json();
+    line.update(trustJson(trust));
+    line["seconds"] = report.seconds;
+    printJson(line);
+  } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
+    printForPeople(info, report);
+  }
+  if (!session.json && !session.quiet && !report.run.id.empty()) {
+    if (!state.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", state.rescan_reason);
+    if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
+    if (oldest_look && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
+      fmt::print("every entry has been looked at since {}\n", formatTime(*oldest_look));
+    }
+    printTrust(trust);
+  }
+  if (!finished) return report.exit;
+  if (info.verdict == Verdict::kIncomplete) return Exit::kIncomplete;
+  if (info.verdict == Verdict::kComplete) return Exit::kComplete;
+  return session.detailed_exit && info.isErrorFree() ? Exit::kPartialWithoutErrors : Exit::kPartial;
+}
+
+}  // namespace sheaf

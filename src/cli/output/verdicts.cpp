@@ -1,0 +1,23 @@
+#include "cli/output/verdicts.h"
+
+#include "cli/output/backup_output.h"
+#include "restore/restore.h"
+#include "upkeep/check/check.h"
+#include "upkeep/prune/prune.h"
+#include "upkeep/verify/verify.h"
+
+namespace sheaf {
+
+Exit tellOfRun(Session& session, Workspace& workspace, const RunReport& report) {
+  const std::string& kind = report.run.kind;
+  SegmentCache scratch(workspace.store, workspace.sealer);
+  if (kind == kRestoreKind) return tellOfRestore(session, scratch, report);
+  if (kind == kCheckKind) return tellOfCheck(session, scratch, report);
+  if (kind == kVerifyKind) return tellOfDrill(session, scratch, report);
+  if (kind == kPruneKind) return tellOfPrune(session, report);
+  if (kind != kBackupKind) return report.exit;
+  const auto state = decode<BackupState>(report.run.result);
+  return printBackupSummary(session, report, state.result.source, state, state.closing.source.trust);
+}
+
+}  // namespace sheaf
