@@ -39,7 +39,7 @@ function(sheaf_library name)
   target_link_libraries(sheaf_${name} PUBLIC ${ARGN})
 endfunction()
 
-# tests/system/test_layers.py holds the includes to this order.
+# tests/system/project/test_layers.py holds the includes to this order.
 set(SHEAF_FOLDERS base model fuse crypto store ledger table format repository engine simfs posix exclude source target
                   catalog browse backup restore upkeep monitor runner cli)
 foreach(folder ${SHEAF_FOLDERS})

@@ -27,4 +27,4 @@ What remains is a directory with other names and an old time, on a disk of the s
 - **An ext4 that had shut down** was blamed on its files. The probe asked for the root's default ACL, which the kernel answers from a cache. It now asks for another xattr.
 - **Going from views back to the live tree** was refused as another filesystem, though the other way was known. One rule now serves both (`kinshipAcross`).
 
-**Tests:** `tests/system/test_lost_roots.py`; `test_the_live_tree_goes_on_from_its_snapshot_but_not_from_that_of_another`, `test_a_tree_without_lasting_ids_goes_on_from_its_view`.
+**Tests:** `tests/system/sources/test_lost_roots.py`; `test_the_live_tree_goes_on_from_its_snapshot_but_not_from_that_of_another`, `test_a_tree_without_lasting_ids_goes_on_from_its_view`.

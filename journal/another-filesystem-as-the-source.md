@@ -9,4 +9,4 @@ Where the identity is weak, the births must be equal. Where they are unknown, th
 
 **Cost.** On a by-path source, a user who replaces every name at the top needs `--accept-new-filesystem` once.
 
-**Tests:** the last three of `tests/system/test_lasting_ids.py`, and the last of `test_lustre_mock.py`.
+**Tests:** the last three of `tests/system/sources/test_lasting_ids.py`, and the last of `test_lustre_mock.py`.

@@ -18,4 +18,4 @@ counts as full.
 **Cost.** Most bytes of a bundle are copied once more in memory on their way to S3, and each open upload may hold one
 part.
 
-**Tests.** `tests/system/test_s3_answers.py`.
+**Tests.** `tests/system/stores/test_s3_answers.py`.

@@ -16,5 +16,5 @@
 **A wrong guess:** that the patterns had to be added to the format. Every release has stored them, in what a comment called a digest. But
 format 1 has ids where format 2 has the patterns of the repository's own directories, and the first version stumbled over those.
 
-**Tests:** `tests/system/test_through_time.py`. Its first draws writes, saves by rename, links, moves, a new mount point and `forget`, and holds
+**Tests:** `tests/system/browse/test_through_time.py`. Its first draws writes, saves by rename, links, moves, a new mount point and `forget`, and holds
 the answers against the trees themselves. All four of its seeds fail on 0.3.0.

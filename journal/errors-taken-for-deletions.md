@@ -24,4 +24,4 @@ unlisted where there is a log: each removal after the cut would make the night `
 At first it was taken for absence. Removing such a deep tree during a run can now make that night `partial`.
 A `poll` for each directory. 21 s a night on sshfs.
 
-**Tests:** `tests/system/test_gone_or_hidden.py`.
+**Tests:** `tests/system/backup/test_gone_or_hidden.py`.

@@ -19,4 +19,4 @@ while the listing runs.
 
 Also: a bucket that was emptied in a run's first seconds took all writes, and got a `complete` snapshot. The config is now read after the manifest is written.
 
-**Tests.** `LostPacks.*`, `tests/system/test_never_complete.py`.
+**Tests.** `LostPacks.*`, `tests/system/nights/test_never_complete.py`.

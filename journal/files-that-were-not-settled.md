@@ -15,4 +15,4 @@ with the file on tmpfs, an overlay on tmpfs, one copied time on a slow server, a
 
 **Costs.** A file that was young or dirty is read on one more night, and nothing of it is stored twice. A rescan reads all of a tmpfs. Tests that count reads wait 10 s, or preload older ctimes.
 
-**Tests:** `tests/system/test_unsettled_files.py`.
+**Tests:** `tests/system/backup/test_unsettled_files.py`.

@@ -22,4 +22,4 @@ has reached it would let two machines that cannot reach each other oust each oth
 
 **Cost.** A changed address is used one request later. With a name server down, each process waits for its timeout once.
 
-**Tests:** `tests/system/test_host_names.py`.
+**Tests:** `tests/system/stores/test_host_names.py`.

@@ -7,4 +7,4 @@
 
 Also from those testers: a mount point deeper than 4,096 bytes, and a name of over 255 bytes in a list, made every night `partial`. The first is now found in the table of mounts, and the second is absent.
 
-**Tests:** the last four of `tests/system/test_odd_sources.py`.
+**Tests:** the last four of `tests/system/sources/test_odd_sources.py`.

@@ -27,4 +27,4 @@ that agree every call answers alike. sshfs does not even show the count. Joining
 
 **Costs.** A rescan after a new mount reads all of an image. Crossed mounts get new ids once: their files are read again, and matched by path. Hard links on such an overlay are saved as separate files.
 
-**Tests:** `tests/system/test_lasting_ids.py`.
+**Tests:** `tests/system/sources/test_lasting_ids.py`.

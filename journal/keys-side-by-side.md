@@ -17,4 +17,4 @@ request.
 
 **Cost.** `key remove` needs the right to write.
 
-**Tests.** `tests/system/test_key_races.py`, `StoreContract.PutIfAbsentLeavesWhatIsThere`.
+**Tests.** `tests/system/repository/test_key_races.py`, `StoreContract.PutIfAbsentLeavesWhatIsThere`.

@@ -14,4 +14,4 @@ asks for each tombstone by its key, so that a half-forgotten snapshot does not c
 
 **Cost.** On S3 a wrong password is refused only after the listing lag, 30 s by default.
 
-**Tests.** `tests/system/test_mending.py`, `test_a_key_that_is_listed_late_is_no_wrong_password`.
+**Tests.** `tests/system/upkeep/test_mending.py`, `test_a_key_that_is_listed_late_is_no_wrong_password`.

@@ -36,4 +36,4 @@ came from a listing: a night from a log or a list, or one that was cut short, ca
 **Costs.** One lookup for each saved name that has gone, and an open and a status for its directory. What lies below a removed directory costs nothing. After an `fsck` that has moved
 files to `lost+found`, nights are `partial` until the directory is changed or touched.
 
-**Tests:** `tests/system/test_damaged_directories.py`.
+**Tests:** `tests/system/sources/test_damaged_directories.py`.

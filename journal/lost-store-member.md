@@ -59,5 +59,5 @@ overtaken requests could not help, as it only chose another endpoint.
 
 But Sheaf's keys are random, so the wait can be walked around. A write that stands still for 15 s at a store that answers throws `WriteBlocked`. A job then
 drops what it has not committed, as after a lost upload, and does that work again under new keys. To everyone else it is an ordinary outage. The limit
-doubles with each such event, so a store whose writes all take longer is not starved. `tests/system/test_slow_store.py` holds one key for ever, of contents,
+doubles with each such event, so a store whose writes all take longer is not starved. `tests/system/stores/test_slow_store.py` holds one key for ever, of contents,
 a checkpoint or a stage: each backup took 20 to 23 s, where it would not have ended.

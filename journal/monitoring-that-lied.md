@@ -19,5 +19,5 @@ location. It could have been on every series everywhere, but a scrape has its `i
 
 **Cost.** A collection reads `config` and the heads once more. Each night reads the catalog of what is hidden.
 
-**Test:** `tests/system/test_alerts.py` gives the real output to Prometheus's own `promtool`, with the shipped rules, and names the alerts that
+**Test:** `tests/system/commands/test_alerts.py` gives the real output to Prometheus's own `promtool`, with the shipped rules, and names the alerts that
 must fire, and no others.

@@ -27,4 +27,4 @@ still remove an unnamed `/home`. Commands that only read do keep that convenienc
 **Cost.** Scripts that say `forget --source files` for a directory must write `./files`; the message says so. A file whose `[backup]` has a `source`
 but no `name`, for backups that are given `--name`, must now have the name too: by its place alone, that source cannot be told from a retired one.
 
-**Tests:** `tests/system/test_naming_sources.py`.
+**Tests:** `tests/system/commands/test_naming_sources.py`.

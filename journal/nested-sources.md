@@ -18,4 +18,4 @@ without "within one night", and the same tester showed an inner source that had 
 
 Even when only one of two sources has the path there is doubt, since the target stands for the source's root, and the user may have meant the other.
 
-**Tests:** the last four of `tests/system/test_naming_sources.py`.
+**Tests:** the last four of `tests/system/commands/test_naming_sources.py`.

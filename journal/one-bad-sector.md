@@ -17,4 +17,4 @@ and a tester of sources showed that an outage of two seconds was then recorded a
 that EIO from a mount that reconnects ended the night; it is now waited for, for up to two minutes.
 
 **Tests.** `DirectoryStore.ABadSectorIsDamageOfItsObjectButADeadDiskIsNot`,
-`DirectoryStore.AWriteToAMountThatReconnectsCanBeRepeated`, `tests/system/test_mending.py`.
+`DirectoryStore.AWriteToAMountThatReconnectsCanBeRepeated`, `tests/system/upkeep/test_mending.py`.

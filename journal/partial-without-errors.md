@@ -30,4 +30,4 @@ So no second night can say `complete` for the first without lying in the second.
 For settled files a proof is possible, and is not built: a walk of cipher-text names that matches them by id, in the source, the passes, the catch-up and the restore's remarks. It would not help a home that was in use just before the last night
 that could read it. `test_a_locked_directory_in_which_nothing_has_changed` expects the failure.
 
-**Tests.** `tests/backup/unproved_test.cpp`, `Retention.CountsNightsThatAreOnlyUnproved`, `tests/system/test_never_complete.py`, `test_alerts.py`.
+**Tests.** `tests/backup/unproved_test.cpp`, `Retention.CountsNightsThatAreOnlyUnproved`, `tests/system/nights/test_never_complete.py`, `test_alerts.py`.

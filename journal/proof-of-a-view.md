@@ -20,4 +20,4 @@ Another tester found that one stray file beneath a mount point therefore hid the
 
 **Costs.** A snapshot of an NFS server that is reached through a mount with `ro` is now read as live. A run on a device other than LVM's begins again after a restart.
 
-**Not tried:** LVM, ZFS, NFS and Storage Scale. **Tests:** `tests/system/test_view_proofs.py`.
+**Not tried:** LVM, ZFS, NFS and Storage Scale. **Tests:** `tests/system/sources/test_view_proofs.py`.

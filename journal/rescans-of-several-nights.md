@@ -28,7 +28,7 @@ make them. A rescan by id cannot keep its place, so without a lasting log a run 
 
 **Costs.** Without a lasting log, a run with a deadline makes one more call for each directory. The marks are one scan of the names, and a row for each directory.
 
-**Tests:** `EqualNights.LoseNothingGainAndEndComplete`, `tests/system/test_long_looks.py`. `Closing.Each*` now judges the nights of one look as one run.
+**Tests:** `EqualNights.LoseNothingGainAndEndComplete`, `tests/system/nights/test_long_looks.py`. `Closing.Each*` now judges the nights of one look as one run.
 
 **Found in the fix** by a tester who read it, and mended: the night that ends a restless look dropped a directory that had moved behind it, and now keeps
 it as any unproved night does; a night that went on passed over files that a check had found damaged; and a view that the command only picks may be

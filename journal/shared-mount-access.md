@@ -25,7 +25,7 @@ forgotten snapshots would open a file that was closed, deleted and then replaced
 
 **Cost.** In thinned-out snapshots, a file that has since been deleted or saved anew is open to its owner and to root only.
 
-**Tests:** those of a shared mount in `tests/system/test_dump_and_mount.py`.
+**Tests:** those of a shared mount in `tests/system/browse/test_dump_and_mount.py`.
 
 ## Copies, and other names
 
@@ -63,4 +63,4 @@ Writing the test showed one more, with equal ids too: a source's root that was m
 
 **Cost.** If two such sources are both kept up, a deleted file is for its owner alone where the other source saw it go first. So is the old version of one that was edited while a name beside it changed.
 
-**Tests:** `tests/system/test_shared_mount.py`.
+**Tests:** `tests/system/browse/test_shared_mount.py`.

@@ -23,7 +23,7 @@ one dead endpoint pays for itself and an overload does not. While no endpoint is
 
 ## Measured
 
-`tests/system/test_slow_store.py`: one process writes 1,100 objects through four endpoints. These are counts, one run each.
+`tests/system/stores/test_slow_store.py`: one process writes 1,100 objects through four endpoints. These are counts, one run each.
 
 | The store | | 0.2.0 | Now |
 |---|---|---|---|

@@ -19,4 +19,4 @@ nothing, since 0.3.0 may have left a false one. An origin that cannot be written
 
 **Cost.** One more `open`, `read` and `statx` in each call of a directory store.
 
-**Tests.** `DirectoryStore.ARootThatDoesNotShowTheRepositoryIsUnreachable`, and `tests/system/test_places.py`.
+**Tests.** `DirectoryStore.ARootThatDoesNotShowTheRepositoryIsUnreachable`, and `tests/system/repository/test_places.py`.

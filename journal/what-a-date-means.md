@@ -10,7 +10,7 @@
 | A run with `--time 1y` "took" a year | The date was stored as the run's start | It is the time of the contents |
 | A view that was days old counted as a fresh backup | Only a log gave the contents a time | A view's making does too |
 
-**Tests:** `tests/system/test_dates.py`.
+**Tests:** `tests/system/browse/test_dates.py`.
 
 ## Contents from after the date
 

@@ -12,4 +12,4 @@
 Reading every file of a copy by default was rejected: a copy's ids all differ, so a look at a petabyte's names would become a reading of the petabyte.
 `dump` still exits 0 for layouts, since on Lustre every file has one.
 
-**Tests:** the `live_diff` and `dump` tests of `tests/system/test_through_time.py`.
+**Tests:** the `live_diff` and `dump` tests of `tests/system/browse/test_through_time.py`.

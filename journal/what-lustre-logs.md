@@ -13,7 +13,7 @@ A file that moves there after the cut may get a logged name in that one snapshot
 
 **Not a bug:** a write through an open handle that is found and not counted in `missed_changes`. A file that changed in the last two days is looked at each night, so nothing was missed. An older one is counted.
 
-No real Lustre was run. **Tests:** `tests/system/test_lustre_mock.py`.
+No real Lustre was run. **Tests:** `tests/system/sources/test_lustre_mock.py`.
 
 [A power cut that undoes changes](undone-changes.md) has its own entry.
 

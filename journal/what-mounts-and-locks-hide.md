@@ -14,7 +14,7 @@
 **Nights from a log**, as a tester of sources found, never looked at a mount point again, since an unmount makes no record. What it had covered stayed out until the rolling rescan. Each such name is now looked up every night.
 And where a record named a saved directory that a mount covered, the mount's stand-in replaced it. It now stays, and is listed.
 
-**Tests:** `tests/system/test_gone_or_hidden.py`.
+**Tests:** `tests/system/backup/test_gone_or_hidden.py`.
 
 ## Open: a plain user's directory that is renamed and then covered
 

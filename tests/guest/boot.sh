@@ -15,7 +15,7 @@ PATH=$PATH:/usr/sbin:/sbin
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 (($#)) || set -- python3 -m pytest -p no:cacheprovider --timeout 3000 -n "$cores" \
-  tests/system/test_{nfs,filesystems}.py -k 'not (tmpfs and (identically or no_log))' # its tmpfs takes no xattrs
+  tests/system/sources/test_{nfs,filesystems}.py -k 'not (tmpfs and (identically or no_log))' # its tmpfs takes no xattrs
 
 unpack_packages() {
   local kernel package

@@ -1,4 +1,4 @@
-// What every ledger must do. tests/system/test_backends.py runs this on etcd, through SHEAF_TEST_LEDGER.
+// What every ledger must do. tests/system/stores/test_backends.py runs this on etcd, through SHEAF_TEST_LEDGER.
 
 #include <set>
 

@@ -1,4 +1,4 @@
-// What every store must do. tests/system/test_backends.py runs this on MinIO, through SHEAF_TEST_STORE.
+// What every store must do. tests/system/stores/test_backends.py runs this on MinIO, through SHEAF_TEST_STORE.
 
 #include <map>
 

@@ -1,4 +1,4 @@
-// The examples of the help and of the manual page. tests/system/test_help.py checks that each of them parses.
+// The examples of the help and of the manual page. tests/system/commands/test_help.py checks that each of them parses.
 
 #include "cli/arguments/help.h"
 

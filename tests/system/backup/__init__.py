@@ -1,0 +1,1 @@
+"""One backup: what it saves, leaves out and keeps."""

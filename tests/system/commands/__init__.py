@@ -1,0 +1,1 @@
+"""Arguments, configuration, help and monitoring."""

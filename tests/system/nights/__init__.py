@@ -1,0 +1,1 @@
+"""Night after night: logs, lists, deadlines and many sources."""

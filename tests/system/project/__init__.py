@@ -1,0 +1,1 @@
+"""The layout of the code, and the tools of the tests."""

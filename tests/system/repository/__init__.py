@@ -1,0 +1,1 @@
+"""Making and opening repositories: formats, keys and places."""

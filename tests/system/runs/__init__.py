@@ -1,0 +1,1 @@
+"""Runs from the outside: joining, stopping, resuming and ending."""

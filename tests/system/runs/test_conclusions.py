@@ -1,0 +1,79 @@
+"""What follows a run follows it whoever ends it, and that command tells the verdict."""
+
+import os
+import signal
+
+import pytest
+
+from runs.test_joiners import ONE, fill, stop_early
+
+
+@pytest.fixture
+def tree(repo, tmp_path):
+    (tmp_path / "tree").mkdir()
+    for number in range(40):
+        (tmp_path / "tree" / str(number)).write_bytes(os.urandom(100000))
+    repo.backup(tmp_path / "tree")
+    return tmp_path / "tree"
+
+
+@pytest.fixture
+def place(tmp_path):
+    return "--scratch", tmp_path / "scratch"
+
+
+def test_join_ends_a_restores_hold_and_tells_its_remarks(repo, tree, place, tmp_path):
+    fill(tmp_path / "out", 3, "another file")
+    stop_early(repo, "restore", "latest", tmp_path / "out", place=place)
+    assert repo.json("hold") != []
+    assert repo("join", *place, *ONE, "--json", code=3).summary["kept"] == 3
+    assert repo.json("hold") == []
+
+
+def damage_a_pack(repo):
+    pack = max(repo.path.glob("packs/*/*"), key=lambda path: path.stat().st_size)
+    pack.chmod(0o600)
+    with pack.open("r+b") as file:
+        file.seek(500000)
+        file.write(bytes(4096))
+
+
+def test_join_notes_and_tells_the_damage_that_a_check_has_found(repo, tree, place, tmp_path):
+    damage_a_pack(repo)
+    repo("check", "--read-data", *place, *ONE, "--stop-at", "0s", code=4)
+    assert repo("join", *place, *ONE, "--json", code=1).summary["verdict"] == "damaged"
+    repo.backup(tree)
+    repo("restore", "latest", tmp_path / "out")
+
+
+def test_join_records_and_tells_a_drill_that_has_failed(repo, tree, place):
+    damage_a_pack(repo)
+    repo("verify", "latest", *place, *ONE, "--stop-at", "0s", code=4)
+    failures = repo("join", *place, *ONE, "--json", code=1).summary["failures"]
+    assert failures > 0
+    [metric] = [line for line in repo("metrics").stdout.splitlines() if "drill_failures{" in line]
+    assert metric.endswith(f" {failures}")
+
+
+def test_two_equal_restores_tell_the_same_remarks(repo, place, tmp_path):
+    fill(tmp_path / "tree", 6000)
+    repo.backup(tmp_path / "tree")
+    fill(tmp_path / "out", 6000, "another file")
+    restore = ("restore", "latest", tmp_path / "out", *place, *ONE, "--max-ops", 20)
+    first = repo.start(*restore)
+    first.wait_for("progress")
+    second = repo.start(*restore)
+    first.wait_for("progress", lambda line: line["jobs"] == 2)
+    second.process.send_signal(signal.SIGSTOP)
+    repo("limit", *place, "--max-ops", 0)
+    told = first.wait(code=3).summary["kept"]
+    second.process.send_signal(signal.SIGCONT)
+    assert second.wait(code=3).summary["kept"] == told == 6000
+    assert list(place[1].glob("segments/*/*")) == []
+
+
+def test_a_copy_that_is_given_up_holds_nothing(repo, tree, tmp_path):
+    repo("copy", "--to", tmp_path / "copy", *ONE, "--stop-at", "0s", code=4)
+    assert repo.json("hold") != []
+    repo("-r", tmp_path / "copy", "abort")
+    assert repo.json("hold") == []

@@ -1,0 +1,1 @@
+"""The simulated filesystem and its judge."""

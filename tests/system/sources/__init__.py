@@ -1,0 +1,1 @@
+"""Kinds of filesystem, their mounts and their views."""

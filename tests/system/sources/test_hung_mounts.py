@@ -1,0 +1,195 @@
+"""A mount whose server does not answer holds up only those who cannot do without it."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pytest
+
+from mounts import needs_root
+from programs import simfs, wait_until
+from runs.test_joiners import ONE, fill, machine, stop_early
+from sources.test_odd_sources import Quirky
+from trees import MIB, write
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def hanging(owned):
+    """A mount, whose hang() stops its server."""
+    mount = owned(Quirky)
+    mount.hang = lambda: mount.daemon.signal_all(signal.SIGSTOP)
+    yield mount
+    mount.daemon.kill()
+
+
+def test_a_machine_whose_source_hangs_loses_its_work_and_the_lead(repo, owned, hanging):
+    for directory in range(30):
+        fill(hanging.shown / str(directory), 10)
+    sound = owned(Quirky)
+    sound.stop()
+    sound.shown = hanging.shown
+    sound.mount()
+    three = ("--jobs", 3, *ONE[2:])
+    elsewhere = machine(f"mount --bind {hanging.path} {sound.path}")
+    backup = repo.start("backup", sound.path, *three, "--max-ops", 20, prefix=elsewhere)
+    backup.wait_for("progress", lambda line: line["busy_walkers"] == 3)
+    hanging.hang()
+    helper = repo.start("join", *ONE)
+    repo("limit", "--max-ops", 0)
+    helper.wait(seconds=120)
+    assert [(snapshot["verdict"], snapshot["files"]) for snapshot in repo.json("snapshots")] == [("complete", 300)]
+
+
+def configure(tmp_path, first):
+    fill(tmp_path / "home", 3)
+    sources = "".join(f'[[source]]\nname = "{name}"\npath = "{path}"\n'
+                      for name, path in (("projects", first), ("home", tmp_path / "home")))
+    (tmp_path / "sheaf.toml").write_text(sources)
+    return "--config", tmp_path / "sheaf.toml"
+
+
+def test_a_source_that_hangs_holds_up_no_other(repo, hanging, tmp_path):
+    configured = configure(tmp_path, hanging.path)
+    hanging.hang()
+    assert "has not answered" in repo("backup", *ONE, *configured, code=1, timeout=120).stderr
+    assert [snapshot["source"] for snapshot in repo.json("snapshots")] == ["home"]
+
+
+def test_a_source_that_hangs_is_restored_by_its_path_and_drilled(repo, hanging, tmp_path):
+    write(hanging.shown / "folder/file", b"saved")
+    (tmp_path / "link").symlink_to(hanging.path)
+    configured = configure(tmp_path, tmp_path / "link")
+    for name in ("home", "projects", "home"):
+        repo("backup", name, *ONE, *configured)
+    hanging.hang()
+    restore = repo.start("restore", f"latest:{tmp_path}/link/folder/file", tmp_path / "out")
+    drill = repo.start("verify", "latest", *ONE, *configured)
+    assert [line["verdict"] for line in drill.wait(seconds=90).lines("summary")] == ["passed", "passed"]
+    assert "has not answered" in restore.wait(seconds=90).stderr
+    assert (tmp_path / "out").read_bytes() == b"saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a drill waits for a dead data server")
+def test_a_dead_data_server_keeps_no_other_source_from_its_drill(repo, simfs_up, tmp_path):
+    dead = simfs_up("--mds", 1, "--oss", 1, "--files", 20, "--sizes", "tiny")
+    fill(tmp_path / "home", 3)
+    repo.backup(dead, "--name", "dead", *ONE)
+    repo.backup(tmp_path / "home", "--name", "home", *ONE)
+    simfs("down", dead.folder, "oss0")
+    drills = repo("verify", "latest", *ONE, "--stop-at", "5s", "--json", code=None).lines("summary")
+    assert "home" in [line.get("source") for line in drills if line["verdict"] == "passed"]
+
+
+def test_the_hung_view_of_an_open_run_holds_up_no_command(repo, hanging, tmp_path):
+    for directory in (hanging.shown, tmp_path / "tree"):
+        fill(directory / "a", 20)
+    backup = ("backup", tmp_path / "tree", "--make-view", f"echo {hanging.path}")
+    stop_early(repo, *backup)
+    hanging.hang()
+    assert "has not answered" in repo.start(*backup, *ONE).wait(code=1, seconds=90).stderr
+
+
+def test_a_run_whose_source_hangs_can_be_given_up(repo, hanging):
+    fill(hanging.shown / "a", 20)
+    stop_early(repo, "backup", hanging.path)
+    hanging.hang()
+    assert "has not answered" in repo.start("abort").wait(seconds=90).stderr
+
+
+def test_a_store_or_a_target_that_hangs_holds_no_command_past_its_time(repo, hanging, tmp_path):
+    fill(tmp_path / "tree", 1)
+    repo.backup(tmp_path / "tree", *ONE)
+    hanging.hang()
+    commands = [repo.start("restore", "latest", hanging.path / "out", "--stop-at", "1s"),
+                repo.start("backup", tmp_path / "tree", "-r", hanging.path / "repo", "--stop-at", "1s")]
+    for command in commands:
+        assert "does not answer" in command.wait(code=4, seconds=90).stderr
+
+
+def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp_path):
+    projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
+    configured = configure(tmp_path, projects)
+    simfs("down", projects.folder, "oss1")
+    night = repo.start("backup", *ONE, *configured, "--stop-at", "60s")
+    assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
+    assert night.lines("summary")[0]["snapshot"] is None
+
+
+def test_a_source_with_a_dead_server_gives_way_to_those_with_a_later_time(repo, simfs_up, tmp_path):
+    projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
+    option, file = configure(tmp_path, projects)
+    file.write_text(file.read_text().replace('name = "projects"', 'name = "projects"\nstop-at = "60s"'))
+    simfs("down", projects.folder, "oss1")
+    night = repo.start("backup", *ONE, option, file)
+    assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
+    assert "held up" in night.out.read_text() + night.err.read_text()
+
+
+def test_a_source_that_gives_way_still_ends_its_night_with_a_snapshot(repo, simfs_up, tmp_path):
+    projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
+    option, file = configure(tmp_path, projects)
+    write(tmp_path / "home/large", os.urandom(30 * MIB))
+    settings = file.read_text().replace('name = "projects"', 'name = "projects"\nstop-at = "30s"')
+    file.write_text(settings.replace('name = "home"', 'name = "home"\nmax-rate = "1"'))
+    simfs("down", projects.folder, "oss1")
+    night = repo.start("backup", *ONE, option, file)
+    night.wait_for("progress")
+    too_late = time.monotonic() + 30
+    wait_until(lambda: time.monotonic() > too_late, "the end of the first source's time")
+    wait_until(lambda: repo("limit", "backup-home", "--max-rate", 0, code=None).code == 0, "the second source's run")
+    summaries = night.wait(code=4).lines("summary")
+    assert {line["source"]: line["verdict"] for line in summaries if line["snapshot"]} == {
+        "projects": "incomplete", "home": "complete"}
+    assert len(summaries) <= 3, "it had a turn at the source after its time"
+    simfs("up", projects.folder)
+    summary = repo("backup", "projects", *ONE, option, file, "--stop-at", "1h", "--json").summary
+    assert (summary["verdict"], summary["files"]) == ("complete", 500)
+
+
+def test_another_repository_does_not_wait_for_the_configured_one(repo, hanging, tmp_path):
+    file = write(tmp_path / "sheaf.toml", f'repo = "{hanging.path}/repo"\nledger = "{tmp_path}/ledger"'.encode())
+    hanging.hang()
+    repo("status", "--config", file, timeout=35)
+
+
+def test_a_source_that_is_only_slow_after_a_warning_does_not_give_way(repo, tmp_path):
+    write(tmp_path / "projects/large", os.urandom(3 * MIB))
+    night = repo.start("backup", *ONE, *configure(tmp_path, tmp_path / "projects"), "--max-rate", 1, "--stop-at", "16s")
+    # By then its counts have stood still for longer than the others wait.
+    wait_until(lambda: not night.running() or any(line["seconds"] > 6 for line in night.lines("progress")), "6 s")
+    for walker in night.pids("walker"):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(walker, signal.SIGKILL)
+    result = night.wait(code=None)
+    # A machine that stalls for seconds is held up indeed.
+    times = [line["seconds"] for line in result.lines() if line["type"] in ("progress", "summary")]
+    if all(later - earlier < 2.5 for earlier, later in zip(times, times[1:])):
+        assert "held up" not in result.stdout + result.stderr
+        assert [line["source"] for line in result.lines("summary")].count("projects") == 1
+
+
+def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):
+    source = simfs_up("--mds", 2, "--oss", 1, "--files", 400000, "--sizes", "tiny")
+    backup = repo.start("backup", source, *ONE, "--max-ops", 1000)
+    backup.wait_for("progress", lambda line: line["phase"] == "walk")
+    helpers = [repo.start("join", *ONE) for _ in range(3)]
+
+    def owners():
+        return [shard["job"] for shard in repo("status", "--json").lines("shard")]
+    wait_until(lambda: len(set(owners()) - {"", None}) == 4, "work for all")
+    repo("limit", "--max-ops", 1)
+    for helper in helpers:
+        os.killpg(helper.process.pid, signal.SIGKILL)
+    wait_until(lambda: len(jobs := owners()) > 3 and all(jobs) and len(set(jobs)) == 1, "one job with all shards")
+
+
+@pytest.mark.parametrize("place", [".", "..", "snapshots"])
+def test_no_mount_covers_the_repository_that_it_reads(repo, tmp_path, place):
+    fill(tmp_path / "tree", 1)
+    repo.backup(tmp_path / "tree")
+    command = repo.start("mount", repo.path / place, prefix=machine("true"))
+    wait_until(lambda: not command.running() or command.lines("mounted"), "its answer")
+    assert not command.lines("mounted") and "mount elsewhere" in command.wait(code=2).stderr

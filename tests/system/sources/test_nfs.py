@@ -1,0 +1,121 @@
+"""Linux's own NFS as source, target and repository. `./dev guest` runs these where tests/guest/init.sh has set it up.
+
+What is done below /srv is done on the server, as by another client: no cache of the mounts learns of it.
+"""
+
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from programs import BIN, Sheaf, run
+from trees import assert_identical, make_plain_tree, make_rich_tree, write
+
+pytestmark = pytest.mark.skipif(not os.environ.get("SHEAF_GUEST"), reason="runs in ./dev guest")
+SERVER = Path("/srv")
+SEEDS = Path(__file__).parents[2] / "mounts" / "seeds.py"
+FEW = ("--jobs", 1, "--walkers", 2)
+
+
+@pytest.fixture
+def server():
+    folder = Path(tempfile.mkdtemp(dir=SERVER))
+    folder.chmod(0o755)
+    yield folder
+    run("rm", "-rf", folder)
+
+
+@pytest.fixture(params=["nfs3", "nfs4"])
+def client(request, server):
+    return Path("/", request.param, server.name)
+
+
+def test_source(repo, server, client, tmp_path):
+    make_plain_tree(server / "tree")
+    assert repo.backup(client / "tree", *FEW)["verdict"] == "complete"
+    repo("restore", "latest", tmp_path / "copy", *FEW)
+    assert_identical(server / "tree", tmp_path / "copy")
+
+
+def test_source_with_attributes_goes_back_to_its_like(repo, server, client):
+    make_rich_tree(server / "tree")
+    assert repo.backup(client / "tree", *FEW)["verdict"] == "complete"
+    repo("restore", "latest", client / "copy", *FEW)
+    assert_identical(client / "tree", client / "copy")
+
+
+def test_target(repo, server, client, tmp_path):
+    make_plain_tree(tmp_path / "tree")
+    repo.backup(tmp_path / "tree", *FEW)
+    repo("restore", "latest", client / "copy", *FEW)
+    assert_identical(tmp_path / "tree", server / "copy")
+
+
+def test_changes_behind_the_clients_caches(repo, server, client, tmp_path):
+    tree = server / "tree"
+    for name in ("a/rewritten", "a/saved", "a/deleted", "b/moved/file"):
+        write(tree / name, b"old " + name.encode())
+    time.sleep(6)  # so that its times are trusted
+    repo.backup(client / "tree", *FEW)
+    run("grep", "-r", "old", client / "tree")
+    assert not (client / "tree/a/new").exists()
+    (tree / "a/rewritten").write_bytes(b"new a/rewritten")
+    write(tree / "a/temporary", b"new a/saved").rename(tree / "a/saved")
+    write(tree / "a/new")
+    (tree / "a/deleted").unlink()
+    (tree / "b/moved").rename(tree / "a/moved")
+    assert repo.backup(client / "tree", *FEW)["verdict"] == "complete"
+    repo("restore", "latest", tmp_path / "copy", *FEW)
+    assert_identical(tree, tmp_path / "copy")
+
+
+def test_a_squashed_root_deletes_nothing(repo, server, tmp_path):
+    write(server / "tree/public", b"anyone's")
+    write(server / "tree/private/file", b"root's").parent.chmod(0o700)
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    for export, code in (("/nfs3", 0), ("/nfs3-squashed", 3)):
+        run("mount", "--bind", Path(export, server.name), mount)
+        try:
+            repo.backup(mount / "tree", *FEW, "--accept-new-filesystem", code=code)
+        finally:
+            run("umount", mount)
+    assert "private" in {line["path"] for line in repo("skipped", "latest", "--json").lines("skipped")}
+    assert repo("dump", "latest", "public").out == b"anyone's"
+
+
+def test_repository(owned, client, tmp_path):
+    repo, tree = owned(Sheaf, client / "repository"), tmp_path / "tree"
+    repo("init")
+    make_plain_tree(tree)
+    for night in range(2):
+        write(tree / "d0/e0/f0", bytes([night]) * 5000)
+        repo.backup(tree, "--jobs", 2, "--walkers", 1)
+    repo("forget", "--keep-last", 1)
+    repo("prune", *FEW)
+    repo("check", "--read-data", *FEW)
+    repo("restore", "latest", tmp_path / "copy", *FEW)
+    assert_identical(tree, tmp_path / "copy")
+
+
+@pytest.mark.parametrize("users", ["beside", "on the server"])
+def test_seeded_churn(server, client, users):
+    where = ["--users-at", server] if users == "on the server" else []
+    run(sys.executable, SEEDS, "--seeds", 3, "--processes", 1, "--filesystem", client, *where, "--patience", 900,
+        env={"SHEAF_BIN": str(BIN)}, timeout=2900)
+
+
+def test_attributes_that_change_behind_the_clients_caches(repo, server, tmp_path):
+    tree, client = server / "tree", Path("/nfs4", server.name, "tree")
+    os.link(write(tree / "a/linked", b"linked"), tree / "again")
+    write(tree / "a/single", b"single")
+    time.sleep(6)
+    for night in range(3):
+        assert repo.backup(client, *FEW)["verdict"] == "complete"
+        repo("restore", "latest", tmp_path / f"copy{night}", *FEW)
+        assert_identical(tree, tmp_path / f"copy{night}")
+        for name in ("a", "a/linked", "a/single"):
+            os.setxattr(tree / name, "user.night", b"%d" % night)

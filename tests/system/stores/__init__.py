@@ -1,0 +1,1 @@
+"""Directories, S3 and etcd, well and unwell."""

@@ -1,0 +1,1 @@
+"""check, forget, prune, copy and verify."""
