@@ -84,12 +84,10 @@ TEST(MovedInACutNight, WhatIsWrittenAtANewPlaceIsClosedAtTheOld) {
   EXPECT_GT(kept, 0);
 }
 
-// A known issue, so this is expected to fail.
 TEST(MovedInACutNight, AlsoIfNoTimeIsLeftToLookUpTheOldNames) {
   int kept = 0;
-  int open = 0;
-  for (uint64_t calls = 0; calls < 60; ++calls) open += countOpenings(calls, true, kept);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open, 0), "open");
+  for (uint64_t calls = 0; calls < 60; ++calls) EXPECT_EQ(countOpenings(calls, true, kept), 0) << calls;
+  EXPECT_GT(kept, 0);
 }
 
 // A note on the directory follows it to its new place.

@@ -1,7 +1,5 @@
 // Lists of changes at a site whose nights are shorter than a rescan.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/lister.h"
 #include "backup/night.h"
 
@@ -96,7 +94,6 @@ TEST(ShortListNights, AListWaitsForANewerViewAlsoInALongRescan) {
   });
 }
 
-// A known issue.
 TEST(ShortListNights, AListWaitsForAViewThatIsNewerThanItsEnd) {
   onSite(1, kOneCallAtATime, [](MemorySite& site, MemoryFilesystem& filesystem) {
     mountViews(site);
@@ -108,8 +105,7 @@ TEST(ShortListNights, AListWaitsForAViewThatIsNewerThanItsEnd) {
     shortNight(site, "");
     filesystem.make({kRoot, "born"}, FileType::kRegular);
     made = wallClock();
-    const bool saved = storedTree(site, shortNight(site, "")).contains("./born");
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
+    EXPECT_TRUE(storedTree(site, shortNight(site, "")).contains("./born"));
   });
 }
 
