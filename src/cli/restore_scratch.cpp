@@ -33,12 +33,12 @@ EarlierRun findEarlierRun(Session& session, const RunnerOptions& options, const 
   const std::optional<Run> run = findRun(runner.workspace(), name);
   EarlierRun earlier{run && run->live(), run && run->state == Run::kAborted};
   for (const Run& other : listRuns(runner.workspace())) {
-    if (other.kind != kRestoreKind || other.name == name || !other.live() || other.revision != kRunRevision) continue;
+    if (other.kind != kRestoreKind || other.name == name || !other.live() || !other.legible()) continue;
     tolerate(Fault::kNotFound, [&] {
       earlier.others.push_back(decode<RestoreParameters>(loadParameters(runner.workspace(), other)).target.location);
     });
   }
-  if (earlier.open && run->revision == kRunRevision) {
+  if (earlier.open && run->legible()) {
     // Opening it tells what is wrong with one that has lost them.
     tolerate(Fault::kNotFound, [&] {
       earlier.parameters = decode<RestoreParameters>(withParameters(runner.workspace(), *run).parameters);

@@ -11,6 +11,17 @@ namespace {
 // Every stage writes the run's record again, and etcd takes no value much over a megabyte.
 constexpr size_t kMaxParameterBytesInLedger = 16 * kKiB;
 
+// Raise a kind's revision whenever its runs' records change their encoding or their meaning: parameters, stages, tasks
+// or working tables. Raise them all if the engine's own do: checkpoints or frames.
+uint32_t revisionOf(std::string_view kind) {
+  constexpr uint32_t kOfOtherKinds = 4;
+  constexpr std::pair<std::string_view, uint32_t> kRevisions[] = {{"restore", 5}};
+  for (const auto& [name, revision] : kRevisions) {
+    if (name == kind) return revision;
+  }
+  return kOfOtherKinds;
+}
+
 const std::string kRunNames = "run-names";
 using RunNames = std::set<std::string>;
 
@@ -53,6 +64,8 @@ bool swapWithLongParameters(Workspace& workspace, Run run, Ledger::Version versi
 }
 
 }  // namespace
+
+bool Run::legible() const { return revision == revisionOf(kind); }
 
 std::optional<Run> findRun(Workspace& workspace, const std::string& name) {
   auto [run, version] = readRecord<Run>(workspace, runKey(name));
@@ -99,7 +112,7 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
           .started = wallClock(),
           .stage_object = plain ? "" : randomName(),
           .stamp = start.stamp,
-          .revision = kRunRevision,
+          .revision = revisionOf(kind),
           .release = SHEAF_VERSION};
   noteRunName(workspace, name);
   const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
@@ -117,7 +130,7 @@ Bytes loadParameters(Workspace& workspace, const Run& run) {
 }
 
 Run withParameters(Workspace& workspace, Run run) {
-  if (run.revision != kRunRevision) {
+  if (!run.legible()) {
     fail(Fault::kFailed,
          "Sheaf {} began the open run {}, and this build of Sheaf {} keeps its runs in another form. Finish the run "
          "with that release{}, or give it up with `sheaf abort {}`, which discards its work",
@@ -144,7 +157,7 @@ bool abortRun(Workspace& workspace, const std::string& name, const std::string& 
   while (true) {
     auto [run, version] = readRecord<Run>(workspace, runKey(name));
     // This release could not finish another's run that has done all of its work.
-    const bool abortable = run.revision == kRunRevision ? run.state == Run::kOpen : run.live();
+    const bool abortable = run.legible() ? run.state == Run::kOpen : run.live();
     if (version == Ledger::kAbsent || !abortable || (!id.empty() && run.id != id)) return false;
     run.state = Run::kAborted;
     if (!prepareSwap(workspace, runKey(name), version, run)()) continue;

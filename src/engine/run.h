@@ -18,10 +18,6 @@ struct Workspace {
   bool is_scratch = false;  // it may be lost at any time, in whole or in part
 };
 
-// Raise it whenever a run's own records change their encoding or their meaning: parameters, stages, checkpoints,
-// tasks, working tables or frames. Only a release of the same revision works on a run.
-constexpr uint32_t kRunRevision = 4;
-
 // Its fields are fixed, so that every release can list, name and give up the runs of every other.
 struct Run {
   enum State : uint8_t {
@@ -36,15 +32,18 @@ struct Run {
   Bytes parameters;  // in the ledger only if they are short: see withParameters()
   Time started;
   State state = kOpen;
-  std::string stage_object;  // while it is open or decided; empty for the default start stage
-  uint64_t stamp = 0;        // of that stage
-  Bytes result;              // the last stage's state
-  Counters counters;         // of the stages that have ended
-  uint32_t revision = 0;
+  std::string stage_object;                // while it is open or decided; empty for the default start stage
+  uint64_t stamp = 0;                      // of that stage
+  Bytes result;                            // the last stage's state
+  Counters counters;                       // of the stages that have ended
+  uint32_t revision = 0;                   // of the form in which a run of its kind keeps its records
   std::string release = "0.2.0 or older";  // that opened it; those did not record it
   std::string parameters_object;           // the key of long parameters in the store
 
   bool live() const { return state == kOpen || state == kDecided; }
+  // Whether this release keeps runs of that kind in the same form. If not, it can read none of the run's parameters,
+  // stages and result, and can only name the run or give it up. The revisions are listed in run.cpp.
+  bool legible() const;
 };
 
 // The latest run of that name, and of every name.

@@ -37,7 +37,7 @@ bool isRunningOrStarting(Workspace& workspace, const Run& run) {
 }
 
 RunSurvey surveyRun(Workspace& workspace, const Run& run) {
-  if (run.revision != kRunRevision) return {.phase = "unknown", .counters = run.counters};
+  if (!run.legible()) return {.phase = "unknown", .counters = run.counters};
   // A stage's keys are removed when it ends, so a survey counts only if the stage has outlasted it.
   for (Run seen = run; true;) {
     std::optional<RunSurvey> survey;

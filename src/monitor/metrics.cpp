@@ -133,7 +133,7 @@ std::vector<Run> describeRuns(Gauges& gauges, Workspace workspace) {
     const Labels labels{{"run", run.name}};
     gauges.set("run_open", "1 while the run is incomplete", labels, run.live());
     if (!run.live()) continue;
-    if (run.kind == kBackupKind && run.revision == kRunRevision) backups.push_back(run);
+    if (run.kind == kBackupKind && run.legible()) backups.push_back(run);
     const RunSurvey survey = surveyRun(workspace, run);
     gauges.set("run_phase", "1 for the open run's phase", {labels.front(), {"phase", survey.phase}}, 1);
     gauges.set("run_start_timestamp_seconds", "When the open run began", labels, run.started.seconds);

@@ -34,7 +34,7 @@ bool hasItsSource(Runner& runner, const Run& run) {
 
 std::optional<Run> openRunOf(Workspace& workspace, const std::string& source) {
   std::optional<Run> run = findRun(workspace, backupRunName(source));
-  if (!run || !run->live() || run->revision != kRunRevision) return std::nullopt;
+  if (!run || !run->live() || !run->legible()) return std::nullopt;
   return tolerate(Fault::kNotFound, [&] { run = withParameters(workspace, *run); }) ? run : std::nullopt;
 }
 
@@ -76,7 +76,7 @@ bool hasLostItsGround(Runner& runner, const Run& run) {
 }  // namespace
 
 bool isEnding(Workspace& workspace, const Run& run) {
-  if (run.kind != kBackupKind || run.revision != kRunRevision) return false;
+  if (run.kind != kBackupKind || !run.legible()) return false;
   return isSealing(workspace, run) || isClosing(workspace, run);
 }
 
@@ -137,7 +137,7 @@ RunReport finishWithoutSource(Runner& runner, const Run& run) {
 
 RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run) {
   if (run.kind != kBackupKind) fail(Fault::kUsage, "--keep is for backups, and {} is none", run.name);
-  if (run.revision != kRunRevision) {
+  if (!run.legible()) {
     fail(Fault::kFailed,
          "Sheaf {} began {}, and only its own `abort --keep` can publish that. Without --keep its work is discarded",
          run.release, run.name);

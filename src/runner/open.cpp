@@ -16,7 +16,7 @@ bool hasMovedOn(Workspace& workspace, const Run& run) {
 
 // A decided run of the repository publishes what it can. A store that has just restarted may deny what it has.
 std::optional<std::string> lastingLoss(Workspace& workspace, const Run& run) {
-  if (run.revision != kRunRevision || (run.state == Run::kDecided && !workspace.is_scratch)) return std::nullopt;
+  if (!run.legible() || (run.state == Run::kDecided && !workspace.is_scratch)) return std::nullopt;
   std::optional<std::string> loss;
   const auto look = [&] { return !(loss = findLoss(workspace, run)) || hasMovedOn(workspace, run); };
   if (!look()) awaitListed(workspace.store, "a part of the open run", look);

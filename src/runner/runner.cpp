@@ -265,8 +265,8 @@ OpenedRun Runner::open(const RunRequest& request) {
 }
 
 bool Runner::abandon(const Run& run) {
-  if (!(run.state == Run::kDecided && run.revision == kRunRevision ? disownRun(workspace(), run)
-                                                                   : abortRun(workspace(), run.name, run.id)))
+  if (!(run.state == Run::kDecided && run.legible() ? disownRun(workspace(), run)
+                                                    : abortRun(workspace(), run.name, run.id)))
     return false;
   state_->scratch.discard(run.id);
   return true;

@@ -36,7 +36,7 @@ std::optional<Run> upgrade(Repository& repository, const Config& config) {
   repository.heads();
   Workspace workspace = workspaceOf(repository);
   for (const Run& run : listRuns(workspace)) {
-    if (run.live() && run.revision != kRunRevision) return run;
+    if (run.live() && !run.legible()) return run;
   }
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
   writeConfig(repository.store(), upgraded(config));

@@ -177,6 +177,12 @@ TEST_F(OpenOrResume, RefusesTheRunOfAnotherRevisionByName) {
   });
 }
 
+TEST(RunRevision, RisesForOneKindAlone) {
+  const auto leftByRelease040 = [](const char* kind) { return sheaf::Run{.kind = kind, .revision = 4}; };
+  EXPECT_TRUE(leftByRelease040("backup").legible());
+  EXPECT_FALSE(leftByRelease040("restore").legible());
+}
+
 TEST_F(OpenOrResume, KeepsLongParametersOutOfTheLedger) {
   run([&] {
     const Bytes parameters = randomBytes(4 * kMiB);

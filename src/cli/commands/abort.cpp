@@ -36,7 +36,7 @@ void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
   if (run.kind != kRestoreKind && run.kind != kCopyKind) return;
   try {
     if (run.kind == kRestoreKind) {
-      const bool has_holder = run.revision == kRunRevision;
+      const bool has_holder = run.legible();
       return releaseForRun(session.repository(),
                            has_holder ? decode<RestoreParameters>(loadParameters(workspace, run)).holder : run.name);
     }
@@ -49,7 +49,7 @@ void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
 }
 
 void giveUpReceipts(Repository& repository, Workspace& workspace, const Run& run) {
-  if (run.kind != kRestoreKind || run.revision != kRunRevision) return;
+  if (run.kind != kRestoreKind || !run.legible()) return;
   try {
     giveUpSeries(repository, decode<RestoreParameters>(loadParameters(workspace, run)));
   } catch (const Error& error) {
@@ -59,7 +59,7 @@ void giveUpReceipts(Repository& repository, Workspace& workspace, const Run& run
 
 // A run that has done all of its work is given up only if it cannot be finished.
 std::optional<Exit> finishDecided(Session& session, Runner& runner, const Run& run) {
-  if (run.state != Run::kDecided || run.revision != kRunRevision) return std::nullopt;
+  if (run.state != Run::kDecided || !run.legible()) return std::nullopt;
   const RunReport report = finishWithoutSource(runner, run);
   if (report.exit == Exit::kIncomplete) fail(Fault::kFailed, "the run is still open: {}", report.failure);
   if (report.exit != Exit::kComplete) return std::nullopt;
@@ -74,7 +74,7 @@ std::optional<Exit> finishDecided(Session& session, Runner& runner, const Run& r
 Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
   const Run run = choice.require(runner.workspace());
   std::optional<BackupParameters> backup;
-  if (run.kind == kBackupKind && run.revision == kRunRevision) {
+  if (run.kind == kBackupKind && run.legible()) {
     const auto load = [&] { backup = decode<BackupParameters>(loadParameters(runner.workspace(), run)); };
     tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
   }

@@ -57,7 +57,7 @@ void forEachTurn(const Status& status, const std::function<void(ByteView path, c
 Status statusOf(Workspace& workspace, const Run& run) {
   Status status{.run = run, .running = isRunning(workspace, run), .subject = run.kind};
   status.survey = surveyRun(workspace, run);
-  if (run.revision != kRunRevision) return status;
+  if (!run.legible()) return status;
   status.outlook = readOutlook(workspace, run);
   if (!status.running) status.outlook.seconds_left.reset();
   tolerate(Fault::kDamaged, [&] { status.limits = readLimits(workspace, run.name); });
@@ -121,7 +121,7 @@ void printAsText(const Status& status) {
   const auto& [run, survey] = std::tie(status.run, status.survey);
   fmt::print("{}: the {} is {}. It began at {}.\n", run.name, status.subject,
              status.running ? "running, and still incomplete" : "stopped and incomplete", formatLocalTime(run.started));
-  if (run.revision != kRunRevision) {
+  if (!run.legible()) {
     return fmt::print("  Sheaf {} began it, and only that can finish it{}. `sheaf abort {}` gives it up.\n",
                       run.release, run.kind == kBackupKind ? ", or publish its work with `sheaf abort --keep`" : "",
                       run.name);
@@ -143,7 +143,7 @@ std::vector<SnapshotInfo> incompleteHeads(Session& session, Workspace& workspace
   std::vector<SnapshotInfo> heads;
   for (const Run& run : listRuns(workspace)) {
     if (run.kind != kBackupKind || !choice.names(run)) continue;
-    const bool legible = run.revision == kRunRevision;
+    const bool legible = run.legible();
     std::optional<SnapshotInfo> head;
     if (legible && run.state == Run::kClosed) head = decode<BackupState>(run.result).result;
     if (!legible || run.state == Run::kAborted)
