@@ -37,6 +37,7 @@ class FaultyProxy(ThreadingHTTPServer):
         self.before_write: Callable[[str], None] = lambda path: None
         # May change the status and the headers of the server's answers.
         self.rewrite: Callable[[int, Headers], tuple[int, Headers]] = lambda status, headers: (status, headers)
+        self.rewrite_body: Callable[[bytes], bytes] = lambda body: body
         # The method, the path and the headers of each request.
         self.requests: list[tuple[str, str, Headers]] = []
         self.numbers = itertools.count()
@@ -76,7 +77,7 @@ class Handler(BaseHTTPRequestHandler):
             upstream = http.client.HTTPConnection(self.server.upstream)
             upstream.request(self.command, self.path, body, dict(self.headers))
             response = upstream.getresponse()
-            status, answer = response.status, response.read()
+            status, answer = response.status, self.server.rewrite_body(response.read())
             status, headers = self.server.rewrite(status, {
                 name.lower(): value for name, value in response.getheaders()
                 if name.lower().startswith(("etag", "content-range", "x-amz-"))})

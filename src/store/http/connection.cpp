@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/host_names.h"
+#include "store/http/proxy.h"
 
 namespace sheaf {
 namespace {
@@ -16,6 +17,8 @@ constexpr long kContinueWaitMs = 100;
 constexpr curl_off_t kMaxReservedBytes = 256 * kMiB;
 // No object is larger.
 constexpr size_t kMaxResponseBytes = 5 * kGiB;
+// CURLMOPT_QUICK_EXIT, which the portable programs' libcurl needs. Debian 12's has no such option, and refuses it.
+constexpr auto kMultiQuickExit = static_cast<CURLMoption>(CURLOPTTYPE_LONG + 21);
 
 // The place that libcurl was built with may be another distribution's.
 std::string systemCertificates() {
@@ -44,15 +47,6 @@ bool isLasting(CURLcode code) {
 
 }  // namespace
 
-std::pair<std::string, std::string> hostAndPort(const std::string& endpoint) {
-  const std::string rest = endpoint.substr(endpoint.find("://") + 3);
-  const bool bracketed = rest.starts_with('[');
-  const size_t colon = rest.find(':', bracketed ? rest.find(']') : 0);
-  const std::string host = bracketed ? rest.substr(1, rest.find(']') - 1) : rest.substr(0, colon);
-  if (colon != std::string::npos) return {host, rest.substr(colon + 1)};
-  return {host, endpoint.starts_with("https") ? "443" : "80"};
-}
-
 template <typename T>
 void HttpConnection::set(CURLoption option, T value) {
   const CURLcode code = curl_easy_setopt(easy_.get(), option, value);
@@ -60,13 +54,14 @@ void HttpConnection::set(CURLoption option, T value) {
 }
 
 HttpConnection::HttpConnection(const ConnectionOptions& options)
-    : easy_(curl_easy_init(), curl_easy_cleanup), multi_(curl_multi_init(), curl_multi_cleanup) {
+    : direct_(options.direct),
+      easy_(curl_easy_init(), curl_easy_cleanup),
+      multi_(curl_multi_init(), curl_multi_cleanup) {
   if (!easy_ || !multi_) fail(Fault::kFailed, "libcurl cannot start");
   set(CURLOPT_NOSIGNAL, 1L);
   // Otherwise giving up a request waits for the name server, on the thread of all fibers.
   set(CURLOPT_QUICK_EXIT, 1L);
-  // CURLMOPT_QUICK_EXIT, which newer releases need for the same. Older ones refuse it.
-  reinterpret_cast<CURLMcode (*)(CURLM*, int, ...)>(&curl_multi_setopt)(multi_.get(), 21, 1L);
+  curl_multi_setopt(multi_.get(), kMultiQuickExit, 1L);
   set(CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   set(CURLOPT_USERAGENT, "sheaf/" SHEAF_VERSION);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
@@ -82,7 +77,7 @@ HttpConnection::HttpConnection(const ConnectionOptions& options)
   setIfGiven(CURLOPT_SSLCERT, options.certificate_file);
   setIfGiven(CURLOPT_SSLKEY, options.key_file);
   setIfGiven(CURLOPT_AWS_SIGV4, options.aws_scope);
-  if (options.direct) set(CURLOPT_PROXY, "");
+  set(CURLOPT_NOPROXY, "");
 }
 
 HttpConnection::~HttpConnection() { curl_multi_remove_handle(multi_.get(), easy_.get()); }
@@ -102,7 +97,9 @@ void HttpConnection::start(const std::string& endpoint, const HttpRequest& reque
     set(CURLOPT_PASSWORD, request.keys.secret.c_str());
   }
   set(CURLOPT_HTTPHEADER, headers_.get());
-  useKnownAddresses(endpoint);
+  proxy_ = direct_ ? "" : proxyFor(endpoint);
+  set(CURLOPT_PROXY, proxy_.c_str());
+  if (proxy_.empty()) useKnownAddresses(endpoint);
   set(CURLOPT_URL, (endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
   set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
@@ -170,11 +167,14 @@ void HttpConnection::finish(CURLcode code) {
     long status = 0;
     curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &status);
     const bool cut = code == CURLE_PARTIAL_FILE && (status == 200 || status == 206);
-    response_ = {.failure = printable(error_[0] != '\0' ? error_.data() : curl_easy_strerror(code)),
+    // libcurl quotes a proxy's address that it cannot parse, password and all.
+    const bool has_words = error_[0] != '\0' && !std::string_view(error_.data()).starts_with("Unsupported proxy");
+    response_ = {.failure = printable(has_words ? error_.data() : curl_easy_strerror(code)),
                  .lasting = isLasting(code),
                  .unsent = code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST,
                  .cut_after = cut ? std::optional(response_.body.size()) : std::nullopt};
   }
+  response_.route = throughProxy(proxy_);
   curl_multi_remove_handle(multi_.get(), easy_.get());
 }
 

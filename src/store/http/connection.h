@@ -10,9 +10,6 @@
 
 namespace sheaf {
 
-// Of one of parseEndpoints().
-std::pair<std::string, std::string> hostAndPort(const std::string& endpoint);
-
 // One request at a time through libcurl, over a connection that is kept open. The request advances
 // only inside pump(), which any thread may call. Destroying it abandons the request.
 class HttpConnection {
@@ -41,6 +38,8 @@ class HttpConnection {
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> known_addresses_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error_{};
   HttpResponse response_;
+  bool direct_;
+  std::string proxy_;  // of the present request
   std::unique_ptr<CURL, void (*)(CURL*)> easy_;
   std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi_;
 };

@@ -51,6 +51,19 @@ bool isLoopback(std::string_view url) {
          url.starts_with("[::1]");
 }
 
+std::pair<std::string, std::string> splitPort(const std::string& address) {
+  const bool bracketed = address.starts_with('[');
+  const size_t colon = address.find(':', bracketed ? address.find(']') : 0);
+  return {bracketed ? address.substr(1, address.find(']') - 1) : address.substr(0, colon),
+          colon == std::string::npos ? "" : address.substr(colon + 1)};
+}
+
+std::pair<std::string, std::string> hostAndPort(const std::string& endpoint) {
+  auto [host, port] = splitPort(endpoint.substr(endpoint.find("://") + 3));
+  if (port.empty()) port = endpoint.starts_with("https") ? "443" : "80";
+  return {host, port};
+}
+
 std::string escapeUrlPart(std::string_view text) {
   if (text.empty()) return "";
   char* escaped = curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size()));

@@ -7,6 +7,7 @@
 
 #include "base/host_names.h"
 #include "base/retry.h"
+#include "store/http/proxy.h"
 #include "store/write_blocked.h"
 
 namespace sheaf {
@@ -39,8 +40,6 @@ constexpr Duration kForeignRemembered = 10min;
 
 constexpr Duration kLongestLookUp = 30s;
 constexpr Duration kLookUpsOfOthers = 500ms;  // once one endpoint's name is known
-// A proxy looks the names up itself.
-constexpr std::array kProxyVariables{"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"};
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kPatienceWhileOthersAreServed = 60s;
@@ -52,19 +51,21 @@ constexpr Duration kMaxBackoff = 1s;
 
 HttpService::HttpService(Options options)
     : options_(std::move(options)), turn_(randomNumber()), usual_delay_(kDelayHalfLife) {
-  for (const std::string& url : options_.endpoints) endpoints_.push_back({.url = url});
+  for (const std::string& url : options_.endpoints) {
+    endpoints_.push_back({.url = url, .route = options_.connection.direct ? "" : throughProxy(proxyFor(url))});
+  }
 }
 
 // A name server that is down makes each look-up take seconds, which must not count against the endpoints.
 void HttpService::awaitNames() {
-  const auto isSet = [](const char* variable) { return !environmentVariable(variable).empty(); };
-  if (names_awaited_ || (!options_.connection.direct && std::ranges::any_of(kProxyVariables, isSet))) return;
+  if (names_awaited_) return;
   for (Instant limit = now() + kLongestLookUp; now() < limit; sleepFor(1ms)) {
     bool pending = false;
     for (const Endpoint& endpoint : endpoints_) {
-      const HostAddresses addresses = addressesOf(hostAndPort(endpoint.url).first);
+      const bool by_proxy = !endpoint.route.empty();  // which looks the name up itself
+      const HostAddresses addresses = by_proxy ? HostAddresses() : addressesOf(hostAndPort(endpoint.url).first);
       pending |= addresses.pending;
-      if (!addresses.numeric.empty()) limit = std::min(limit, now() + kLookUpsOfOthers);
+      if (by_proxy || !addresses.numeric.empty()) limit = std::min(limit, now() + kLookUpsOfOthers);
     }
     if (!pending) break;
   }
@@ -95,8 +96,8 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
     }
     if (response.lasting || now() - std::max(began, served_) > kPatience ||
         now() - began > kPatienceWhileOthersAreServed) {
-      fail(response.lasting ? Fault::kFailed : Fault::kUnavailable, "cannot use {} at {}: {}", options_.name,
-           endpoint.url, endpoint.failure);
+      fail(response.lasting ? Fault::kFailed : Fault::kUnavailable, "cannot use {} at {}{}: {}", options_.name,
+           endpoint.url, endpoint.route, endpoint.failure);
     }
     sleepFor(backoff / 2 + Duration(randomNumber() % backoff.count()));
     backoff = std::min(2 * backoff, kMaxBackoff);

@@ -64,6 +64,7 @@ class HttpService {
  private:
   struct Endpoint {
     std::string url;
+    std::string route;  // throughProxy()
     std::vector<std::unique_ptr<HttpConnection>> idle;
     size_t busy = 0;
     bool down = false;

@@ -17,13 +17,17 @@ bool usesVirtualHosts(const std::string& endpoint, const std::string& bucket, co
     return std::ranges::all_of(bucket,
                                [&](char c) { return std::islower(c) || std::isdigit(c) || more.find(c) != more.npos; });
   };
-  const std::string style = profile.setting({"SHEAF_S3_ADDRESSING"}, "addressing_style");
+  std::string style = profile.setting({"SHEAF_S3_ADDRESSING"}, "s3.addressing_style");
+  if (style.empty()) style = profile["addressing_style"];
   if (style == "path") return false;
   if (style.empty() || style == "auto") {
     // No certificate covers a bucket's name with dots.
     return (endpoint.ends_with(".amazonaws.com") || endpoint.ends_with(".aliyuncs.com")) && isLabel("-");
   }
-  if (style != "virtual") fail(Fault::kUsage, "SHEAF_S3_ADDRESSING is {:?}: give auto, path or virtual", style);
+  if (style != "virtual") {
+    fail(Fault::kUsage,
+         "SHEAF_S3_ADDRESSING, or the AWS profile's addressing_style, is {:?}: give auto, path or virtual", style);
+  }
   if (!isLabel("-.")) fail(Fault::kUsage, "the bucket {:?} cannot be part of a host's name", bucket);
   return true;
 }

@@ -143,42 +143,64 @@ std::function<AwsKeys()> chooseSource() {
        "role is used only if AWS_EC2_METADATA_SERVICE_ENDPOINT is set");
 }
 
+std::string pathOfAwsFile(const char* variable, const char* usual) {
+  std::string path = environmentVariable(variable);
+  if (path.empty()) path = usual;
+  for (const std::string_view home : {"~/", "$HOME/", "${HOME}/"}) {
+    if (path.starts_with(home)) return environmentVariable("HOME") + '/' + path.substr(home.size());
+  }
+  return path;
+}
+
+// In `config` a profile's heading is [default] or [profile NAME], and NAME may be in quotes. Empty for any other.
+std::string profileOfConfigHeading(const std::string& heading) {
+  constexpr std::string_view kWord = "profile";
+  if (heading == "default") return heading;
+  if (!heading.starts_with(kWord) || heading.find_first_of(" \t") != kWord.size()) return "";
+  return boost::trim_copy_if(heading.substr(kWord.size()), boost::is_any_of(" \t\"'"));
+}
+
 }  // namespace
 
-AwsProfile::AwsProfile() : name_(environmentVariable("AWS_PROFILE")) {
+AwsProfile::AwsProfile() {
+  name_ = setting({"AWS_PROFILE", "AWS_DEFAULT_PROFILE"}, "");
   const bool named = !name_.empty();
   if (!named) name_ = "default";
-  const bool configured = read("AWS_CONFIG_FILE", "config", name_ == "default" ? name_ : "profile " + name_);
-  const bool has_credentials = read("AWS_SHARED_CREDENTIALS_FILE", "credentials", name_);
+  const bool configured = read(pathOfAwsFile("AWS_CONFIG_FILE", "~/.aws/config"), profileOfConfigHeading);
+  const bool has_credentials =
+      read(pathOfAwsFile("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"), std::identity());
   if (named && !configured && !has_credentials && environmentVariable("AWS_ACCESS_KEY_ID").empty()) {
     fail(Fault::kUsage, "AWS_PROFILE is {}, but neither ~/.aws/config nor ~/.aws/credentials has that profile", name_);
   }
 }
 
-bool AwsProfile::read(const char* variable, const char* file, const std::string& section) {
-  std::string path = environmentVariable(variable);
-  if (path.empty()) path = fmt::format("{}/.aws/{}", environmentVariable("HOME"), file);
+bool AwsProfile::read(const std::string& path, const std::function<std::string(const std::string&)>& profile_of) {
   std::istringstream text(readText(path).value_or(""));
   // Not plain INI: lines that are indented further than a key are parts of it, such as the settings of one service.
   bool found = false;
   bool inside = false;
   size_t key_indent = std::string::npos;
+  std::string outer_key;
   size_t number = 0;
   for (std::string line; std::getline(text, line);) {
     ++number;
     const size_t indent = line.find_first_not_of(" \t\r");
-    if (indent == std::string::npos || line[indent] == '#' || line[indent] == ';' || indent > key_indent) continue;
-    if (line[indent] == '[') {
-      inside = boost::trim_copy(line.substr(indent + 1, line.find(']') - indent - 1)) == section;
+    if (indent == std::string::npos || line[indent] == '#' || line[indent] == ';') continue;
+    const bool nested = indent > key_indent;
+    if (line[indent] == '[' && !nested) {
+      inside = profile_of(boost::trim_copy(line.substr(indent + 1, line.find(']') - indent - 1))) == name_;
       found |= inside;
       key_indent = std::string::npos;
       continue;
     }
-    key_indent = indent;
+    if (!nested) key_indent = indent;
     if (!inside) continue;
     const size_t sign = line.find_first_of("=:");
+    if (sign == std::string::npos && nested) continue;
     if (sign == std::string::npos) fail(Fault::kUsage, "{}:{}: a setting is written KEY = VALUE", path, number);
-    values_[boost::to_lower_copy(boost::trim_copy(line.substr(0, sign)))] = boost::trim_copy(line.substr(sign + 1));
+    const std::string key = boost::to_lower_copy(boost::trim_copy(line.substr(0, sign)));
+    if (!nested) outer_key = key;
+    values_[nested ? outer_key + '.' + key : key] = boost::trim_copy(line.substr(sign + 1));
   }
   return found;
 }

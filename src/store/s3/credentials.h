@@ -16,13 +16,14 @@ class AwsProfile {
   AwsProfile();
 
   const std::string& name() const { return name_; }
-  // Empty if it is not set.
+  // Empty if it is not set. What is indented under `s3 =` has keys such as "s3.addressing_style".
   std::string operator[](const std::string& key) const;
   // The first of the environment's `variables` that is set, or else the profile's `key`.
   std::string setting(std::initializer_list<const char*> variables, const std::string& key) const;
 
  private:
-  bool read(const char* variable, const char* file, const std::string& section);
+  // Whether the file has the profile. `profile_of` says which one a heading begins.
+  bool read(const std::string& path, const std::function<std::string(const std::string&)>& profile_of);
 
   std::string name_;
   std::map<std::string, std::string> values_;

@@ -35,13 +35,14 @@ struct S3Error {
   std::string message;
   std::string endpoint;  // where the server says that the bucket is
   std::string region;
+  std::string route;  // the response's
 };
 
 // Why `request` should be sent again, if it should. That includes a success that is not the store's own answer, as
 // when a filter in front of it answers with a web page.
 std::optional<std::string> s3Refusal(const HttpRequest& request, const HttpResponse& response);
 
-// The root element of a successful answer. Throws on any other.
+// The top element of a successful answer, which AWS names `root`. Throws on any other.
 pugi::xml_node parseS3Answer(pugi::xml_document& document, const HttpResponse& response, const char* root,
                              const std::string& action);
 

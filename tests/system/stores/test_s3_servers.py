@@ -3,6 +3,7 @@
 import datetime
 import itertools
 import json
+import re
 import sys
 
 import pytest
@@ -40,6 +41,25 @@ def test_a_web_page_is_neither_an_upload_nor_an_object(minio, proxy):
     proxy.spoil = lambda number, _: "page" if number % 3 == 1 else None
     contract("store", through(proxy), minio.env, "ReturnsObjectsOfEverySize*")
     assert sum(method == "PUT" for method, _, _ in proxy.requests) > 5
+
+
+def test_answers_may_have_top_elements_of_the_servers_own(minio, proxy):
+    names = {b"InitiateMultipartUpload": b"CreateMultipartUploadOutput", b"CompleteMultipartUpload": b"Done",
+             b"ListBucket": b"ListObjectsV2Output", b"Delete": b"DeleteObjectsOutput"}
+    seen = set()
+
+    def rename(match):
+        seen.add(match[2])
+        return match[1] + names[match[2]]
+
+    proxy.rewrite_body = lambda body: re.sub(b"(</?)(%s)Result" % b"|".join(names), rename, body)
+    contract("store", through(proxy), minio.env, "*Remove*")
+    assert seen == set(names)
+
+
+def test_another_document_is_no_completion_and_is_named(minio, proxy):
+    proxy.spoil_path = lambda method, path: "page" if method == "POST" and "uploadId" in path else None
+    assert "CompleteMultipartUpload got <html>" in contract("store", through(proxy), minio.env, "BearsA*", 1)
 
 
 def test_ranges_go_by_their_header_whatever_the_status(minio, proxy):
@@ -131,6 +151,19 @@ def test_a_profile_is_read_as_the_aws_tools_read_it(minio, proxy, tmp_path):
     env = {**minio.env, "AWS_CONFIG_FILE": str(config), "AWS_REGION": None}
     contract("store", through(proxy), env, "BearsARepeatedPut*")
     assert "/far-1/s3/" in proxy.requests[0][2]["authorization"]
+
+
+@pytest.mark.parametrize("heading, chosen", [
+    ("default", {}), ("profile default", {}), ('profile  "at night"', {"AWS_PROFILE": "at night"}),
+    ("profile night", {"AWS_DEFAULT_PROFILE": "night"})])
+def test_a_profile_is_found_under_each_heading_with_its_settings_for_s3(owned, sheaf, tmp_path, heading, chosen):
+    write(tmp_path / "aws", f"[{heading}]\ns3 =\n    addressing_style = virtual\naws_access_key_id = mine\n"
+          "aws_secret_access_key = secret\nsts =\n  addressing_style = path\n[profile other]\nregion = a b\n".encode())
+    asked = []
+    server = owned(ScriptedServer, lambda method, path, headers: asked.append(headers) or (400, ""))
+    sheaf("-r", f"s3:http://localhost:{server.server_port}/vault", "snapshots", code=1,
+          env={"HOME": str(tmp_path), "AWS_CONFIG_FILE": "~/aws", **chosen})
+    assert asked[0]["host"].startswith("vault.localhost") and "Credential=mine/" in asked[0]["authorization"]
 
 
 def keys(identity=Minio.USER, lifetime_seconds=3600):
