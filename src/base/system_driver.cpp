@@ -1,7 +1,7 @@
-#include <openssl/rand.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/random.h>
 
 #include <array>
 #include <condition_variable>
@@ -225,7 +225,11 @@ Time Environment::wallClock() {
 }
 
 void Environment::fillRandom(char* out, size_t size) {
-  SHEAF_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(out), static_cast<int>(size)) == 1);
+  for (size_t filled = 0; filled < size;) {
+    const ssize_t count = getrandom(out + filled, size - filled, 0);
+    if (count < 0 && errno != EINTR) failSystem("cannot get random bytes from the kernel");
+    if (count > 0) filled += count;
+  }
 }
 
 Environment& systemEnvironment() {

@@ -17,7 +17,9 @@ struct Hmac::State {
 
 Hmac::Hmac(ByteView key) : state_(std::make_unique<State>()) {
   const Owned<EVP_MAC, EVP_MAC_free> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
-  SHEAF_ASSERT(hmac);
+  if (!hmac)
+    fail(Fault::kFailed,
+         "OpenSSL offers no HMAC. Do its settings (OPENSSL_CONF) ask for a FIPS provider that it lacks?");
   state_->context.reset(EVP_MAC_CTX_new(hmac.get()));
   std::string hash = "SHA256";
   const std::array parameters = {OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, hash.data(), 0),

@@ -34,6 +34,11 @@ MasterKey keyFromPassword(ByteView password, ByteView salt, const PasswordCost& 
                      key.secret.size()) == 1) {
     return key;
   }
+  if (EVP_default_properties_is_fips_enabled(nullptr) != 0) {
+    fail(Fault::kFailed,
+         "cannot try the password: OpenSSL's settings ask for FIPS, which has no scrypt. If the site allows it, set "
+         "OPENSSL_CONF=/dev/null for Sheaf");
+  }
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
   fail(Fault::kFailed, "cannot try the password: scrypt needs {} MiB of memory and OpenSSL's default provider ({})",
