@@ -13,30 +13,23 @@
 namespace sheaf {
 namespace {
 
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
 class Gauges {
  public:
   template <typename Number>
   void set(const std::string& name, const char* help, Labels labels, Number value) {
-    prometheus::MetricFamily& family = families_[name];
-    family.name = "sheaf_" + name;
-    family.help = help;
-    family.type = prometheus::MetricType::Gauge;
-    prometheus::ClientMetric& metric = family.metric.emplace_back();
-    metric.label = std::move(labels);
-    metric.gauge.value = static_cast<double>(value);
+    Gauge& gauge = gauges_.try_emplace(name, "sheaf_" + name, help).first->second;
+    gauge.samples.push_back({std::move(labels), static_cast<double>(value)});
   }
 
-  std::vector<prometheus::MetricFamily> take() {
-    std::vector<prometheus::MetricFamily> all;
-    all.reserve(families_.size());
-    for (auto& [name, family] : families_) all.push_back(std::move(family));
+  std::vector<Gauge> take() {
+    std::vector<Gauge> all;
+    all.reserve(gauges_.size());
+    for (auto& [name, gauge] : gauges_) all.push_back(std::move(gauge));
     return all;
   }
 
  private:
-  std::map<std::string, prometheus::MetricFamily> families_;
+  std::map<std::string, Gauge> gauges_;
 };
 
 void describeSource(Gauges& gauges, const std::string& name, const std::vector<SnapshotInfo>& snapshots) {
@@ -147,9 +140,8 @@ std::vector<Run> describeRuns(Gauges& gauges, Workspace workspace) {
 
 }  // namespace
 
-std::vector<prometheus::MetricFamily> collectMetrics(const std::function<RepositoryAccess()>& open,
-                                                     const ExpectedSources& expected,
-                                                     const std::function<void(std::string_view)>& warn) {
+std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open, const ExpectedSources& expected,
+                                  const std::function<void(std::string_view)>& warn) {
   Gauges gauges;
   const auto succeeds = [&](const std::function<void()>& collect) {
     try {

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <prometheus/metric_family.h>
-
 #include <set>
 
+#include "monitor/gauge.h"
 #include "repository/repository.h"
 
 namespace sheaf {
@@ -13,8 +12,7 @@ using ExpectedSources = std::map<std::string, std::string>;
 
 // The repository's metrics as of now (docs/operations.md).
 // What cannot be reached, by `open` too, shows in sheaf_up, and goes to `warn`.
-std::vector<prometheus::MetricFamily> collectMetrics(const std::function<RepositoryAccess()>& open,
-                                                     const ExpectedSources& expected,
-                                                     const std::function<void(std::string_view)>& warn);
+std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open, const ExpectedSources& expected,
+                                  const std::function<void(std::string_view)>& warn);
 
 }  // namespace sheaf

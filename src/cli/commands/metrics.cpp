@@ -1,16 +1,13 @@
 #include "monitor/metrics.h"
 
 #include <absl/strings/escaping.h>
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
-#include <prometheus/text_serializer.h>
 
 #include "base/error.h"
-#include "base/fiber.h"
 #include "base/location.h"
 #include "cli/arguments/source_name.h"
 #include "cli/command.h"
 #include "cli/output/output.h"
+#include "monitor/server.h"
 
 namespace sheaf {
 namespace {
@@ -29,60 +26,35 @@ ExpectedSources configuredSources(const Session& session) {
   return sources;
 }
 
-// Asked on the web server's threads.
-class LiveMetrics : public prometheus::Collectable {
- public:
-  explicit LiveMetrics(Session& session)
-      : access_(session.access()), typed_ledger_(session.ledger), expected_(configuredSources(session)) {}
-
-  std::vector<prometheus::MetricFamily> Collect() const override {
-    std::vector<prometheus::MetricFamily> families;
-    try {
-      runFibers([&] { families = collectMetrics([&] { return open(); }, expected_, warn); });
-    } catch (const std::exception& error) {
-      warn(error.what());
-    }
-    return families;
-  }
-
- private:
-  RepositoryAccess open() const {
-    RepositoryAccess access = refreshAccess(access_);
-    if (!typed_ledger_.empty()) access.ledger = typed_ledger_;
-    return access;
-  }
-
-  RepositoryAccess access_;
-  std::string typed_ledger_;
-  ExpectedSources expected_;
-};
-
 void serve(Session& session, const std::string& address) {
   if (address.find(':') == std::string::npos) fail(Fault::kUsage, "--listen takes HOST:PORT");
-  const auto metrics = std::make_shared<LiveMetrics>(session);
-  std::optional<prometheus::Exposer> exposer;
+  const auto open = [first = session.access(), &session] {
+    RepositoryAccess access = refreshAccess(first);
+    if (!session.ledger.empty()) access.ledger = session.ledger;
+    return access;
+  };
+  const ExpectedSources expected = configuredSources(session);
+  std::unique_ptr<Listener> listener;
   try {
-    exposer.emplace(address);
-  } catch (const std::exception&) {
+    listener = tcpNetwork().listen(address);
+  } catch (const Error&) {
     fail(Fault::kFailed, "cannot listen on {}: is the port free, and the address this machine's?", address);
   }
-  exposer->RegisterCollectable(metrics);
-  const std::string url =
-      fmt::format("http://{}:{}/metrics", address.substr(0, address.rfind(':')), exposer->GetListeningPorts().at(0));
+  const std::string url = fmt::format("http://{}:{}/metrics", address.substr(0, address.rfind(':')), listener->port());
   if (session.json) {
     printJson({{"type", "listening"}, {"url", url}});
   } else {
     warn("serving " + url);
   }
-  Signal().wait();
+  serveMetrics(*listener, [&] { return toPrometheusText(collectMetrics(open, expected, warn)); }, warn);
 }
 
-void printAsJson(const std::vector<prometheus::MetricFamily>& families) {
-  for (const prometheus::MetricFamily& family : families) {
-    for (const prometheus::ClientMetric& metric : family.metric) {
+void printAsJson(const std::vector<Gauge>& gauges) {
+  for (const Gauge& gauge : gauges) {
+    for (const Gauge::Sample& sample : gauge.samples) {
       Json labels = Json::object();
-      for (const auto& [name, value] : metric.label) labels[name] = value;
-      printJson({{"type", "metric"}, {"name", family.name}, {"labels", labels}, {"value", metric.gauge.value}});
+      for (const auto& [name, value] : sample.labels) labels[name] = value;
+      printJson({{"type", "metric"}, {"name", gauge.name}, {"labels", labels}, {"value", sample.value}});
     }
   }
 }
@@ -98,17 +70,17 @@ Exit showMetrics(Session& session, const Options& options) {
   };
   // A file must not go on saying that all is well.
   if (options.output.empty()) open();
-  auto families = collectMetrics(open, configuredSources(session), warn);
+  auto gauges = collectMetrics(open, configuredSources(session), warn);
   if (!options.output.empty()) {
     // The text collector joins all files of a machine, and keeps only one of two equal series.
-    for (prometheus::MetricFamily& family : families) {
-      for (auto& metric : family.metric) metric.label.push_back({"repository", absl::CHexEscape(location)});
+    for (Gauge& gauge : gauges) {
+      for (Gauge::Sample& sample : gauge.samples) sample.labels.emplace_back("repository", absl::CHexEscape(location));
     }
-    replaceFile(options.output, prometheus::TextSerializer().Serialize(families));
+    replaceFile(options.output, toPrometheusText(gauges));
   } else if (session.json) {
-    printAsJson(families);
+    printAsJson(gauges);
   } else {
-    fmt::print("{}", prometheus::TextSerializer().Serialize(families));
+    fmt::print("{}", toPrometheusText(gauges));
   }
   return exit;
 }

@@ -40,6 +40,7 @@ Config configure(const Options& options) {
 }
 
 void tuneProcess() {
+  std::filesystem::current_path("/");  // so that it keeps no mount busy
   // By default a timer may be 50 us late, which is a third of an operation.
   prctl(PR_SET_TIMERSLACK, 1);
   rlimit files{};
@@ -49,7 +50,7 @@ void tuneProcess() {
 }
 
 int serve(const Options& options) {
-  const State state(options.directory);
+  const State state(std::filesystem::absolute(options.directory));
   if (!state.config()) {
     state.create(configure(options));
   } else if (!options.cluster.metadata_servers.empty() && encode(configure(options)) != encode(*state.config())) {

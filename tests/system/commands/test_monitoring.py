@@ -4,6 +4,8 @@ import os
 import re
 import shutil
 import signal
+import socket
+import urllib.parse
 import urllib.request
 from pathlib import Path
 
@@ -12,7 +14,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
-from programs import BIN, run, simfs
+from programs import BIN, Sheaf, run, simfs
 
 HOSTILE = [
     b"<img src=x onerror=document.title='hit'>", b"<script>document.title='hit'<", b"a&amp;b", b"\xff\x1b[31m\nx",
@@ -44,6 +46,38 @@ def test_metrics_show_snapshots_log_lag_and_the_open_run(repo, simfs_up, tmp_pat
     saved = backup.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
     text = scrape()
     assert values(text, "run_open") == [1] and values(text, "run_saved_files")[0] >= saved
+
+
+def test_a_label_stays_text(owned, tmp_path):
+    repo = owned(Sheaf, tmp_path / 'a"b{c}')
+    repo("init")
+    repo("metrics", "--output", tmp_path / "page")
+    assert rb'a\\\"b{c}"} 1' in (tmp_path / "page").read_bytes()
+    run("promtool", "check", "metrics", input=(tmp_path / "page").read_bytes())
+
+
+def test_served_metrics_outlast_odd_clients(repo):
+    url = urllib.parse.urlsplit(repo.start("metrics", "--listen", "127.0.0.1:0").wait_for("listening")["url"])
+
+    def connect(request):
+        client = socket.create_connection((url.hostname, url.port), timeout=60)
+        client.sendall(request)
+        return client
+
+    def ask(request):
+        with connect(request) as client:
+            head, _, body = client.makefile("rb").read().partition(b"\r\n\r\n")
+        return int(head.split()[1]), body
+
+    with connect(b"GET /metr") as slow:
+        connect(b"GET /metrics HTTP/1.1\r\n\r\n").close()
+        assert ask(b"x" * 16384) == (400, b"")
+        assert ask(b"GET / HTTP/1.1\r\n\r\n")[0] == 404
+        assert ask(b"HEAD /metrics HTTP/1.1\r\n\r\n") == (200, b"")
+        status, page = ask(b"GET /metrics?x=1 HTTP/1.0\n\n")
+        slow.sendall(b"ics HTTP/1.1\r\n\r\n")
+        assert slow.recv(12) == b"HTTP/1.1 200"
+    assert status == 200 and values(page.decode(), "up") == [1, 1]
 
 
 def test_unreachable_source_shows_in_up_and_hides_nothing_else(repo, simfs_up):
