@@ -4,13 +4,16 @@
 
 #include "base/codec.h"
 #include "base/fiber.h"
+#include "repository/content_digest.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kPiecesInFlight = 8;
 
-FilePiece wholePiece(const ObjectRecord& record) { return {0, {record.attributes.size, record.content, record.spans}}; }
+FilePiece wholePiece(const ObjectRecord& record) {
+  return {0, {record.attributes.size, record.content, record.spans, record.digest}};
+}
 
 [[noreturn]] void failGap(ObjectId id, uint64_t offset) {
   fail(Fault::kDamaged, "the catalog lacks the part of object {} at offset {}", formatId(id), offset);
@@ -90,6 +93,10 @@ std::optional<FilePiece> nextPiece(SnapshotReader& snapshot, ObjectId id, const 
   return next;
 }
 
+bool matchesDigest(Sealer& sealer, const Chunk& chunk, ByteView bytes) {
+  return chunk.digest.empty() || isDigestOf(sealer, chunk.digest, chunk.spans, bytes);
+}
+
 Contents readPiece(ContentReader& reader, const FilePiece& piece) {
   const Chunk& chunk = piece.chunk;
   if (chunk.content.size == 0) return {};
@@ -98,6 +105,9 @@ Contents readPiece(ContentReader& reader, const FilePiece& piece) {
   uint64_t covered = 0;
   for (const Span& span : contents.spans) covered += span.size;
   if (covered != contents.bytes.size()) fail(Fault::kDamaged, "stored contents do not have the size in the catalog");
+  if (!matchesDigest(reader.sealer(), chunk, contents.bytes)) {
+    fail(Fault::kDamaged, "its stored bytes at offset {} do not match their digest", piece.offset);
+  }
   return contents;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// The bytes of a snapshot's regular files. Whatever is missing or does not authenticate throws Error(kDamaged).
+// The bytes of a snapshot's regular files. Whatever is missing, does not authenticate or does not match its digest
+// throws Error(kDamaged).
 
 #include "browse/snapshot_reader.h"
 #include "repository/contents.h"
@@ -24,6 +25,10 @@ std::optional<FilePiece> nextPiece(SnapshotReader& snapshot, ObjectId id, const 
 // As lseek(2) has them, but the file's size if there is none.
 uint64_t nextData(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset);
 uint64_t nextHole(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset);
+
+// Whoever has the master key can seal other bytes under a pack's name, and only the catalog's digest tells. The
+// smallest files have none, and always match.
+bool matchesDigest(Sealer& sealer, const Chunk& chunk, ByteView bytes);
 
 Contents readPiece(ContentReader& reader, const FilePiece& piece);
 // Of a record whose data is not kChunked.

@@ -96,6 +96,8 @@ ContentReader::ContentReader(Store& store, Sealer& sealer, size_t cache_bytes)
                        LoadingCache<ContentBlock>(cache_bytes - cache_bytes / 8)}) {}
 ContentReader::~ContentReader() = default;
 
+Sealer& ContentReader::sealer() const { return state_->sealer; }
+
 Bytes ContentReader::read(const ContentRef& ref) {
   if (ref.size == 0) return {};
   State& state = *state_;

@@ -51,6 +51,7 @@ class ContentReader {
   // asks for a lost pack only once.
   bool holds(const ContentRef& ref) { return ref.size == 0 || holderOf(ref); }
   std::optional<PackHolder> holderOf(const ContentRef& ref);
+  Sealer& sealer() const;
 
  private:
   struct State;

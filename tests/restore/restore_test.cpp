@@ -1,3 +1,5 @@
+#include "repository/content_digest.h"
+#include "repository/contents.h"
 #include "restore/scene.h"
 
 namespace sheaf {
@@ -154,6 +156,53 @@ TEST(Restore, LostContentsLeaveNoNameAndTheRestRestores) {
     EXPECT_THAT(scene.remarks,
                 ElementsAre(Pair(RestoreRemark::kDamaged, "large"), Pair(RestoreRemark::kDamaged, "small"),
                             Pair(RestoreRemark::kDamaged, "twin")));
+  });
+}
+
+// Publishes the snapshot again, with other bytes behind the first piece of each of these files. They authenticate.
+void forgeContents(Scene& scene, const std::vector<ObjectId>& files) {
+  Repository& repository = scene.site.repository;
+  Snapshot forged = repository.load(scene.info);
+  SegmentCache cache(repository.store(), repository.sealer());
+  SnapshotReader snapshot(cache, forged);
+  forged.info.id = randomName();
+  ++forged.info.sequence;
+  ++forged.stamp;
+  BufferedSink sink(forged.info.id);
+  ContentWriter contents(repository.sealer(), sink);
+  RowBuffer rows;
+  for (const ObjectId id : files) {
+    ObjectRecord record = snapshot.requireRecord(id);
+    FilePiece piece = nextPiece(snapshot, id, record, 0).value();
+    const Bytes saved = ContentReader(repository.store(), repository.sealer()).read(piece.chunk.content);
+    piece.chunk.content = contents.add(Bytes(saved.size(), '?'));
+    if (record.data == ObjectRecord::kChunked) {
+      rows.add({chunkKey(id, record.attempt, piece.offset), encode(piece.chunk), forged.stamp});
+    } else {
+      record.content = piece.chunk.content;
+      record.digest = digestOf(repository.sealer(), record.spans, saved);
+      rows.add({recordKey(id), encodeRecord(record), forged.stamp});
+    }
+  }
+  contents.flush();
+  addTables(forged.tables, {{kObjectsTable, rows.drain(repository.sealer(), sink)}});
+  sink.storeIn(repository.store());
+  scene.info = repository.stageManifest(forged);
+  repository.publish(scene.info);
+}
+
+TEST(Restore, AuthenticBytesThatDoNotMatchTheirDigestGetNoName) {
+  simulate([] {
+    Scene scene;
+    const std::vector files{scene.make(kRoot, "large", FileType::kRegular, true), scene.make(kRoot, "small")};
+    scene.make(kRoot, "sound");
+    scene.backUp();
+    forgeContents(scene, files);
+    scene.restore();
+    EXPECT_THAT(scene.namesIn(), ElementsAre("sound"));
+    EXPECT_THAT(scene.remarks,
+                ElementsAre(Pair(RestoreRemark::kDamaged, "large"), Pair(RestoreRemark::kDamaged, "small")));
+    for (const auto& [name, cause] : scene.causes) EXPECT_THAT(cause, testing::HasSubstr("digest"));
   });
 }
 

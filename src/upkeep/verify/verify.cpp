@@ -7,7 +7,6 @@
 #include "base/retry.h"
 #include "browse/file_reader.h"
 #include "engine/partition.h"
-#include "repository/content_digest.h"
 #include "repository/damage.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/scratch.h"
@@ -43,7 +42,6 @@ class VerifyWorker final : public Worker {
   VerifyWorker(Repository& repository, const VerifyParameters& parameters, Share share)
       : parameters_(parameters),
         share_(share),
-        sealer_(repository.sealer()),
         catalog_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         contents_(repository.store(), repository.sealer()),
@@ -139,13 +137,7 @@ class VerifyWorker final : public Worker {
   Bytes readSaved(const Piece& piece, const ObjectRecord& record, Step& step) {
     Bytes saved(piece.range.size, '\0');
     forEachPiece(snapshot_, piece.id, record, piece.range, [&](const FilePiece& stored) {
-      const Contents contents = readStored(stored, step);
-      // Whoever has the master key can seal other bytes under the same name.
-      const ContentDigest& digest = record.data == ObjectRecord::kWhole ? record.digest : stored.chunk.digest;
-      if (!digest.empty() && !isDigestOf(sealer_, digest, stored.chunk.spans, contents.bytes)) {
-        fail(Fault::kDamaged, "its stored bytes at offset {} do not match their digest", stored.offset);
-      }
-      overlay(contents, piece.range.offset, saved);
+      overlay(readStored(stored, step), piece.range.offset, saved);
       return true;
     });
     return saved;
@@ -180,7 +172,6 @@ class VerifyWorker final : public Worker {
 
   VerifyParameters parameters_;
   Share share_;
-  Sealer& sealer_;
   SegmentCache catalog_;
   SnapshotReader snapshot_;
   ContentReader contents_;
