@@ -22,12 +22,6 @@ bool sameLayout(const Attributes& saved, const Attributes& copy) {
          std::ranges::equal(a.extents, b.extents, {}, shape, shape) && b.native.ends_with(withoutPlacement(a.native));
 }
 
-// That of a symlink or a special file is saved only from Lustre.
-bool sameProject(const Attributes& saved, const Attributes& copy) {
-  const bool special = saved.type != FileType::kRegular && saved.type != FileType::kDirectory;
-  return saved.project == copy.project || (special && saved.project == 0);
-}
-
 bool sameXattrs(const Attributes& saved, const Attributes& copy) {
   if (saved.xattrs == copy.xattrs) return true;
   const auto counts = std::views::filter([&](const Xattr& xattr) {
@@ -65,7 +59,7 @@ std::vector<std::string> differingFields(const Attributes& saved, const Attribut
       {"mode", saved.mode != copy.mode && saved.type != FileType::kSymlink},
       {"owner", saved.uid != copy.uid},
       {"group", saved.gid != copy.gid},
-      {"project", !sameProject(saved, copy)},
+      {"project", saved.project != copy.project},
       {"xattrs", !sameXattrs(saved, copy)},
       {"layout", !sameLayout(saved, copy)},
   }};

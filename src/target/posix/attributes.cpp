@@ -132,9 +132,8 @@ class Applier {
   }
 
  private:
-  // One that was saved without a project keeps its directory's.
   void setProjectOfSpecial() {
-    if (volume_.traits().handles != Traits::kLustre || wanted_.project == 0) return;
+    if (volume_.traits().handles != Traits::kLustre) return;
     uint32_t& now = result_.attributes.project = lustre::projectOfSpecial(node_);
     if (now != wanted_.project && note(lustre::setProjectOfSpecial(node_, wanted_.project)) == 0) now = wanted_.project;
   }

@@ -185,9 +185,7 @@ def test_a_file_that_comes_back_on_another_metadata_server_is_remarked(repo, lus
 
 
 @pytest.mark.parametrize("own, above, user, restored", [
-    (7, 0, {}, 7), (7, 0, {"LUSTRE_PLAIN": "1"}, 7), (8, 8, {}, 8), (7, 8, {}, 8),
-    pytest.param(0, 8, {}, 8, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="known issue: a symlink with no project takes its directory's"))])
+    (7, 0, {}, 7), (7, 0, {"LUSTRE_PLAIN": "1"}, 7), (8, 8, {}, 8), (7, 8, {}, 8), (0, 8, {}, 8)])
 def test_the_project_of_a_symlink_comes_back_or_is_remarked(repo, lustre, own, above, user, restored):
     (lustre.path / "one/link").symlink_to("target")
     (lustre.path / "copy").mkdir()
