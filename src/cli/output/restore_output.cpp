@@ -26,6 +26,11 @@ constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
     "could not be restored",
 };
 
+const char* textOf(const RestoreRemark& remark) {
+  const bool lacks_a_part = remark.kind == RestoreRemark::kMissing && !remark.cause.empty();
+  return lacks_a_part ? "restored as far as it was saved, but the snapshot lacks" : kRemarkTexts.at(remark.kind);
+}
+
 Bytes remarkPath(SnapshotReader& snapshot, const Bytes& top, const Place& place) {
   if (!place.parent) return place.name.empty() ? top : joinPath(top, place.name);
   try {
@@ -86,8 +91,8 @@ void printEach(Session& session, const RestoreParameters& parameters,
     if (++counts.at(remark.kind) > kRemarksShown && !session.json) return;
     const Bytes path = find_path();
     if (!session.json) {
-      return warn(fmt::format("{}: {}{}{}", shownPath(path), kRemarkTexts.at(remark.kind),
-                              remark.cause.empty() ? "" : ": ", sheaf::quoted(remark.cause)));
+      return warn(fmt::format("{}: {}{}{}", shownPath(path), textOf(remark), remark.cause.empty() ? "" : ": ",
+                              sheaf::quoted(remark.cause)));
     }
     Json line{{"type", "remark"}, {"kind", remarkName(remark.kind)}};
     setBytes(line, "path", path);

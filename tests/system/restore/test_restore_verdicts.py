@@ -35,6 +35,9 @@ def test_what_an_earlier_night_has_left_in_the_snapshot_is_no_success(owned, ope
     for number, ((snapshot, *options), remark) in enumerate(choices):
         assert remark in remarks(sheaf("restore", snapshot, open_folder / str(number), *options, "--json", code=3))
     sheaf("restore", "latest:bob/notes", open_folder / "notes")
+    said = sheaf("restore", "latest:ann", open_folder / "ann", code=3).stderr
+    assert (open_folder / "ann/thesis/main.tex").read_bytes() == b"draft"
+    assert "the snapshot lacks" in said and "not restored" not in said
 
 
 @needs_root
