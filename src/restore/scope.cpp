@@ -3,10 +3,16 @@
 #include <algorithm>
 #include <span>
 
+#include "base/codec.h"
 #include "base/retry.h"
-#include "browse/posix_acl.h"
 
 namespace sheaf {
+
+Bytes RestoreWishes::fingerprint() const {
+  constexpr size_t kFields = 7;
+  return encode(kFields) + encode(top) + encode(only_file) + encode(excludes) + encode(suffix) + encode(users.ids) +
+         encode(groups.ids) + encode(order);
+}
 
 RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, const std::vector<Bytes>& spared) {
   RestorePlaces places{wishes.top.empty() ? snapshot.root() : snapshot.resolve(wishes.top).id};
@@ -27,31 +33,6 @@ RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, 
 }
 
 namespace restoring {
-namespace {
-
-uint32_t mapped(const std::map<uint32_t, uint32_t>& ids, uint32_t id) {
-  const auto found = ids.find(id);
-  return found == ids.end() ? id : found->second;
-}
-
-// The kernel wants the entries in order, and each id once.
-Bytes mappedAcl(ByteView value, const RestoreWishes& wishes) {
-  std::map<std::pair<uint16_t, uint32_t>, uint16_t> rights;
-  for (AclEntry entry : parseAcl(value)) {
-    if (entry.tag == ACL_USER) entry.id = mapped(wishes.users, entry.id);
-    if (entry.tag == ACL_GROUP) entry.id = mapped(wishes.groups, entry.id);
-    rights[{entry.tag, entry.id}] |= entry.rights;
-  }
-  Bytes acl(value.substr(0, sizeof(posix_acl_xattr_header)));
-  for (const auto& [whose, granted] : rights) {
-    const posix_acl_xattr_entry entry{htole16(whose.first), htole16(granted), htole32(whose.second)};
-    acl.append(reinterpret_cast<const char*>(&entry), sizeof entry);
-  }
-  return acl;
-}
-
-}  // namespace
-
 Scope::Scope(const RestoreWishes& wishes, const RestorePlaces& places, bool layouts, size_t wave)
     : wishes_(wishes), top_(places.top), layouts_(layouts), excludes_(wishes.excludes) {
   for (const auto& [place, above] : std::span(places.order).first(wave)) {
@@ -66,12 +47,7 @@ Attributes Scope::wanted(Attributes saved) const {
     saved.layout = {};
     saved.project = 0;
   }
-  if (wishes_.users.empty() && wishes_.groups.empty()) return saved;
-  saved.uid = mapped(wishes_.users, saved.uid);
-  saved.gid = mapped(wishes_.groups, saved.gid);
-  for (Xattr& xattr : saved.xattrs) {
-    if (xattr.name.starts_with("system.posix_acl_")) xattr.value = mappedAcl(xattr.value, wishes_);
-  }
+  applyIdMaps(wishes_.users, wishes_.groups, saved);
   return saved;
 }
 

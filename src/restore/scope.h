@@ -2,11 +2,11 @@
 
 // What of a snapshot is restored, under which names and owners, and in which order.
 
-#include <map>
 #include <set>
 
 #include "browse/snapshot_reader.h"
 #include "exclude/exclude.h"
+#include "restore/id_map.h"
 
 namespace sheaf {
 
@@ -20,9 +20,12 @@ struct RestoreWishes {
   std::optional<Renaming> only_file;  // one of its files is all that is restored, under that name
   std::vector<std::string> excludes;  // as for a backup
   Bytes suffix;                       // for a file whose name is taken by another
-  std::map<uint32_t, uint32_t> users;
-  std::map<uint32_t, uint32_t> groups;
+  IdMap users;
+  IdMap groups;
   std::vector<Bytes> order;  // each of these is finished before the next is begun, and then the rest
+
+  // Part of the restore's name. Receipts are filed under that, so it must stay the same in every release.
+  Bytes fingerprint() const;
 };
 
 // Where those paths lead in one snapshot.

@@ -1,10 +1,11 @@
 #include "cli/arguments/id_map.h"
 
+#include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
 #include <fstream>
 
-#include "base/error.h"
+#include "base/retry.h"
 #include "cli/output/output.h"
 
 namespace sheaf {
@@ -12,27 +13,52 @@ namespace {
 
 constexpr uintmax_t kLargestFile = 256 * kMiB;
 
-// As people and spreadsheets write them: parted by blanks, a comma, a semicolon, a colon or an equals sign.
+std::vector<std::string> splitAt(const std::string& text, const char* signs) {
+  std::vector<std::string> cells;
+  boost::split(cells, text, boost::is_any_of(signs));
+  for (std::string& cell : cells) boost::trim(cell);
+  std::erase(cells, "");
+  return cells;
+}
+
+// As people and spreadsheets write them. Names may hold blanks, so those part them only where no other sign does.
+std::vector<std::string> cellsOf(const std::string& line) {
+  const std::vector<std::string> cells = splitAt(line, "\t,;:=\"");
+  return cells.size() == 1 ? splitAt(cells[0], " ") : cells;
+}
+
+// A spreadsheet writes #N/A, #REF!, #NV or the like for a formula that failed, in capitals in every language.
+bool startsWithErrorValue(const std::vector<std::string>& cells, uint32_t (*parse)(const std::string&)) {
+  if (cells.empty() || !cells[0].starts_with('#') || cells[0].starts_with("# ")) return false;
+  const std::string& first = cells[0];
+  if (std::ranges::any_of(first, boost::is_lower()) || boost::all(first, boost::is_any_of("#0123456789"))) return false;
+  if (first.find_first_of("!?/") != std::string::npos) return true;
+  // Otherwise only the id beside it tells it from a heading.
+  return cells.size() == 2 && tolerate(Fault::kUsage, [&] { parse(cells[1]); });
+}
+
 // False if the line has none.
-bool addPair(std::string line, uint32_t (*parse)(const std::string&), std::map<uint32_t, uint32_t>& map) {
-  const auto parts_names = boost::is_any_of(" \t\r,;:=\"");
-  // What a spreadsheet writes for a lookup that failed is no comment.
-  if (boost::trim_copy_if(line, parts_names).starts_with("#N/A")) fail(Fault::kUsage, "#N/A is no id");
-  line = boost::trim_copy_if(line.substr(0, line.find('#')), parts_names);
-  if (line.empty()) return false;
-  std::vector<std::string> names;
-  boost::split(names, line, parts_names, boost::token_compress_on);
+bool addPair(std::string line, uint32_t (*parse)(const std::string&), IdMap& map) {
+  if (const std::vector<std::string> cells = cellsOf(line); startsWithErrorValue(cells, parse)) {
+    fail(Fault::kUsage, "{} is a spreadsheet's error value, and no id. If it is a comment, put a blank after the #",
+         sheaf::quoted(cells[0]));
+  }
+  line = boost::trim_copy(line.substr(0, line.find('#')));
+  const std::vector<std::string> names = cellsOf(line);
+  if (names.empty()) return false;
   if (names.size() != 2) fail(Fault::kUsage, "{} is not a pair such as 1001:2001", sheaf::quoted(line));
+  const uint32_t from = parse(names[0]);
   const uint32_t to = parse(names[1]);
   // To chown(2) it means "leave it".
   if (to == UINT32_MAX) fail(Fault::kUsage, "{} is no id", to);
-  if (map.emplace(parse(names[0]), to).first->second != to) {
+  if (map.ids.emplace(from, to).first->second != to) {
     fail(Fault::kUsage, "{} is mapped to two ids", sheaf::quoted(names[0]));
   }
+  if (!boost::all(names[0], boost::is_digit())) map.names[names[0]] = names[1];
   return true;
 }
 
-void addFile(const std::string& path, uint32_t (*parse)(const std::string&), std::map<uint32_t, uint32_t>& map) {
+void addFile(const std::string& path, uint32_t (*parse)(const std::string&), IdMap& map) {
   std::ifstream file(path);
   std::error_code not_regular;
   if (!file || std::filesystem::is_directory(path))
@@ -60,8 +86,8 @@ void addFile(const std::string& path, uint32_t (*parse)(const std::string&), std
 
 }  // namespace
 
-std::map<uint32_t, uint32_t> parseIdMap(const std::vector<std::string>& values, uint32_t (*parse)(const std::string&)) {
-  std::map<uint32_t, uint32_t> map;
+IdMap parseIdMap(const std::vector<std::string>& values, uint32_t (*parse)(const std::string&)) {
+  IdMap map;
   for (const std::string& value : values) {
     const bool is_pair = value.find(':') != std::string::npos && value.find('/') == std::string::npos;
     if (!is_pair) addFile(value, parse, map);

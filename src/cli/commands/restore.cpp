@@ -288,7 +288,7 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   });
   // The same for the same command, even once "latest" has come to mean another snapshot.
   const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
-                        encode(wishes) + encode(request.paths.fingerprint());
+                        wishes.fingerprint() + encode(request.paths.fingerprint());
   parameters.staging.restore = "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
   if (mayLookIntoScratch(options))
     request.earlier = findEarlierRun(session, options.runner, parameters.staging.restore);

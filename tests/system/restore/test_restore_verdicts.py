@@ -58,11 +58,24 @@ def test_stripes_on_other_servers_are_no_success_unless_any_will_do(repo, simfs_
     assert {(line["kind"], line["cause"]) for line in result.lines("remark")} == {("inexact", "servers")}
 
 
-@pytest.mark.parametrize("text", [b"", b"# old new\n", b"# old new\r1001 2001\r", b"1 2\n#N/A,2001\n"])
+@pytest.mark.parametrize("text", [b"", b"# old new\n", b"# old new\r1001 2001\r", b"1 2\n#N/A,2001\n",
+                                  b"#REF!,7\n1,2", b'"#DIV/0!";7\n1;2', b"#NAME?\t7\n1\t2", b"#NV;7\n1;2"])
 def test_an_id_map_that_would_lose_its_pairs_is_refused(repo, tmp_path, text):
     repo.backup(write(tmp_path / "source/file").parent)
     repo("restore", "latest", tmp_path / "out", "--map-uid", write(tmp_path / "map", text), code=2)
     assert not (tmp_path / "out").exists()
+
+
+@needs_root
+@pytest.mark.parametrize("pair", ["domain users:8001", '"domain users" 8001', "domain users\t8001 # all of them"])
+def test_an_id_map_takes_comments_and_names_with_a_blank(repo, tmp_path, pair):
+    os.chown(write(tmp_path / "source/file"), 0, 6001)
+    repo.backup(tmp_path / "source")
+    groups = write(tmp_path / "group", b"domain users:x:6001:\n")
+    repo.prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/group && exec "$@"', groups]
+    text = f"#OLD,NEW\n#6001,9\n# TO DO!\n####\n{pair}\n"
+    repo("restore", "latest", tmp_path / "out", "--map-gid", write(tmp_path / "map", text.encode()))
+    assert (tmp_path / "out/file").stat().st_gid == 8001
 
 
 def test_an_empty_file_that_is_no_link_any_more_is_kept(repo, tmp_path):
