@@ -375,7 +375,9 @@ TEST(RestoreInto, ATargetThatFoldsNamesIsNoSuccess) {
       scene.target->folds_case = true;
       scene.overwrite = Overwrite::kAlways;
       scene.restore();
-      EXPECT_THAT(scene.remarks, testing::Contains(testing::Key(RestoreRemark::kFailed)));
+      // The file that came first is later than the restore's beginning, so the other does not replace it.
+      const auto kind = type == FileType::kRegular ? kKept : RestoreRemark::kFailed;
+      EXPECT_THAT(scene.remarks, testing::Contains(testing::Key(kind)));
     });
   }
 }
