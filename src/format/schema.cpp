@@ -113,6 +113,7 @@ struct Schema<RunFacts> {
     visit(optional(20), &RunFacts::look);
     visit(optional(21), &RunFacts::log_seen);
     visit(optional(22), &RunFacts::unbroken_since);
+    visit(optional(23), &RunFacts::holes_until);
   }
 };
 

@@ -85,7 +85,7 @@ struct RunFacts {
   std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
   uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
   bool late_token = false;      // it may lack changes from before `list_token` that only a rescan will find
-  uint64_t revision = 0;        // of the rules that the names were found by; a run that has newer ones is a rescan
+  uint64_t revision = 0;        // of the rules that it was made by; a run that has newer ones makes up for it
   Bytes birth;                  // these two are SourceInfo's
   Bytes server;
   uint64_t reread_until = 0;    // the files whose records have no higher stamp have yet to be read again
@@ -97,6 +97,7 @@ struct RunFacts {
   Bytes log_seen;  // the place in the logs up to which the snapshot may have changes
   // When its last lead took over: the run has had no break since.
   std::optional<Time> unbroken_since;
+  uint64_t holes_until = 0;  // as `reread_until`, for the rows that have holes
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

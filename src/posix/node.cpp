@@ -206,8 +206,8 @@ void Node::write(const Contents& contents) const {
 
 uint64_t nextData(const Node& file, uint64_t offset) {
   const off_t data = ::lseek(file.fd(), static_cast<off_t>(offset), SEEK_DATA);
-  if (data < 0 && errno == EINVAL) return offset;
-  return data < 0 && errno == ENXIO ? UINT64_MAX : checked(data);
+  if (data < 0) return errno == ENXIO ? UINT64_MAX : offset;
+  return std::max<uint64_t>(data, offset);
 }
 
 std::vector<Span> dataSpans(const Node& file, Span range) {
@@ -216,11 +216,13 @@ std::vector<Span> dataSpans(const Node& file, Span range) {
   // Most files have no hole, and then one call is enough.
   for (uint64_t at = range.offset; at < end;) {
     const off_t hole = ::lseek(file.fd(), static_cast<off_t>(at), SEEK_HOLE);
-    if (hole < 0 && errno == EINVAL) return {range};
     if (hole < 0 && errno == ENXIO) break;
-    const uint64_t stop = std::min<uint64_t>(checked(hole), end);
+    if (hole < 0) return {range};
+    const uint64_t stop = std::min<uint64_t>(hole, end);
     if (stop > at) spans.push_back({at, stop - at});
-    at = stop == end ? end : nextData(file, stop);
+    const uint64_t next = stop == end ? end : nextData(file, stop);
+    if (next <= at) return {range};
+    at = next;
   }
   return spans;
 }

@@ -90,6 +90,7 @@ class Node {
   bool path_only_ = false;
 };
 
+// Where seeking is refused, these two take all for data.
 // The first data at or after `offset`, or UINT64_MAX.
 uint64_t nextData(const Node& file, uint64_t offset);
 // The parts of `range` that are not holes. It may scan the file far beyond the range.

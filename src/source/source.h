@@ -215,8 +215,9 @@ class Source {
 struct SourceOptions {
   std::string location;  // an absolute path, or simfs://host:port/path
   bool cross_mounts = false;
-  bool recall = false;  // read files that are on tape
-  View view;            // is read in the place of `location`
+  bool recall = false;       // read files that are on tape
+  View view;                 // is read in the place of `location`
+  bool reads_holes = false;  // Source::read() takes no hole on trust
 };
 
 // Throws an Error that names the cause if there is no such directory.

@@ -1,14 +1,15 @@
-// The nights that follow a snapshot of release 0.3.0.
+// The nights that follow a snapshot of an older release.
 
 #include "backup/night.h"
+#include "backup/open.h"
 
 namespace sheaf {
 namespace {
 
-// Publishes the newest snapshot again, without what that release did not write.
-void passForOlder(MemorySite& site) {
+// Publishes the newest snapshot again, as if release 0.3.0 had made it, or the one with that revision.
+void passForOlder(MemorySite& site, uint64_t revision = 0) {
   Snapshot snapshot = site.repository.load(*site.repository.head(site.parameters.name));
-  snapshot.facts.revision = 0;
+  snapshot.facts.revision = revision;
   snapshot.info.id = randomName();
   ++snapshot.info.sequence;
   site.repository.publish(site.repository.stageManifest(snapshot));
@@ -75,6 +76,34 @@ TEST(OlderRelease, TheTimeThatIsLeftGoesToReadingItsFilesAgain) {
     }
     EXPECT_GT(nights, 1);
     EXPECT_EQ(read, bytes);
+    EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
+  });
+}
+
+TEST(OlderRelease, OnlyItsFilesWithHolesAreReadAgainAndEachOnce) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 30);
+    for (int i = 0; i < 20; ++i) filesystem.make({directory, fmt::format("sparse{}", i)}, FileType::kRegular, true);
+    backUp(site);
+    uint64_t owed_bytes = 0;
+    for (const auto& [id, object] : filesystem.objects()) {
+      const uint64_t size = object.attributes.size;
+      if (size > kChunkBytes) owed_bytes += MemoryFilesystem::contents(id, object.version, size).bytes.size();
+    }
+    passForOlder(site, kNamesRevision);
+    uint64_t read = 0;
+    int nights = 0;
+    for (bool owed = true; owed; ++nights) {
+      ASSERT_LT(nights, 20);
+      Night night(site, {.begin = 45});
+      const SnapshotInfo info = night.run([] {});
+      EXPECT_EQ(info.verdict, Verdict::kComplete);
+      EXPECT_EQ(info.mode, BackupMode::kLog);
+      read += counter(night.counters, "bytes_read");
+      owed = site.repository.load(info).facts.holes_until > 0;
+    }
+    EXPECT_GT(nights, 1);
+    EXPECT_EQ(read, owed_bytes);
     EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
   });
 }

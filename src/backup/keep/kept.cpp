@@ -36,6 +36,7 @@ void keepFile(Walk& walk, ObjectId id, ObjectRecord record, const Place& place, 
   if (record.data == ObjectRecord::kMissing || walk.isDamaged(id)) return;
   // A new row would pass for one that has been read again.
   if (walk.state.reread.until > 0 && record.attributes.type == FileType::kRegular) record.old = true;
+  if (walk.state.reread.holes_until > 0 && record.content.size < record.attributes.size) record.old = true;
   if (record.old) putNote(step, {.reason = Note::kVanished, .id = id});
   putBackFile(id, record, place, step);
 }

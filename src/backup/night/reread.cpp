@@ -25,7 +25,7 @@ void verify(Walk& walk, const Segment& segment, Step& step) {
 // An old record is read again whenever its file can be.
 bool isOwed(const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
   const bool has_contents = record.data == ObjectRecord::kChunked || record.content.size > 0;
-  return has_contents && !record.old && (stamp <= state.until || record.unfinished);
+  return state.until > 0 && has_contents && !record.old && (stamp <= state.until || record.unfinished);
 }
 
 std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const Place& place) {
@@ -43,7 +43,9 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
     const ObjectRecord record = decodeRecord(rows.row()->value);
-    if (!isOwed(record, rows.row()->stamp, walk.state.reread) || walk.isKept(key.id)) continue;
+    const bool owed =
+        isOwed(record, rows.row()->stamp, walk.state.reread) || (!record.old && walk.hasOldHoles(key.id, record));
+    if (!owed || walk.isKept(key.id)) continue;
     const std::vector<Place> places = walk.catalog.places(key.id, 1);
     // To find all paths before any file is read could take the night. What is spawned first runs last.
     if (!walk.source.info().trust.opensById() && !places.empty() &&
@@ -82,6 +84,7 @@ void openRereading(Planner& run, bool begins_full) {
   if (base.facts.revision < kNamesRevision && !run.context.source.info().trust.exactVersions())
     state.until = base.stamp;
   if (begins_full) state = {.until = base.stamp, .stores = true, .in_walk = !run.context.parameters.has_deadline};
+  state.holes_until = base.facts.revision < kHolesRevision ? base.stamp : base.facts.holes_until;
 }
 
 bool buildsFullOnBase(Planner& run) { return run.state.base && run.state.mode == BackupMode::kFull; }
@@ -95,7 +98,7 @@ void planVerifyingBase(Planner& run) {
 
 bool foundBaseDamaged(Planner& run) { return counter(run.stage.counters, kDamagedBaseCounter) > 0; }
 
-bool owesRereads(Planner& run) { return run.state.reread.until > 0; }
+bool owesRereads(Planner& run) { return run.state.reread.until > 0 || run.state.reread.holes_until > 0; }
 
 void planRereads(Planner& run) {
   RereadState& state = run.state.reread;
@@ -115,6 +118,7 @@ void describeRereads(const Planner& run, RunFacts& facts) {
   if (counter(run.stage.counters, kRereadsLeftCounter) == 0 && !run.has(kPendingTable)) return;
   facts.reread_until = run.state.reread.until;
   facts.stores_again = run.state.reread.stores;
+  facts.holes_until = run.state.reread.holes_until;
 }
 
 void addRereadTasks(TaskKinds& kinds, Walk& walk) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // Reading files again that look unchanged: all of them for --full, and after an upgrade those that release 0.3.0 may
-// have taken for settled while they were being written.
+// have taken for settled while they were being written, and those in which a release up to 0.4.0 has stored holes.
 //
 // That can take many nights, so the run builds on the last snapshot like any other, and each file keeps its copy until
 // it has a new one. A file is owed a reading while its record has no higher stamp than RereadState::until. A night does

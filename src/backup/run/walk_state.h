@@ -19,6 +19,7 @@ struct RereadState {
   bool stores = false;       // RunFacts::stores_again
   bool in_walk = false;      // the walk reads each file as it meets it
   std::optional<Time> ends;  // in a run that has no deadline, and need not finish
+  uint64_t holes_until = 0;  // RunFacts::holes_until
 };
 
 // See backup/walk/rounds.h.

@@ -196,7 +196,7 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.rolling_cursor = turns.cursor;
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
-  snapshot.facts.revision = kNamesRevision;
+  snapshot.facts.revision = kHolesRevision;
   snapshot.facts.lists_objects = true;
   snapshot.facts.unbroken_since = context.began;
   describeRereads(run, snapshot.facts);

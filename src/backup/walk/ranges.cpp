@@ -111,8 +111,14 @@ void goOn(Walk& walk, const RangeTask& task, Step& step) {
   const bool damaged = walk.isDamaged(task.chunks.id);
   std::vector<std::pair<uint64_t, Chunk>> rows;
   Cursor stored = task.chunks.scan(walk, task.from, task.to);
-  for (; stored.row() && rows.size() < (damaged ? kChunksPerReadBack : kChunksPerLook); stored.next())
-    rows.emplace_back(parseObjectKey(stored.row()->key).second, decode<Chunk>(stored.row()->value));
+  for (size_t met = 0; stored.row() && met < (damaged ? kChunksPerReadBack : kChunksPerLook); stored.next(), ++met) {
+    auto chunk = decode<Chunk>(stored.row()->value);
+    if (chunk.content.size < chunk.size && stored.row()->stamp <= walk.state.reread.holes_until) {
+      step.erase(kObjectsTable, stored.row()->key);
+    } else {
+      rows.emplace_back(parseObjectKey(stored.row()->key).second, std::move(chunk));
+    }
+  }
   std::vector<char> sound(rows.size());
   parallelFor(rows.size(), damaged ? 1 : kLooksAtOnce,
               [&](size_t i) { sound[i] = isStored(walk, rows[i].second.content, damaged); });

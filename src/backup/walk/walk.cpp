@@ -116,7 +116,24 @@ bool Walk::predatesRereading(ObjectId id) {
   return rows.row() != nullptr && rows.row()->stamp <= state.reread.until;
 }
 
+bool Walk::hasOldHoles(ObjectId id, const ObjectRecord& record) {
+  const uint64_t until = state.reread.holes_until;
+  if (until == 0) return false;
+  if (record.data == ObjectRecord::kWhole && record.content.size < record.attributes.size) {
+    const Cursor rows = catalog.objects.scan(partRange(id, ObjectPart::kRecord));
+    return record.old || (rows.row() != nullptr && rows.row()->stamp <= until);
+  }
+  if (record.data != ObjectRecord::kChunked) return false;
+  const KeyRange chunks{chunkKey(id, record.attempt, 0), chunkKey(id, record.attempt, UINT64_MAX)};
+  for (Cursor rows = catalog.objects.scan(chunks); rows.row(); rows.next()) {
+    const auto chunk = decode<Chunk>(rows.row()->value);
+    if (chunk.content.size < chunk.size && rows.row()->stamp <= until) return true;
+  }
+  return false;
+}
+
 bool Walk::owesReading(ObjectId id, const ObjectRecord& record) {
+  if (record.old && hasOldHoles(id, record)) return true;
   return state.reread.until > 0 && (record.old || (state.reread.in_walk && predatesRereading(id)));
 }
 

@@ -67,6 +67,8 @@ class Walk {
   ContentReader& storedContents();
   // Whether the catalog's record is from before the rereading began (backup/night/reread.h).
   bool predatesRereading(ObjectId id);
+  // Whether it is owed a reading for holes that an older release has stored.
+  bool hasOldHoles(ObjectId id, const ObjectRecord& record);
   // The last snapshot's catalog.
   CatalogView& base();
   // The same, also in a run that does not build on it.

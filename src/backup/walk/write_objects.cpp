@@ -130,8 +130,8 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       return 0;
     case ObjectAction::kReuse: {
       // A new record would pass for one that has been read again.
-      if (outcome.ok() && !previous->detached && walk.state.reread.until > 0 &&
-          (walk.predatesRereading(id) || previous->record.unfinished)) {
+      const bool owed = walk.state.reread.until > 0 && (walk.predatesRereading(id) || previous->record.unfinished);
+      if (outcome.ok() && !previous->detached && (owed || walk.hasOldHoles(id, previous->record))) {
         file.reading = FileTask::kAgain;
         deferFile(file, step);
         return 0;

@@ -97,8 +97,8 @@ struct stat Mount::statOf(Inode inode) {
   status.st_gid = attributes.gid;
   status.st_rdev = attributes.device;
   status.st_size = static_cast<off_t>(attributes.size);
-  // Half the size, as on servers that compress. It says nothing of holes, so cp and tar go and look.
-  status.st_blocks = (status.st_size + 1023) / 1024;
+  // Few, as on servers that compress, so cp and tar go and look for holes. More than the data would deny those.
+  status.st_blocks = std::min<off_t>((status.st_size + 1023) / 1024, 16);
   status.st_blksize = kMiB;
   status.st_atim = status.st_mtim = {attributes.mtime.seconds, 0};
   status.st_ctim = {attributes.ctime.seconds, 0};

@@ -7,7 +7,6 @@
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
-#include "source/posix/reading.h"
 #include "source/posix/tiers.h"
 
 namespace sheaf::posix {
@@ -205,7 +204,7 @@ void finishCapture(const Found& file, const Version& version, Capture& capture) 
     capture.version = versions.numberWith(*capture.contents, capture.version);
 }
 
-Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data) {
+Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data, Holes holes) {
   if (file.parts == nullptr) refuse(Outcome::kBusy);
   const Parts& parts = *file.parts;
   const auto changed = [&] { return parts.versions->compare(file.status, *version) == Versions::kChanged; };
@@ -219,7 +218,7 @@ Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, u
   const uint64_t end = range.offset + std::min(range.size, UINT64_MAX - range.offset);
   const uint64_t size = parts.traits().known || end <= file.status.stx_size ? file.status.stx_size : readableSize(file);
   if (!version && size < end) refuse(Outcome::kBusy);
-  Contents contents = readRange(file, size, range, next_data);
+  Contents contents = readRange(file, size, range, next_data, holes);
   if (version && !parts.versions->holds(file.node, *version, range)) refuse(Outcome::kBusy);
   return contents;
 }

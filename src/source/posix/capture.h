@@ -2,7 +2,7 @@
 
 // The blocking steps of a capture, between which its fiber may have to sleep. They throw Refusal.
 
-#include "source/posix/tree.h"
+#include "source/posix/reading.h"
 
 namespace sheaf::posix {
 
@@ -13,6 +13,6 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
 void finishCapture(const Found& file, const Version& version, Capture& capture);
 
 // As Source::read().
-Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data);
+Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data, Holes holes);
 
 }  // namespace sheaf::posix

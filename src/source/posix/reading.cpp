@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/buffer.h"
+#include "source/posix/holes.h"
 
 namespace sheaf::posix {
 namespace {
@@ -62,20 +63,26 @@ Contents readSpans(const Node& file, std::vector<Span> spans) {
   return contents;
 }
 
+// The first offset from `at` on that has to be read.
+uint64_t pastHole(const Found& file, uint64_t at) {
+  const uint64_t data = nextData(file.node, at);
+  return data > at && mayBelieveHoles(file.node, file.status, file.parts->traits()) ? data : at;
+}
+
 // Seeking for a hole scans the file as far as the next one, which for every range of a large file would
 // take quadratic time. So this seeks only for data, and finds where it ends by its zeros. Returns how
 // far it got. `at` is where data is thought to start.
-uint64_t readUpToHoles(const Node& file, uint64_t at, uint64_t end, size_t first_step, Contents& contents) {
+uint64_t readUpToHoles(const Found& file, uint64_t at, uint64_t end, size_t first_step, Contents& contents) {
   for (size_t step = first_step; at < end;) {
     const size_t start = contents.bytes.size();
     const size_t size = std::min(step, end - at);
     resizeUninitialized(contents.bytes, start + size);
-    if (!file.readAt(at, contents.bytes.data() + start, size)) refuse(Outcome::kBusy);
+    if (!file.node.readAt(at, contents.bytes.data() + start, size)) refuse(Outcome::kBusy);
     dropZeroBlocks(contents, start, at);
     at += size;
-    const bool in_data = endOf(contents) == at;
-    step = in_data ? std::min(4 * step, kLongestStep) : kFirstStep;
-    if (!in_data && at < end) at = nextData(file, at);
+    const uint64_t next = endOf(contents) == at || at == end ? at : pastHole(file, at);
+    step = next == at ? std::min(4 * step, kLongestStep) : kFirstStep;
+    at = next;
   }
   return at;
 }
@@ -116,33 +123,33 @@ uint64_t findEnd(const Node& file, uint64_t shown) {
 
 }  // namespace
 
-Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_data) {
+Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_data, Holes holes) {
   const Traits& traits = file.parts->traits();
   next_data = range.offset + std::min(range.size, UINT64_MAX - range.offset);
   if (range.offset >= size) return {};
   range.size = std::min(range.size, size - range.offset);
 
-  const uint64_t end = range.offset + range.size;
-  uint64_t next = 0;
   // On XFS only reading waits for a write, and a file that seems all hole would not be read.
   if (char beyond = 0; traits.handles == Traits::kXfs) file.node.readAt(size, &beyond, 1);
-  if (traits.local && range.size == size) return readSpans(file.node, dataSpans(file.node, range));
+  if (traits.local && range.size == size && holes == Holes::kSought) {
+    std::vector<Span> spans = dataSpans(file.node, range);
+    const bool has_holes = spans.size() != 1 || spans[0] != range;
+    if (!has_holes || mayBelieveHoles(file.node, file.status, traits)) return readSpans(file.node, std::move(spans));
+  }
   if (!traits.local && !traits.coherent) bypassCache(file.node, range, size);
   // Seeking would go by the size that is shown.
-  if (size != file.status.stx_size) return withoutZeroBlocks(readSpans(file.node, {range}));
+  if (size != file.status.stx_size || holes == Holes::kRead) return withoutZeroBlocks(readSpans(file.node, {range}));
 
   const bool looks_dense = file.status.stx_blocks * 512 >= size;
   const bool sparse = size > kBlock && (traits.hides_holes || !looks_dense);
   // On a server, seeking costs a request. Here it is also what waits for a write.
-  const uint64_t start =
-      traits.local || (sparse && range.size < size) ? nextData(file.node, range.offset) : range.offset;
+  const bool in_hole =
+      (traits.local || (!looks_dense && range.size < size)) && nextData(file.node, range.offset) > range.offset;
+  if (!sparse && !in_hole) return readSpans(file.node, {range});
+  // A server may count no blocks at all. So even a hole that is believed must begin with zeros.
+  const size_t first_step = in_hole ? kBlock : looks_dense ? std::min(range.size, kLongestRead) : kFirstStep;
   Contents contents;
-  if (sparse || start > range.offset) {
-    next =
-        readUpToHoles(file.node, start, end, looks_dense ? std::min(range.size, kLongestRead) : kFirstStep, contents);
-  } else {
-    contents = readSpans(file.node, {range});
-  }
+  const uint64_t next = readUpToHoles(file, range.offset, range.offset + range.size, first_step, contents);
   next_data = std::max(next_data, std::min(next, size));
   return contents;
 }

@@ -109,6 +109,7 @@ class PosixSource : public Source {
   uint64_t payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request);
 
   const Instant opened_ = now();
+  const Holes holes_;
   Connection connection_;
   TreePointer first_;  // as it was opened; the log refers to it
   std::unique_ptr<ChangeLog> log_;
@@ -241,7 +242,8 @@ class PosixDirectory : public Directory {
 };
 
 PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
-    : connection_(options, traits),
+    : holes_(options.reads_holes ? Holes::kRead : Holes::kSought),
+      connection_(options, traits),
       first_(connection_.tree()),
       log_(openChanges(first_->parts(), first_->root().node)) {
   info_ = {.identity = connection_.identity(),
@@ -364,7 +366,7 @@ Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> 
         *tree, Pace::kCapped,
         [&] {
           Found found = tree->find(handle, FileType::kRegular);
-          contents = readVersion(found, version, range, next_data);
+          contents = readVersion(found, version, range, next_data, holes_);
         },
         kByteMeter);
   });

@@ -37,6 +37,18 @@ struct Share {
 
 Partitioning drawing() { return {kDraw, kRowsInTask, 0, kPackWeight}; }
 
+// A hole that fooled the backup would fool the drill too.
+std::unique_ptr<Source> openReadingHoles(SourceOptions options) {
+  options.reads_holes = true;
+  return openSource(options);
+}
+
+// A hole may have any length, so one chunk's worth of it is drawn.
+Span partOfHole(Span hole, uint64_t lot) {
+  const uint64_t skipped = lot % ((hole.size - 1) / kChunkBytes + 1) * kChunkBytes;
+  return {hole.offset + skipped, std::min<uint64_t>(kChunkBytes, hole.size - skipped)};
+}
+
 class VerifyWorker final : public Worker {
  public:
   VerifyWorker(Repository& repository, const VerifyParameters& parameters, Share share)
@@ -45,7 +57,7 @@ class VerifyWorker final : public Worker {
         catalog_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         contents_(repository.store(), repository.sealer()),
-        source_(parameters.source ? openSource(*parameters.source) : nullptr) {
+        source_(parameters.source ? openReadingHoles(*parameters.source) : nullptr) {
     repository.store().readFromDisk(true);
   }
 
@@ -91,7 +103,8 @@ class VerifyWorker final : public Worker {
     };
     for (Cursor rows = snapshot_.objects().scan(range); rows.row() != nullptr; rows.next()) {
       const Row& row = *rows.row();
-      const uint64_t lot = XXH3_64bits_withSeed(row.key.data(), row.key.size(), parameters_.seed) % kWholeSample;
+      const uint64_t hash = XXH3_64bits_withSeed(row.key.data(), row.key.size(), parameters_.seed);
+      const uint64_t lot = hash % kWholeSample;
       if (lot < share_.from || lot >= share_.to) continue;
       const ObjectKey key = parseObjectKey(row.key);
       if (key.part == ObjectPart::kRecord) {
@@ -102,8 +115,10 @@ class VerifyWorker final : public Worker {
         const auto chunk = decode<Chunk>(row.value);
         // Those of another attempt belong to a file that is still pending.
         const ObjectRecord record = snapshot_.record(key.id).value_or(ObjectRecord{});
-        if (chunk.content.size == 0 || record.data != ObjectRecord::kChunked || record.attempt != key.first) continue;
-        pieces.push_back({key.id, {key.second, chunk.size}});
+        const bool is_hole = chunk.content.size == 0;
+        if ((is_hole && !source_) || record.data != ObjectRecord::kChunked || record.attempt != key.first) continue;
+        const Span whole{key.second, chunk.size};
+        pieces.push_back({key.id, is_hole ? partOfHole(whole, hash / kWholeSample) : whole});
       } else {
         continue;
       }

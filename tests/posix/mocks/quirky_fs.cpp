@@ -16,6 +16,15 @@
 //   nobody          everything belongs to 65534
 //   no-1042         what belongs to the user 1042 shows as 65534's
 //   squash          access(2) grants only what the mode grants to others
+//   stable-ids      it has the type of GlusterFS, whose inode numbers and sizes are believed
+//   old-files       regular files show times that are 30 days earlier
+//   data-to=N       seeking finds no data from that offset on
+//   seek-error=N    seeking for data or a hole fails with that errno
+//   blocks=N        files count so many percent of their blocks, and can be sought in
+//   unfound         a name that starts with "odd" is listed, and no lookup finds it
+//   unopened        such a name has a status, but opening it finds nothing
+//   unread          such a directory opens, but listing it finds nothing
+//   twins           what has the xattr user.number shows that as its inode number
 //   from=SERVER:    it is mounted from there
 
 #define FUSE_USE_VERSION 31
@@ -23,6 +32,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fuse.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -32,6 +42,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -43,6 +54,17 @@ constexpr std::chrono::seconds kSshfsCache{20};
 
 std::string folder;  // a path, so that what is mounted there later shows
 std::set<std::string> quirks;
+
+// `name` ends with its equals sign.
+std::optional<off_t> numberOf(const std::string& name) {
+  const auto quirk = quirks.lower_bound(name);
+  if (quirk == quirks.end() || !quirk->starts_with(name)) return std::nullopt;
+  return std::stol(quirk->substr(name.size()));
+}
+
+bool isOdd(const char* path, const char* quirk) {
+  return quirks.contains(quirk) && std::filesystem::path(path).filename().native().starts_with("odd");
+}
 
 std::vector<std::string> namesIn(const std::string& path) {
   std::vector<std::string> names;
@@ -94,6 +116,10 @@ void putCachedStatus(const char* path, struct stat& status) {
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
   if (::fstatat(AT_FDCWD, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
+  if (isOdd(path, "unfound")) return -ENOENT;
+  if (char number[24]{}; quirks.contains("twins") && ::lgetxattr(below(path).c_str(), "user.number", number, 20) > 0)
+    status->st_ino = std::stoul(number);
+  status->st_blocks = status->st_blocks * numberOf("blocks=").value_or(100) / 100;
   if (quirks.contains("lookup-numbers")) status->st_ctim = status->st_mtim;
   if (quirks.contains("nobody")) status->st_uid = status->st_gid = 65534;
   if (quirks.contains("no-1042") && status->st_uid == 1042) status->st_uid = 65534;
@@ -102,6 +128,9 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (quirks.contains("old-pages")) status->st_ctim = status->st_mtim = {1, 1};
   if (quirks.contains("sshfs") && S_ISDIR(status->st_mode)) putCachedStatus(path, *status);
   if (!S_ISREG(status->st_mode)) return 0;
+  if (quirks.contains("old-files")) {
+    for (timespec* time : {&status->st_ctim, &status->st_mtim}) time->tv_sec -= time_t{30} * 86400;
+  }
   if (quirks.contains("one-number")) status->st_ino = 7;
   if (quirks.contains("empty")) status->st_size = 0;
   if (quirks.contains("page")) status->st_size = 4096;
@@ -117,6 +146,7 @@ int squashedAccess(const char* path, int wanted) {
 int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fuse_file_info* /*file*/,
          fuse_readdir_flags /*flags*/) {
   if (isShut(below(path))) return 0;
+  if (isOdd(path, "unread")) return -ENOENT;
   static std::mutex mutex;
   static std::map<std::string, std::pair<Clock::time_point, std::vector<std::string>>> listings;
   const std::lock_guard lock(mutex);
@@ -130,6 +160,7 @@ int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fus
 }
 
 int openFile(const char* path, fuse_file_info* file) {
+  if (isOdd(path, "unopened")) return -ENOENT;
   const int fd = ::open(below(path).c_str(), O_RDONLY | O_NOFOLLOW);
   static std::atomic<uint64_t> openings;
   file->fh = ++openings << 32 | static_cast<uint32_t>(fd);
@@ -141,16 +172,25 @@ int openFile(const char* path, fuse_file_info* file) {
 off_t endOf(const char* path, uint64_t opening) {
   static std::mutex mutex;
   static std::map<std::string, uint64_t> first;
-  const auto cut = quirks.lower_bound("cut-at=");
-  if (cut == quirks.end() || !cut->starts_with("cut-at=")) return INT64_MAX;
+  const std::optional<off_t> cut = numberOf("cut-at=");
+  if (!cut) return INT64_MAX;
   const std::lock_guard lock(mutex);
-  return first.try_emplace(path, opening).first->second == opening ? std::stol(cut->substr(7)) : INT64_MAX;
+  return first.try_emplace(path, opening).first->second == opening ? *cut : INT64_MAX;
 }
 
 int readFile(const char* path, char* out, size_t size, off_t offset, fuse_file_info* file) {
   size = std::min<size_t>(size, std::max<off_t>(endOf(path, file->fh >> 32) - offset, 0));
   const ssize_t got = ::pread(static_cast<int>(file->fh), out, size, offset);
   return got < 0 ? -errno : static_cast<int>(got);
+}
+
+off_t seek(const char* /*path*/, off_t offset, int whence, fuse_file_info* file) {
+  if (const std::optional<off_t> error = numberOf("seek-error=")) return -*error;
+  const off_t found = ::lseek(static_cast<int>(file->fh), offset, whence);
+  if (found < 0) return -errno;
+  const off_t end = numberOf("data-to=").value_or(INT64_MAX);
+  if (whence == SEEK_DATA) return found < end ? found : -ENXIO;
+  return std::min(found, std::max(offset, end));
 }
 
 }  // namespace
@@ -165,7 +205,9 @@ int main(int count, char** words) {
   if (quirks.contains("squash")) operations.access = squashedAccess;
   operations.readdir = list;
   operations.open = openFile;
+  operations.opendir = [](const char* path, fuse_file_info*) { return isOdd(path, "unopened") ? -ENOENT : 0; };
   operations.read = readFile;
+  if (numberOf("data-to=") || numberOf("seek-error=") || numberOf("blocks=")) operations.lseek = seek;
   operations.release = [](const char*, fuse_file_info* file) { return ::close(static_cast<int>(file->fh)); };
   operations.listxattr = [](const char* path, char*, size_t) {
     return quirks.contains("no-xattrs") && path[1] != '\0' ? -EACCES : 0;
@@ -173,6 +215,7 @@ int main(int count, char** words) {
   if (quirks.contains("xattrs")) operations.getxattr = [](const char*, const char*, char*, size_t) { return -ENODATA; };
   std::string foreground = "-f";
   std::string options = quirks.contains("sshfs") ? "-osubtype=sshfs" : "-osubtype=quirky_fs";
+  if (quirks.contains("stable-ids")) options = "-osubtype=glusterfs";
   for (const std::string& quirk : quirks) options += quirk.starts_with("from=") ? ",fsname=" + quirk.substr(5) : "";
   char* arguments[] = {words[0], words[2], foreground.data(), options.data()};
   return fuse_main(4, arguments, &operations, nullptr);
