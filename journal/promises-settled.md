@@ -74,6 +74,6 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | There are no roles | no fault | They would be a feature, and the manual says that there are none. |
 | Write access can delete, forge tombstones or roll back | known issue | A forged tombstone hides and frees nothing. No client can stop deletion or a rollback; keep a copy. Left is a plain repository in an encrypted one's place: `test_it_is_also_refused_by_an_account_with_a_new_cache` ([entry](forged-tombstones.md)) |
 | A removed key does not shut out who copied it | no fault | Only a new repository can. Old versions in a bucket are removed, or warned of. ([entry](removed-keys-and-shared-history.md)) |
-| No authentication of metrics; a shared mount lags a revocation | known issue | Authentication would be a feature, and only a backup can tell of a revocation. Where a mount cannot establish the newest permissions, only the owner may read. Left: `test_a_source_that_is_renamed_twice_opens_nothing` ([entry](shared-mount-access.md)) |
+| No authentication of metrics; a shared mount lags a revocation | known issue | Authentication would be a feature, and only a backup can tell of a revocation. Where a mount cannot establish the newest permissions, only the owner may read. ([entry](a-shared-mount-asks-the-newest.md)) |
 | Users may wait; a shared etcd is compacted | mended | Sheaf compacts only an etcd whose keys are all its own. How long users wait is a matter of speed: a cap bounds it, and the README says where `--no-greedy` does not. ([entry](removed-keys-and-shared-history.md)) |
 | The largest scales and several filesystems were not tried | no fault | That is a true account of the trials. |

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "browse/posix_acl.h"
@@ -34,12 +33,6 @@ void extend(Way& way, const Attributes& directory) {
 
 void requireOneOf(Guards& guards, std::vector<Way> ways) {
   if (std::ranges::none_of(ways, &Way::empty)) guards.ways.push_back(std::move(ways));
-}
-
-// Others may still pass through such a directory, to their own files, each of which has its own guards.
-Attributes forOwnerAlone(const Attributes& known) {
-  const uint32_t passing = known.type == FileType::kDirectory ? S_IXGRP | S_IXOTH : 0;
-  return {.type = known.type, .mode = S_IRWXU | passing, .uid = known.uid};
 }
 
 std::vector<Place> placesOf(SnapshotReader& snapshot, ObjectId id, size_t most) {
@@ -75,19 +68,16 @@ bool isOfView(const Snapshot& snapshot) {
   return snapshot.info.proof == Proof::kFrozen || !snapshot.facts.view.empty();
 }
 
-// Empty unless the root of `inner` lies below that of `outer`.
-Bytes pathOfRoot(const Snapshot& inner, const Snapshot& outer) {
-  const Bytes path = normalPath(inner.info.location);
-  const Bytes top = normalPath(outer.info.location);
-  return pathWithin(path, top) ? normalPath(path.substr(top.size())) : Bytes();
-}
+Bytes topOf(const SnapshotReader& snapshot) { return normalPath(snapshot.snapshot().info.location); }
+
+// Of a path that lies within `top`.
+Bytes pathBelow(ByteView top, ByteView path) { return normalPath(path.substr(top.size())); }
 
 // A version that was kept has the permissions of its own day, and so has all that a mount, an error or a deadline
 // hides.
-bool isKept(const Sighting& seen, const ObjectRecord& record) {
+bool isKept(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record) {
   if (record.old || record.data == ObjectRecord::kMissing) return true;
-  if (seen.snapshot->snapshot().tables.at(kNotesTable).empty()) return false;
-  return staleNoteAbove(*seen.snapshot, seen.id).has_value();
+  return !snapshot.snapshot().tables.at(kNotesTable).empty() && staleNoteAbove(snapshot, id).has_value();
 }
 
 // Adds a directory and all above it, each as it was seen last.
@@ -113,7 +103,7 @@ void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sigh
   for (const Place& place : places) {
     Way& way = ways.emplace_back();
     const Sighting parent{last.snapshot, last.next, place.parent};
-    extendUpwards(way, parent, {last.next, later.open, later.runs});
+    extendUpwards(way, parent, {last.next, later.open});
     if (last.next < later.count) extendUpwards(way, parent, later);
   }
   requireOneOf(guards, std::move(ways));
@@ -134,45 +124,140 @@ void addWayDown(Guards& guards, SnapshotReader& outer, ByteView path) {
   requireOneOf(guards, {way});
 }
 
-void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
-  const auto alike = [&](const Attributes& other) { return grantsAlike(self, other); };
-  if (self.type == saved.type && !alike(saved) && std::ranges::none_of(guards.selves, alike))
-    guards.selves.push_back(self);
-}
-
 // Format 1 recorded neither the kind of its ids nor its release.
 bool goesByPaths(const SnapshotReader& snapshot) {
   const RunFacts& facts = snapshot.snapshot().facts;
   return facts.trust.ids == Trust::Ids::kByPath && !facts.release.empty();
 }
 
-// Others need the word of the newest snapshot on this very object. All else is for its owner alone.
-void heed(Guards& guards, const Sighting& first, const Attributes& saved, const LaterSnapshots& later) {
-  const Sighting seen = lastSighting(first, later);
-  const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
-  addSelf(guards, saved, record.attributes);
-  if (seen.next > 0) addWaysIfMoved(guards, placesOf(*first.snapshot, first.id, kMostNames), seen, later);
-  const bool namesake =
-      goesByPaths(*seen.snapshot) && saved.type != FileType::kDirectory && record.attributes.mtime != saved.mtime;
-  if (seen.next < later.count || later.lack_newest || namesake || isKept(seen, record))
-    addSelf(guards, saved, forOwnerAlone(record.attributes));
-}
-
+// How one snapshot's objects are known in another.
 enum class Likeness : uint8_t { kNone, kByPath, kById };
 
-// Two machines can each have a disk of their own at one path. But a view has other identities than its live tree, and
-// a mount other ids in a source that crosses into it, so those prove nothing. `inner` has its root at `path` in
-// `outer`.
+// Whether its run turned back at another filesystem, on the way to `path`.
+bool endsAtMount(SnapshotReader& snapshot, ByteView path) {
+  ObjectId directory = snapshot.root();
+  for (const ByteView name : splitPath(path)) {
+    const std::optional<NameRow> row = snapshot.lookUp(directory, name);
+    if (!row) return false;
+    directory = row->id;
+    const std::optional<SkippedName> skipped = firstNoteOn(snapshot, directory, {});
+    if (skipped && skipped->note.reason == Note::kMountPoint) return true;
+  }
+  return false;
+}
+
+// Of two sources. Two machines can each have a disk of their own at one path. But a view has other identities than its
+// live tree, and a mount other ids in a source that crosses into it, so those prove nothing. `inner` has its root at
+// `path` in `outer`.
 Likeness likenessOf(SnapshotReader& outer, ByteView path, SnapshotReader& inner, SavedRuns& runs) {
+  const Likeness at_best = goesByPaths(outer) || goesByPaths(inner) ? Likeness::kByPath : Likeness::kById;
   // The inner root may have moved. The roots of two filesystems can have one id.
   if (path.empty() ? isSameTree(outer.snapshot(), inner.snapshot(), runs)
                    : inner.root() != outer.root() && outer.record(inner.root()))
-    return Likeness::kById;
-  const bool may_be_one =
-      isOfView(outer.snapshot()) || isOfView(inner.snapshot()) ||
-      (path.empty() ? runs.haveSameRoot(outer.snapshot(), inner.snapshot()) : runs.crossesMounts(outer.snapshot()));
-  return may_be_one ? Likeness::kByPath : Likeness::kNone;
+    return at_best;
+  if (isOfView(outer.snapshot()) || isOfView(inner.snapshot()) ||
+      (path.empty() ? runs.haveSameRoot(outer.snapshot(), inner.snapshot()) : runs.crossesMounts(outer.snapshot())))
+    return Likeness::kByPath;
+  // The inner root has gone, or another has taken its place.
+  const bool is_one_disk = runs.haveSameFilesystem(outer.snapshot(), inner.snapshot()) && !endsAtMount(outer, path);
+  return is_one_disk ? at_best : Likeness::kNone;
 }
+
+// Gathers the guards of one object, source by source.
+class Hearing {
+ public:
+  Hearing(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
+          const LaterSnapshots& own)
+      : first_{snapshot, 0, id}, saved_(saved), top_(topOf(*snapshot)), last_(lastSighting(first_, own)) {
+    known_ = goesByPaths(*last_.snapshot) ? saved : last_.snapshot->requireRecord(id).attributes;
+    const std::shared_ptr<SnapshotReader> newest = own.count > 0 ? own.open(own.count - 1) : snapshot;
+    if (isRoot()) addWayToRoot(*newest);
+    const bool is_fresh = heedSighting(last_, own);
+    const bool shares_ids =
+        last_.snapshot == newest || newest->record(snapshot->root()) || snapshot->record(newest->root());
+    const bool by_id = newest == snapshot || (shares_ids && !goesByPaths(*newest));
+    closeUnless(by_id ? is_fresh : heedNamesake(*newest, ownTopOf(*newest)), own);
+  }
+
+  void hearOtherSource(const LaterSnapshots& later, SavedRuns& runs) {
+    SnapshotReader& snapshot = *first_.snapshot;
+    const std::shared_ptr<SnapshotReader> newest = later.open(later.count - 1);
+    const Bytes top = isSameTree(snapshot.snapshot(), newest->snapshot(), runs) ? top_ : topOf(*newest);
+    const Likeness likeness = pathWithin(top_, top) ? likenessOf(*newest, pathBelow(top, top_), snapshot, runs)
+                                                    : likenessOf(snapshot, pathBelow(top_, top), *newest, runs);
+    if (likeness == Likeness::kNone) return;
+    if (isRoot() && pathWithin(top_, topOf(*newest))) addWayThrough(guards_, newest->snapshot().facts.parents);
+    if (isRoot() && top_ != top && pathWithin(top_, top)) addWayDown(guards_, *newest, pathBelow(top, top_));
+    // What it lacks means nothing if the object has been seen since.
+    const bool covers =
+        newest->snapshot().info.time() > last_.snapshot->snapshot().info.time() && pathWithin(lastPath(), top);
+    if (likeness == Likeness::kByPath) {
+      if (covers) closeUnless(heedNamesake(*newest, top), later);
+    } else if (covers || newest->record(first_.id)) {
+      closeUnless(heedSighting(lastSighting(first_, later), later), later);
+    }
+  }
+
+  Guards finish() && { return std::move(guards_); }
+
+ private:
+  bool isRoot() const { return first_.id == first_.snapshot->root(); }
+
+  // A source that has moved as a whole is taken to lie where it did.
+  Bytes ownTopOf(const SnapshotReader& own) const { return own.root() == first_.snapshot->root() ? top_ : topOf(own); }
+
+  Bytes lastPath() const { return normalPath(joinPath(ownTopOf(*last_.snapshot), last_.snapshot->pathOf(last_.id))); }
+
+  void addWayToRoot(SnapshotReader& newest) {
+    std::vector<Attributes> parents = first_.snapshot->snapshot().facts.parents;
+    if (&newest != first_.snapshot.get())
+      std::ranges::copy(newest.snapshot().facts.parents, std::back_inserter(parents));
+    // Releases before 0.3 did not record them.
+    if (parents.empty()) parents.push_back({.mode = S_IRWXU, .uid = ::geteuid()});
+    addWayThrough(guards_, parents);
+    if (const Bytes top = topOf(newest); top_ != top && pathWithin(top_, top))
+      addWayDown(guards_, newest, pathBelow(top, top_));
+  }
+
+  // These two add the permissions that they find, and return whether the newest snapshot has freshly seen the object.
+  bool heedSighting(const Sighting& seen, const LaterSnapshots& later) {
+    const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
+    addSelf(record.attributes);
+    if (seen.next > 0) addWaysIfMoved(guards_, placesOf(*first_.snapshot, first_.id, kMostNames), seen, later);
+    return seen.next == later.count && !isKept(*seen.snapshot, seen.id, record);
+  }
+
+  // Under other ids, only its path and its times show that it is the same object.
+  bool heedNamesake(SnapshotReader& newest, ByteView top) {
+    const Bytes path = lastPath();
+    const auto namesake = pathWithin(path, top) ? newest.find(pathBelow(top, path)) : std::nullopt;
+    if (!namesake) return false;
+    const Attributes& now = namesake->record.attributes;
+    addSelf(now);
+    return std::tie(now.type, now.ctime, now.mtime) == std::tie(known_.type, known_.ctime, known_.mtime) &&
+           !isKept(newest, namesake->id, namesake->record);
+  }
+
+  void closeUnless(bool is_fresh, const LaterSnapshots& later) {
+    if (is_fresh && !later.lack_newest) return;
+    // Others may still pass through such a directory, to their own files, each of which has its own guards.
+    const uint32_t passing = saved_.type == FileType::kDirectory ? S_IXGRP | S_IXOTH : 0;
+    addSelf({.type = saved_.type, .mode = S_IRWXU | passing, .uid = known_.uid});
+  }
+
+  void addSelf(const Attributes& self) {
+    const auto alike = [&](const Attributes& other) { return grantsAlike(self, other); };
+    if (self.type == saved_.type && !alike(saved_) && std::ranges::none_of(guards_.selves, alike))
+      guards_.selves.push_back(self);
+  }
+
+  Sighting first_;
+  const Attributes& saved_;
+  Bytes top_;
+  Sighting last_;     // in its own source
+  Attributes known_;  // as they last were, of this very object
+  Guards guards_;
+};
 
 }  // namespace
 
@@ -212,56 +297,15 @@ bool Guards::allow(const Credentials& who, uint32_t rights) const {
 }
 
 Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
-                const LaterSnapshots& later) {
-  Guards guards;
-  const std::shared_ptr<SnapshotReader> latest = later.count > 0 ? later.open(later.count - 1) : snapshot;
-  if (id == snapshot->root()) {
-    std::vector<Attributes> parents = snapshot->snapshot().facts.parents;
-    if (latest != snapshot) std::ranges::copy(latest->snapshot().facts.parents, std::back_inserter(parents));
-    // Releases before 0.3 did not record them.
-    if (parents.empty()) parents.push_back({.mode = S_IRWXU, .uid = ::geteuid()});
-    addWayThrough(guards, parents);
-    if (const Bytes below = pathOfRoot(snapshot->snapshot(), latest->snapshot()); !below.empty())
-      addWayDown(guards, *latest, below);
-  }
-  heed(guards, {snapshot, 0, id}, saved, later);
-  return guards;
+                const LaterSnapshots& own, const std::vector<LaterSnapshots>& others, SavedRuns& runs) {
+  Hearing hearing(snapshot, id, saved, own);
+  for (const LaterSnapshots& other : others) hearing.hearOtherSource(other, runs);
+  return std::move(hearing).finish();
 }
 
 bool isSameTree(const Snapshot& one, const Snapshot& other, SavedRuns& runs) {
   // The roots of two filesystems can have one id.
   return one.root == other.root && runs.haveSameRoot(one, other);
-}
-
-void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
-                            const Attributes& saved, const LaterSnapshots& own, const LaterSnapshots& later) {
-  const std::shared_ptr<SnapshotReader> latest = later.open(later.count - 1);
-  const bool same_tree = isSameTree(snapshot->snapshot(), latest->snapshot(), later.runs);
-  const Bytes own_top = normalPath(snapshot->snapshot().info.location);
-  const Bytes top = same_tree ? own_top : normalPath(latest->snapshot().info.location);
-  const Likeness likeness = pathWithin(own_top, top)
-                                ? likenessOf(*latest, normalPath(own_top.substr(top.size())), *snapshot, later.runs)
-                                : likenessOf(*snapshot, normalPath(top.substr(own_top.size())), *latest, later.runs);
-  if (likeness == Likeness::kNone) return;
-  const Sighting last = lastSighting({snapshot, 0, id}, own);
-  const Bytes root =
-      last.snapshot->root() == snapshot->root() ? own_top : normalPath(last.snapshot->snapshot().info.location);
-  const Bytes path = normalPath(joinPath(root, last.snapshot->pathOf(id)));
-  const bool is_newer = latest->snapshot().info.time() > last.snapshot->snapshot().info.time();
-  const bool covers = is_newer && pathWithin(path, top);
-  // Under other ids, only its times show that it is the same object.
-  const auto namesake = covers ? latest->find(normalPath(path.substr(top.size()))) : std::nullopt;
-  const Attributes known = last.snapshot->requireRecord(id).attributes;
-  const auto times = [](const Attributes& each) { return std::tie(each.ctime, each.mtime); };
-  const bool untouched = namesake && likeness == Likeness::kByPath &&
-                         times(namesake->record.attributes) == times(known) && !later.lack_newest &&
-                         !isKept({latest, later.count, namesake->id}, namesake->record);
-  if (namesake) addSelf(guards, saved, namesake->record.attributes);
-  if (latest->record(id) || (covers && !untouched)) heed(guards, {snapshot, 0, id}, saved, later);
-  if (id != snapshot->root()) return;
-  if (pathWithin(own_top, normalPath(latest->snapshot().info.location)))
-    addWayThrough(guards, latest->snapshot().facts.parents);
-  if (own_top != top && pathWithin(own_top, top)) addWayDown(guards, *latest, normalPath(own_top.substr(top.size())));
 }
 
 }  // namespace sheaf

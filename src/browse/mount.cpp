@@ -181,7 +181,9 @@ class SnapshotTree {
   }
 
   void readLink(fuse_req_t request, fuse_ino_t number) {
-    fuse_reply_readlink(request, node(number)->record.attributes.link_target.c_str());
+    const NodePointer link = node(number);
+    requireAccess(request, *link, R_OK);
+    fuse_reply_readlink(request, link->record.attributes.link_target.c_str());
   }
 
   void getXattr(fuse_req_t request, fuse_ino_t number, const char* name, size_t room) {
@@ -312,14 +314,13 @@ class SnapshotTree {
     }
     if (!object.guards || object.guarded_by != newest) {
       const auto opening = [&](const std::vector<SnapshotInfo>& infos) {
-        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }, runs_,
+        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); },
                               infos.empty() ? lack_newest : index_.lacksNewestOf(infos.back().source)};
       };
-      Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
-      for (const std::vector<SnapshotInfo>& other : others)
-        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(later),
-                               opening(other));
-      object.guards = std::make_shared<Guards>(std::move(guards));
+      std::vector<LaterSnapshots> of_others;
+      std::ranges::transform(others, std::back_inserter(of_others), opening);
+      object.guards = std::make_shared<Guards>(
+          guardsOf(object.snapshot, object.id, object.record.attributes, opening(later), of_others, runs_));
       object.guarded_by = newest;
     }
     if (object.guards->empty() || fuse_req_ctx(request)->uid == 0) return;

@@ -6,18 +6,15 @@
 #include "backup/saved_rules.h"
 #include "cli/arguments/source_name.h"
 #include "cli/output/browsing.h"
-#include "exclude/exclude.h"
 #include "runner/own_directories.h"
+#include "source/identity/identity.h"
 #include "source/view.h"
-#include "upkeep/copy/copy.h"
 
 namespace sheaf {
 namespace {
 
 class RunsOfBackups final : public SavedRuns {
  public:
-  explicit RunsOfBackups(Store& store) : store_(store) {}
-
   bool haveSameRoot(const Snapshot& one, const Snapshot& other) override {
     const Bytes first = decode<BackupResume>(one.resume).identity;
     const Bytes second = decode<BackupResume>(other.resume).identity;
@@ -26,27 +23,10 @@ class RunsOfBackups final : public SavedRuns {
 
   bool crossesMounts(const Snapshot& snapshot) override { return rulesOf(snapshot).cross_mounts; }
 
-  bool leavesOut(SnapshotReader& snapshot, const Place& place, FileType type) override {
-    const SavedRules saved = rulesOf(snapshot.snapshot());
-    if (saved.exclude_caches && snapshot.lookUp(place.parent, kCacheTagName)) return true;
-    const std::vector<Bytes> patterns = saved.allPatterns();
-    const ExcludeRules& rules = compiled_.try_emplace(patterns, patterns).first->second;
-    Bytes state = rules.rootState();
-    const Bytes path = rules.dependsOnPath() ? snapshot.pathOf(place.parent) : "";
-    for (const ByteView name : splitPath(path)) state = rules.descend(state, name);
-    return rules.match(state, place.name, type == FileType::kDirectory).has_value();
+  bool haveSameFilesystem(const Snapshot& one, const Snapshot& other) override {
+    return posix::filesystemIn(decode<BackupResume>(one.resume).identity, one.root) ==
+           posix::filesystemIn(decode<BackupResume>(other.resume).identity, other.root);
   }
-
-  std::optional<uint64_t> firstSequence(const Snapshot& snapshot) override {
-    if (const auto known = sequences_.find(snapshot.info.id); known != sequences_.end()) return known->second;
-    const std::optional<uint64_t> sequence = firstSequenceOf(store_, snapshot);
-    return sequences_[snapshot.info.id] = sequence;
-  }
-
- private:
-  Store& store_;
-  std::map<std::vector<Bytes>, ExcludeRules> compiled_;
-  std::map<std::string, std::optional<uint64_t>> sequences_;
 };
 
 Exit mount(Session& session, MountOptions options) {
@@ -62,7 +42,7 @@ Exit mount(Session& session, MountOptions options) {
   }
   options.source = session.sourceNamed(options.source);
   options.format_time = [](Time time) { return formatTime(time); };
-  RunsOfBackups runs(repository.store());
+  RunsOfBackups runs;
   serveSnapshots(repository, options, runs, [&] {
     if (session.json) {
       Json line{{"type", "mounted"}, {"shared", options.shared}};

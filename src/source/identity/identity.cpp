@@ -202,4 +202,9 @@ std::unique_ptr<Identity> pathIdentity(const Volume& volume, RootKind root) {
   return std::make_unique<PathIdentity>(volume, root);
 }
 
+ByteView filesystemIn(ByteView identity, ObjectId root) {
+  if (const Bytes id = encode(root); identity.ends_with(id)) identity.remove_suffix(id.size());
+  return identity.substr(0, std::min(identity.find(kSnapshotMark), identity.find(kPathMark)));
+}
+
 }  // namespace sheaf::posix

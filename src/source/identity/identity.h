@@ -51,4 +51,7 @@ std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, SnapshotNames n
 enum class RootKind : uint8_t { kLive, kView };
 std::unique_ptr<Identity> pathIdentity(const Volume& volume, RootKind root = RootKind::kLive);
 
+// The part of what Identity::source() gave for that root which names the filesystem.
+ByteView filesystemIn(ByteView identity, ObjectId root);
+
 }  // namespace sheaf::posix

@@ -203,6 +203,7 @@ def test_a_shared_mount_follows_a_closed_file_through_saves_renames_links_and_fo
     names = ("unchanged", "edited", "d/edited", "a/linked", "b/linked", "a/still-open", "forgotten", "deleted-early")
     for name in names:
         write(source / name, b"x", 0o644)
+    os.chown(source / "deleted-early", 5002, 5002)
     for directory in ("", "a", "b", "d"):
         (source / directory).chmod(0o755)
     # Which of a file's directories has the lower id is up to the filesystem, so there is one of each order.
@@ -226,7 +227,8 @@ def test_a_shared_mount_follows_a_closed_file_through_saves_renames_links_and_fo
     repo.backup(source)
     repo("forget", third)
     old = mount("--allow-other") / "ids" / first
-    assert [name for name in names if reads(5001, old / name)] == ["unchanged", "a/still-open", "deleted-early"]
+    assert [name for name in names if reads(5001, old / name)] == ["unchanged", "a/still-open"]
+    assert reads(5002, old / "deleted-early")
 
 
 @needs_fuse
@@ -320,12 +322,14 @@ def test_a_shared_mount_heeds_what_another_source_has_seen_closed(repo, public, 
     for name in names:
         write(source / "ann" / name, b"x", 0o644).parent.chmod(0o755)
     source.chmod(0o755)
+    os.chown(source / "ann/excluded", 5002, 5002)
     whole, part = (repo.backup(top)["snapshot"] for top in (source, source / "ann"))
     (source / "ann/closed").chmod(0o600)
     repo.backup(source, "--name", "home", "--exclude", "excluded")
     ids = mount("--allow-other") / "ids"
     for old in (ids / whole / "ann", ids / part):
-        assert [name for name in names if reads(5001, old / name)] == ["unchanged", "excluded"]
+        assert [name for name in names if reads(5001, old / name)] == ["unchanged"]
+        assert reads(5002, old / "excluded")
 
 
 def readable_by(user, top, paths):

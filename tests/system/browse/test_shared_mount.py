@@ -1,6 +1,6 @@
-"""A shared mount closes what later snapshots cannot show to be open."""
+"""In a shared mount, what the newest snapshot does not show to be open is for its owner alone."""
 
-import shutil
+import os
 
 import pytest
 
@@ -15,22 +15,116 @@ from trees import flip, write
 pytestmark = [needs_fuse, needs_root]
 public, mount = test_dump_and_mount.public, test_dump_and_mount.mount
 NAMES = ("unchanged", "closed")
+OWNER = 5002
 
 
 def make_open(folder):
     for name in NAMES:
         write(folder / name, b"x", 0o644).parent.chmod(0o755)
+        os.chown(folder / name, OWNER, OWNER)
     return folder
 
 
-def readable_in(folder):
-    return [name for name in NAMES if reads(5001, folder / name)]
+def readable_in(folder, user=5001):
+    return [name for name in NAMES if reads(user, folder / name)]
+
+
+def for_owner_alone(folder):
+    """The names that only their owner reads. The owner must read them all."""
+    assert readable_in(folder, OWNER) == list(NAMES)
+    return [name for name in NAMES if name not in readable_in(folder)]
+
+
+def replace(path, vault):
+    """By one that is open, and has its size and mtime."""
+    away = path.rename(vault)
+    run("cp", "-a", away, path)
+
+
+# What can become of a file or a directory in one day. `vault` is a new name in a closed place outside all sources.
+FATES = {
+    "untouched": lambda path, vault: None,
+    "closed": lambda path, vault: path.chmod(0o700),
+    "moved-away": lambda path, vault: path.rename(vault),
+    "deleted": lambda path, vault: run("rm", "-r", path),
+    "excluded": lambda path, vault: path.chmod(0o700),
+    "renamed-and-closed": lambda path, vault: path.rename(f"{path}-2").chmod(0o700),
+    "replaced": replace,
+}
+# The directory and the name of each night: that of the snapshot which is read, and those after the day.
+NIGHTS = {
+    "one source": [("home", "a"), ("home", "a")],
+    "a new name": [("home", "a"), ("home", "b")],
+    "two new names": [("home", "a"), ("home", "b"), ("home", "c")],
+    "an outer source": [("home", "a"), (".", "b")],
+    "an inner source": [(".", "a"), ("home", "b")],
+}
+
+
+@pytest.mark.parametrize("ids, nights", [("lasting", each) for each in NIGHTS] +
+                         [("by path", "one source"), ("by path", "an outer source"), ("crossed", "an outer source")])
+def test_others_read_only_what_the_newest_snapshot_has_and_allows(public, repo, owned, request, mount, ids, nights):
+    tools = [("cat", "file-{}"), ("cat", "folder-{}/unchanged"), ("ls", "folder-{}"), ("readlink", "folder-{}/link")]
+    real = shown = public
+    if ids == "by path":
+        tools.pop()  # The mock has no links.
+        quirky = Quirky(make_open(public / "quirky"))
+        request.addfinalizer(quirky.stop)
+        real, shown = make_open(quirky.shown), quirky.path
+    home, vault = make_open(real / "top") / "home", real / "vault"
+    if ids == "crossed":
+        disk = owned(Local, "ext4").path
+        owned(Bound, make_open(disk / "home"), make_open(home))
+        home, vault = disk / "home", disk / "vault"
+    make_open(home)
+    vault.mkdir(0o700)
+    for fate in FATES:
+        os.chown(write(home / f"file-{fate}", b"x", 0o644), OWNER, OWNER)
+        os.chown(make_open(home / f"folder-{fate}"), OWNER, OWNER)
+        if "readlink" in dict(tools):
+            (home / f"folder-{fate}/link").symlink_to("a secret")
+            os.lchown(home / f"folder-{fate}/link", OWNER, OWNER)
+
+    def night(folder, name, *options):
+        crossing = ["--cross-mounts"] if ids == "crossed" else []
+        return repo.backup(shown / "top" / folder, "--name", name, *crossing, *options)["snapshot"]
+    first, *later = NIGHTS[nights]
+    snapshot = night(*first)
+    for fate, befall in FATES.items():
+        for name in (f"file-{fate}", f"folder-{fate}"):
+            befall(home / name, vault / name)
+    for each in later:
+        night(*each, "--exclude=*-excluded")
+
+    old = mount("--allow-other") / "ids" / snapshot / ("home" if first[0] == "." else "")
+    for user, allowed in ((5001, ["untouched"]), (OWNER, list(FATES))):
+        act = ("setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups")
+        for tool, path in tools:
+            got = [fate for fate in FATES if run(*act, tool, old / path.format(fate), code=None).code == 0]
+            assert got == allowed, (user, tool, path)
+
+
+@pytest.mark.parametrize("fate", ["moved-away", "deleted", "excluded", "replaced"])
+def test_a_root_that_an_outer_source_lacks_is_for_its_owners(repo, public, mount, fate):
+    inner = make_open(make_open(public / "outer") / fate)
+    first = repo.backup(inner)["snapshot"]
+    FATES[fate](inner, public / "away")
+    repo.backup(inner.parent, "--exclude=excluded")
+    assert for_owner_alone(mount("--allow-other") / "ids" / first) == list(NAMES)
+
+
+def test_a_source_that_turns_back_at_a_subvolume_closes_nothing_in_it(public, repo, owned, mount):
+    disk = make_open(owned(Local, "btrfs", public / "disk").path)
+    run("btrfs", "subvolume", "create", disk / "home")
+    first = repo.backup(make_open(make_open(disk / "home") / "ann"))["snapshot"]
+    repo.backup(disk)
+    assert readable_in(mount("--allow-other") / "ids" / first) == list(NAMES)
 
 
 @pytest.mark.parametrize("rule", ["--exclude=keys/", "--exclude=/moved/keys", "--exclude-caches"])
 def test_what_is_closed_and_excluded_on_one_day_is_closed(repo, public, mount, rule):
     source = make_open(public / "source")
-    make_open(make_open(source / "ann") / "keys")
+    os.chown(make_open(make_open(source / "ann") / "keys"), OWNER, OWNER)
     first = repo.backup(source)["snapshot"]
     (source / "ann/keys/unchanged").unlink()
     (source / "ann/unchanged").unlink()
@@ -39,7 +133,7 @@ def test_what_is_closed_and_excluded_on_one_day_is_closed(repo, public, mount, r
     (source / "ann").rename(source / "moved")
     repo.backup(source, rule)
     old = mount("--allow-other") / "ids" / first
-    assert (readable_in(old / "ann"), readable_in(old / "ann/keys")) == (list(NAMES), [])
+    assert (for_owner_alone(old / "ann"), for_owner_alone(old / "ann/keys")) == (["unchanged"], list(NAMES))
 
 
 @pytest.mark.parametrize("widened", [False, True])
@@ -72,24 +166,13 @@ def test_a_newest_snapshot_that_cannot_be_read_opens_nothing(repo, public, mount
     assert readable_in(mount("--allow-other") / "ids" / first) == []
 
 
-def test_a_copy_that_may_lack_a_night_closes_what_has_gone(repo, public, mount, tmp_path):
-    """Release 0.3.0 copied neither a snapshot's first number nor its run's timeline."""
-    source = make_open(public / "source")
-    first = repo.backup(source)["snapshot"]
-    (source / "closed").unlink()
-    repo.backup(source)
-    shutil.rmtree(repo.path / "history")
-    repo("copy", "--to", tmp_path / "copy")
-    assert readable_in(mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first) == ["unchanged"]
-
-
-def test_a_copy_of_every_night_keeps_a_deleted_file_open(repo, public, mount, tmp_path):
+def test_a_copy_keeps_a_deleted_file_for_its_owner(repo, public, mount, tmp_path):
     source = make_open(public / "source")
     first = repo.backup(source)["snapshot"]
     (source / "closed").unlink()
     repo.backup(source)
     repo("copy", "--to", tmp_path / "copy")
-    assert readable_in(mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first) == list(NAMES)
+    assert for_owner_alone(mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first) == ["closed"]
 
 
 def test_the_same_tree_at_another_path_counts(public, repo, owned, mount):
@@ -131,7 +214,7 @@ def test_a_root_that_an_outer_source_sees_moved_into_a_closed_directory_is_close
 
 
 @pytest.mark.parametrize("why", ["excluded", "not mounted", "edited", "its own source saw it go"])
-def test_a_source_with_other_ids_closes_nothing_that_is_accounted_for(public, repo, owned, mount, why):
+def test_a_source_with_other_ids_leaves_what_it_lacks_to_the_owner(public, repo, owned, mount, why):
     outer = make_open(public / "source")
     disk = owned(Local, "ext4", outer / "inner")
     first = repo.backup(make_open(disk.path))["snapshot"]
@@ -144,7 +227,8 @@ def test_a_source_with_other_ids_closes_nothing_that_is_accounted_for(public, re
         (disk.path / "closed").unlink()
         repo.backup(disk.path)
     repo.backup(outer, "--cross-mounts", *(["--exclude=closed"] if why == "excluded" else []))
-    assert readable_in(mount("--allow-other") / "ids" / first) == list(NAMES)
+    lacking = list(NAMES) if why == "not mounted" else ["closed"]
+    assert for_owner_alone(mount("--allow-other") / "ids" / first) == lacking
 
 
 @pytest.mark.parametrize("crossing_first", [False, True])
@@ -194,7 +278,7 @@ def test_a_source_that_is_given_another_name_opens_nothing(repo, public, mount, 
 
 
 @pytest.mark.parametrize("part", [".", "part"])
-def test_a_backup_by_hand_keeps_a_deleted_file_open(repo, public, mount, part):
+def test_a_backup_by_hand_closes_only_what_it_covers_and_lacks(repo, public, mount, part):
     source = make_open(public / "source")
     make_open(source / "part")
     first = repo.backup(source)["snapshot"]
@@ -203,7 +287,7 @@ def test_a_backup_by_hand_keeps_a_deleted_file_open(repo, public, mount, part):
     (source / "closed").unlink()
     repo.backup(source / part, "--name", "by-hand")
     old = mount("--allow-other") / "ids" / first
-    assert readable_in(old) == readable_in(old / "part") == list(NAMES)
+    assert (for_owner_alone(old), for_owner_alone(old / "part")) == (["closed"] if part == "." else [], ["closed"])
 
 
 @pytest.mark.parametrize("replaced", [False, True])
@@ -232,17 +316,16 @@ def test_the_directory_that_a_file_was_deleted_from_is_closed_later(repo, public
 
 
 @pytest.mark.parametrize("order", [1, -1])
-def test_a_later_source_closes_nothing_that_it_always_excludes(repo, public, mount, order):
+def test_a_later_source_leaves_what_it_always_excludes_to_the_owner(repo, public, mount, order):
     outer = make_open(public / "source")
     earlier, later = (outer, make_open(outer / "inner"))[::order]
     for _ in range(2):
         newest = repo.backup(earlier)["snapshot"]
         repo.backup(later, "--exclude=closed")
     folder = mount("--allow-other") / "ids" / newest / (outer / "inner").relative_to(earlier)
-    assert readable_in(folder) == list(NAMES)
+    assert for_owner_alone(folder) == ["closed"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a file is followed through one new name")
 def test_a_source_that_is_renamed_twice_opens_nothing(repo, public, mount):
     source = make_open(public / "source")
     (source / "private").mkdir(0o700)
