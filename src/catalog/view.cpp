@@ -1,8 +1,17 @@
 #include "catalog/view.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
 #include <set>
 
 namespace sheaf {
+namespace {
+
+// Of one object's names. A directory gets one more only if it moves while it is walked.
+constexpr size_t kMostWays = 1024;
+
+}  // namespace
 
 CatalogView::CatalogView(SegmentCache& cache, const Tables& tables, ObjectId root)
     : names(cache, tableOf(tables, kNamesTable)), objects(cache, tableOf(tables, kObjectsTable)), root(root) {}
@@ -38,16 +47,32 @@ bool CatalogView::fullyListed(ObjectId id) {
   return coverage.whole();
 }
 
-std::optional<Bytes> CatalogView::path(ObjectId directory) {
-  Bytes path;
-  std::set<ObjectId> passed;
-  while (directory != root) {
-    const std::vector<Place> above = places(directory, 1);
-    if (above.empty() || !passed.insert(directory).second) return std::nullopt;
-    path.insert(0, path.empty() ? above[0].name : above[0].name + '/');
-    directory = above[0].parent;
+std::optional<std::vector<Place>> CatalogView::wayUp(ObjectId id) {
+  std::vector<Place> way;
+  std::vector<std::pair<size_t, Place>> untried;  // each with the length of the way below it
+  for (std::set<ObjectId> passed; id != root; id = way.back().parent) {
+    if (passed.insert(id).second) {
+      for (Place& place : places(id, kMostWays) | std::views::reverse)
+        untried.emplace_back(way.size(), std::move(place));
+    }
+    if (untried.empty()) return std::nullopt;
+    way.resize(untried.back().first);
+    way.push_back(std::move(untried.back().second));
+    untried.pop_back();
   }
-  return path;
+  return way;
+}
+
+std::optional<Place> CatalogView::placeOf(ObjectId id) {
+  const std::vector<Place> some = places(id, 2);
+  if (some.empty()) return std::nullopt;
+  return some.size() == 1 || id == root ? some[0] : wayUp(id).value_or(some)[0];
+}
+
+std::optional<Bytes> CatalogView::path(ObjectId directory) {
+  const std::optional<std::vector<Place>> way = wayUp(directory);
+  if (!way) return std::nullopt;
+  return fmt::to_string(fmt::join(*way | std::views::reverse | std::views::transform(&Place::name), "/"));
 }
 
 void putName(Step& step, const Place& place, const NameRow& row) {

@@ -19,7 +19,13 @@ class CatalogView {
   std::vector<Place> places(ObjectId id, size_t most);
   // Whether the directory's listed ranges leave no gap.
   bool fullyListed(ObjectId id);
-  // From the root, with no slash at either end. Nothing if the root does not reach the directory.
+  // Until a run has settled, a directory may have several names, and some of them in directories that have none. These
+  // three take a name that the root reaches.
+  // The object's place, its directory's, and so on. Nothing if the root does not reach it.
+  std::optional<std::vector<Place>> wayUp(ObjectId id);
+  // The first of those; failing that, any place that it has.
+  std::optional<Place> placeOf(ObjectId id);
+  // The same way from the root, with no slash at either end.
   std::optional<Bytes> path(ObjectId directory);
 
   TableReader names;

@@ -174,7 +174,7 @@ TEST(Closing, EachUntouchedFileIsThereOrPendingAndTheLastNightIsExact) {
 }
 
 TEST(Closing, WithSeedsThatHaveFoundFaults) {
-  for (const uint64_t seed : {575, 605, 2160, 4074, 6430, 7060}) runSeed(seed);
+  for (const uint64_t seed : {575, 605, 2160, 4074, 6430, 7060, 7202107}) runSeed(seed);
 }
 
 TEST(Closing, ShortNightsAddUpAndReadNothingTwice) {

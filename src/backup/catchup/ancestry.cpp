@@ -1,7 +1,5 @@
 #include "backup/catchup/ancestry.h"
 
-#include <bit>
-
 #include "backup/catchup/marks.h"
 
 namespace sheaf {
@@ -11,29 +9,29 @@ constexpr size_t kMostRemembered = 65536;
 
 }  // namespace
 
-std::optional<Place> Ancestry::placeOf(ObjectId directory) {
-  if (const auto found = places_.find(directory); found != places_.end()) return found->second;
-  std::optional<Place> place;
-  // It may still have an old name, in a directory that is about to be dropped.
-  for (Place& each : catalog_.places(directory, SIZE_MAX)) {
-    if (!place || !catalog_.path(place->parent)) place = std::move(each);
-  }
-  if (places_.size() >= kMostRemembered) places_.clear();
-  places_[directory] = place;
-  return place;
+std::vector<ObjectId> Ancestry::parentsOf(ObjectId directory) {
+  if (const auto found = parents_.find(directory); found != parents_.end()) return found->second;
+  std::vector<ObjectId> parents;
+  for (const Place& place : catalog_.places(directory, SIZE_MAX)) parents.push_back(place.parent);
+  if (parents_.size() >= kMostRemembered) parents_.clear();
+  return parents_[directory] = parents;
 }
 
-ObjectId Ancestry::top(ObjectId directory) {
-  // Rows seen at different times can form a cycle. A landmark that moves ever more rarely meets it.
-  ObjectId landmark;
-  for (uint64_t steps = 1; directory != catalog_.root; ++steps) {
-    if (directory == landmark) return {};
-    if (std::has_single_bit(steps)) landmark = directory;
-    const std::optional<Place> place = placeOf(directory);
-    if (!place) break;
-    directory = place->parent;
+std::vector<ObjectId> Ancestry::tops(ObjectId directory) {
+  std::vector<ObjectId> nameless;
+  // Rows seen at different times can form a cycle.
+  std::set<ObjectId> passed{directory};
+  for (std::vector<ObjectId> open{directory}; !open.empty();) {
+    const ObjectId id = open.back();
+    open.pop_back();
+    if (id == catalog_.root) return {id};
+    const std::vector<ObjectId> parents = parentsOf(id);
+    if (parents.empty()) nameless.push_back(id);
+    for (const ObjectId parent : parents) {
+      if (passed.insert(parent).second) open.push_back(parent);
+    }
   }
-  return directory;
+  return nameless;
 }
 
 // A row at a place where it did not arrive late was true at the instant. Otherwise it was at one of its rows, or has

@@ -13,10 +13,10 @@ class Ancestry {
   Ancestry(CatalogView& catalog, TableReader& late, const ExcludeRules& rules)
       : catalog_(catalog), late_(late), rules_(rules) {}
 
-  std::optional<Place> placeOf(ObjectId directory);
-  // The root if that reaches the directory, else its ancestor that has no name, or zero in a cycle.
-  ObjectId top(ObjectId directory);
-  bool reached(ObjectId directory) { return top(directory) == catalog_.root; }
+  // The root alone, if that reaches the directory by any way. Otherwise its ancestors that have no name, of which
+  // settling may yet give one to any.
+  std::vector<ObjectId> tops(ObjectId directory);
+  bool reached(ObjectId directory) { return tops(directory) == std::vector{catalog_.root}; }
 
   // The directory's state in the exclude rules, for each path that the rules let in and that it may have had at the
   // instant between the cuts. Once departures have been followed, and until settling, the true one is among them.
@@ -25,12 +25,13 @@ class Ancestry {
   std::set<Bytes> statesBelow(const std::set<Bytes>& above, const Place& place) const;
 
  private:
+  std::vector<ObjectId> parentsOf(ObjectId directory);
   std::vector<Place> candidates(ObjectId directory);
 
   CatalogView& catalog_;
   TableReader& late_;
   const ExcludeRules& rules_;
-  std::map<ObjectId, std::optional<Place>> places_;
+  std::map<ObjectId, std::vector<ObjectId>> parents_;
   std::map<ObjectId, std::set<Bytes>> states_;
 };
 

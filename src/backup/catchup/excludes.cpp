@@ -73,7 +73,7 @@ void applyRules(CatchUpTools& tools, Rows rows, Step& step) {
     const NameRow row = decodeName(entry.value);
     if (tools.excluded(place, row.id, row.type, step) != row.excluded) {
       lookAgain(tools, place, row, step);
-    } else if (!row.excluded && row.type == FileType::kDirectory && tools.ancestry.placeOf(row.id) == place &&
+    } else if (!row.excluded && row.type == FileType::kDirectory && tools.catalog.placeOf(row.id) == place &&
                !tools.table(kMovedDirectories).get(idKey(row.id))) {
       // Until all is settled a directory may have two names, even one below itself. One of them counts.
       descend(tools, row.id, step);

@@ -116,7 +116,7 @@ LateMark parseLateMark(ByteView key, ByteView value);
 // What the catalog says of a place while no directory that moved has one.
 struct PlaceStatus {
   bool taken = false;
-  ObjectId top;  // Ancestry::top() of its parent
+  std::vector<ObjectId> tops;  // Ancestry::tops() of its parent
 };
 
 struct MovedObject {

@@ -21,20 +21,25 @@ bool seekListed(Cursor& objects, ObjectId id) {
   return coverage.whole();
 }
 
-// If that is all that the records say, it is not worth a call.
-bool lostLastName(const ObjectRecord& record, uint8_t flags) {
+// By the record's count of links, which may be out of date. That is enough to save a call: a file that lives on is read
+// where its other name turns up.
+bool seemsDeleted(const ObjectRecord& record, uint8_t flags) {
   return flags == ObjectChanges::kLostName &&
          (record.attributes.links <= 1 || record.attributes.type == FileType::kDirectory);
 }
 
-// A file's count of links must be from before these records, and not older than others.
+// Whether the log has shown every link that the file has got since its record was made, and none of tonight's records
+// is older than that. It has not if a rescan has yet to come to the file, or if this run is one and may have been cut.
+bool hasTrueCount(const CatchUpTools& tools, const DirtyObject& file) {
+  const BackupState& state = tools.walk.state;
+  if (state.mode != BackupMode::kLog || state.closing.look.marked || tools.walk.mayBeKept(file.id)) return false;
+  return !file.record->old && file.record->attributes.ctime.seconds < tools.walk.known_until;
+}
+
 bool isProvedDeleted(const CatchUpTools& tools, const DirtyObject& object) {
-  // Until the rescan after a gap has ended, the log may lack a link or a move.
-  if (tools.walk.state.closing.look.marked) return false;
-  const ObjectRecord& record = *object.record;
-  const bool counted = record.attributes.type == FileType::kDirectory ||
-                       (!record.old && record.attributes.ctime.seconds < tools.walk.known_until);
-  return counted && lostLastName(record, object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName));
+  const uint8_t of_names = object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName);
+  return seemsDeleted(*object.record, of_names) &&
+         (object.record->attributes.type == FileType::kDirectory || hasTrueCount(tools, object));
 }
 
 // Only a record that moves an object can make one of its names wrong.
@@ -119,7 +124,7 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     } else if (type == FileType::kRegular && tools.context.parameters.exclude_caches) {
       markIfCacheTag(tools, object, objects, step);
     }
-    if (object.record ? lostLastName(*object.record, object.changes.flags) : object.changes.writers.open() == 0)
+    if (object.record ? seemsDeleted(*object.record, object.changes.flags) : object.changes.writers.open() == 0)
       continue;
     object.listed = type == FileType::kDirectory && seekListed(objects, object.id);
     batch.push_back(std::move(object));

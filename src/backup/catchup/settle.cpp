@@ -133,7 +133,7 @@ void checkPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     moved.statuses.resize(moved.choices.size());
     parallelFor(moved.choices.size(), kChoicesAtOnce, [&](size_t rank) {
       const Place& place = moved.choices[rank];
-      moved.statuses[rank] = {taken(tools.catalog, place), tools.ancestry.top(place.parent)};
+      moved.statuses[rank] = {taken(tools.catalog, place), tools.ancestry.tops(place.parent)};
     });
     step.put(kCheckedDirectories, idKey(parsePlaceKey(rows[i].key).second), encode(moved));
   });
@@ -141,13 +141,14 @@ void checkPlaces(CatchUpTools& tools, Rows rows, Step& step) {
 
 void settleDirectories(CatchUpTools& tools, Step& step) {
   std::map<ObjectId, MovedObject> directories;
-  // An option opens once the nameless directory that it hangs from has been placed.
+  // An option opens once any nameless directory that it hangs from has been placed.
   std::map<ObjectId, std::vector<Option>> waiting;
   for (Cursor cursor = tools.table(inputOf(kCheckedDirectories)).scan({}); cursor.row() != nullptr; cursor.next()) {
     const ObjectId id = keyId(cursor.row()->key);
     const MovedObject& moved = directories[id] = decode<MovedObject>(cursor.row()->value);
     for (size_t rank = 0; rank < moved.statuses.size(); ++rank) {
-      waiting[moved.statuses[rank].top].push_back({moved.statuses[rank].taken, rank, id});
+      const PlaceStatus& status = moved.statuses[rank];
+      for (const ObjectId top : status.tops) waiting[top].push_back({status.taken, rank, id});
     }
   }
 

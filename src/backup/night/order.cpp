@@ -158,8 +158,8 @@ void planFirst(Planner& run) {
 
 void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
   forEachRow(walk, ClosingTask::kFirst, task, step, [&](ObjectId id, ByteView row) {
-    const std::vector<Place> places = walk.catalog.places(id, 1);
-    const Urgency urgency = places.empty() ? Urgency{} : urgencyAt(walk, places[0]);
+    const std::optional<Place> place = walk.catalog.placeOf(id);
+    const Urgency urgency = place ? urgencyAt(walk, *place) : Urgency{};
     if (!urgency.any()) return;
     step.erase(task.table, idKey(id));
     take(walk, task.table, id, row, urgency, step);

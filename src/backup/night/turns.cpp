@@ -28,8 +28,8 @@ struct LargeFile {
 Partitioning queueing(size_t width) { return {ClosingTask::kQueue, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
 
 uint64_t groupOf(Walk& walk, const LargeFile& large) {
-  const std::vector<Place> places = walk.catalog.places(large.file.node.handle.id, 1);
-  const Bytes path = places.empty() ? Bytes() : walk.catalog.path(places[0].parent).value_or("");
+  const std::optional<Place> place = walk.catalog.placeOf(large.file.node.handle.id);
+  const Bytes path = place ? walk.catalog.path(place->parent).value_or("") : Bytes();
   const ByteView top = ByteView(path).substr(0, path.find('/'));
   return XXH3_64bits_withSeed(top.data(), top.size(), large.attributes.uid);
 }

@@ -20,8 +20,7 @@ ObjectId shownBy(Walk& walk, ObjectId directory) {
   if (const auto row = walk.table(kLossesTable).get(lossKey(directory, LossRow::kParent))) {
     return row->empty() ? ObjectId{} : keyId(*row);
   }
-  const std::vector<Place> places = walk.catalog.places(directory, 1);
-  return places.empty() ? ObjectId{} : places[0].parent;
+  return walk.catalog.placeOf(directory).value_or(Place{}).parent;
 }
 
 Ancestors ancestorsOf(Walk& walk, ObjectId directory) {
@@ -98,8 +97,8 @@ void runReport(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectId alarm = walk.state.relist.alarm ? alarmOf(walk, row) : ObjectId{};
     if (alarm) putNote(step, {.reason = Note::kUnproved, .id = alarm});
     if (kindOf(row) != LossRow::kOwedListing) return;
-    for (const Place& place : walk.catalog.places(keyId(row.key), 1)) {
-      putNote(step, {.reason = Note::kSlipped, .place = place});
+    if (const std::optional<Place> place = walk.catalog.placeOf(keyId(row.key))) {
+      putNote(step, {.reason = Note::kSlipped, .place = *place});
     }
   });
 }

@@ -212,8 +212,8 @@ void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, c
   // Reading a young file again is part of the look. If the next look began first, it would ask for the same.
   const bool unchanged = attributes.type != FileType::kUnknown && attributes.ctime == saved.attributes.ctime;
   if (saved.settled || !(unchanged || (isLooking(walk.state) && attributes.type == FileType::kUnknown))) return;
-  for (const Place& place : walk.catalog.places(file.node.handle.id, 1))
-    step.put(kUnlookedTable, nameKey(place.parent, place.name), {});
+  if (const std::optional<Place> place = walk.catalog.placeOf(file.node.handle.id))
+    step.put(kUnlookedTable, nameKey(place->parent, place->name), {});
 }
 
 }  // namespace sheaf
