@@ -41,6 +41,7 @@ class CountingStore : public Store {
     read += size;
     return inner_->getRange(key, offset, size);
   }
+  uint64_t size(const std::string& key) override { return inner_->size(key); }
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     inner_->list(folder, visit);
   }

@@ -4,6 +4,7 @@
 #include <sys/statvfs.h>
 
 #include "base/error.h"
+#include "store/forwarding.h"
 
 namespace sheaf {
 namespace {
@@ -17,31 +18,21 @@ constexpr size_t kLocalRequestBytes = 64 * kKiB;
 
 }  // namespace
 
-class LocalCopy::View final : public Store {
+class LocalCopy::View final : public ForwardingStore {
  public:
-  View(LocalCopy& copy, Store& store) : copy_(copy), store_(store) {}
+  View(LocalCopy& copy, Store& store) : ForwardingStore(store), copy_(copy) {}
 
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
-    if (store_.requestCostBytes() <= kLocalRequestBytes) return store_.getRange(key, offset, size);
+    if (inner_.requestCostBytes() <= kLocalRequestBytes) return inner_.getRange(key, offset, size);
     const auto known = copy_.sizes_.find(key);
     if (known != copy_.sizes_.end() && size <= known->second && offset <= known->second - size) {
       return readPaged({key, key, 0, known->second}, offset, size);
     }
-    if (size > kMostSharedBytes) return store_.getRange(key, offset, size);
+    if (size > kMostSharedBytes) return inner_.getRange(key, offset, size);
     return readPaged({fmt::format("{} {} {}", key, offset, size), key, offset, size}, 0, size);
   }
 
-  void put(const std::string& key, ByteView bytes) override { store_.put(key, bytes); }
-  Bytes get(const std::string& key) override { return store_.get(key); }
-  void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
-    store_.list(folder, visit);
-  }
-  void listThoroughly(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
-    store_.listThoroughly(folder, visit);
-  }
-  Duration listingLag() const override { return store_.listingLag(); }
-  void remove(const std::vector<std::string>& keys) override { store_.remove(keys); }
-  size_t requestCostBytes() const override { return std::min(store_.requestCostBytes(), kLocalRequestBytes); }
+  size_t requestCostBytes() const override { return std::min(inner_.requestCostBytes(), kLocalRequestBytes); }
 
  private:
   // What is cut into pages: a segment, or a block of a pack.
@@ -70,7 +61,7 @@ class LocalCopy::View final : public Store {
     uint64_t count = 1;
     while (count < most && !copy_.holds({whole.name, first + count})) ++count;
     const uint64_t start = first * kPageBytes;
-    Bytes bytes = store_.getRange(whole.key, whole.offset + start, std::min(count * kPageBytes, whole.size - start));
+    Bytes bytes = inner_.getRange(whole.key, whole.offset + start, std::min(count * kPageBytes, whole.size - start));
     for (uint64_t i = 0; i * kPageBytes < bytes.size(); ++i) {
       copy_.keep({whole.name, first + i}, ByteView(bytes).substr(i * kPageBytes, kPageBytes));
     }
@@ -78,7 +69,6 @@ class LocalCopy::View final : public Store {
   }
 
   LocalCopy& copy_;
-  Store& store_;
 };
 
 void LocalCopy::add(const Snapshot& snapshot) {

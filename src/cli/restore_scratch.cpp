@@ -7,7 +7,6 @@
 #include "base/location.h"
 #include "base/retry.h"
 #include "cli/output/output.h"
-#include "repository/run_folders.h"
 #include "runner/own_directories.h"
 #include "runner/runner.h"
 
@@ -52,7 +51,9 @@ std::vector<Bytes> sparedPaths(Session& session, const RunnerOptions& options, c
   std::vector<std::string> scratch{std::filesystem::path(defaultScratchIfAny(session)).parent_path()};
   if (!options.scratch.empty() && parseLocation(options.scratch).isPath()) {
     scratch.push_back(options.scratch + "/ledger");
-    for (const char* folder : kRunFolders) scratch.push_back(options.scratch + '/' + folder);
+    for (const ObjectKind& kind : stored::kAll) {
+      if (kind.by_run) scratch.push_back(options.scratch + '/' + kind.folder());
+    }
   }
   std::vector<Bytes> spared;
   const auto spare = [&](const std::vector<std::string>& places, const char* whose) {

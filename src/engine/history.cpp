@@ -33,13 +33,13 @@ void addHistory(History& history, const History& more) {
 }
 
 void saveHistory(Store& store, Sealer& sealer, const std::string& run, const History& history) {
-  const std::string key = fmt::format("history/{}/{}", run, randomName());
+  const std::string key = stored::kHistories.folder(run) + randomName();
   store.put(key, sealer.seal(key, encode(history)));
 }
 
 History loadHistory(Store& store, Sealer& sealer, const std::string& run) {
   std::string key;
-  store.list(fmt::format("history/{}/", run), [&](const Store::Entry& entry) { key = entry.key; });
+  store.list(stored::kHistories.folder(run), [&](const Store::Entry& entry) { key = entry.key; });
   return key.empty() ? History() : decode<History>(sealer.open(key, store.get(key)));
 }
 

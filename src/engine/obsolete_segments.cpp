@@ -6,7 +6,7 @@
 namespace sheaf {
 
 ObsoleteSegments::ObsoleteSegments(Store& store, const std::string& run)
-    : store_(store), folder_(fmt::format("segments/{}/", run)) {}
+    : store_(store), folder_(stored::kSegments.folder(run)) {}
 
 void ObsoleteSegments::watch(const std::vector<Task>& tasks) {
   for (const std::string& object : mergeInputs(tasks)) {

@@ -64,8 +64,8 @@ std::vector<Object> Output::takeObjects() {
   return std::exchange(objects_, {});
 }
 
-std::string Output::newKey(std::string_view kind) {
-  return fmt::format("{}/{}/{}-{}", kind, services_.run, writer_, next_object_++);
+std::string Output::newKey(const ObjectKind& kind) {
+  return fmt::format("{}{}/{}-{}", kind.prefix, services_.run, writer_, next_object_++);
 }
 
 void Output::add(std::string key, Buffer bytes) {

@@ -48,7 +48,7 @@ class Output : public ObjectSink {
   // Notified when an object is added.
   Signal& filled() { return filled_; }
 
-  std::string newKey(std::string_view kind) override;
+  std::string newKey(const ObjectKind& kind) override;
   void add(std::string key, Buffer bytes) override;
   Buffer takeBuffer(size_t bytes) override { return buffers_.take(bytes); }
 

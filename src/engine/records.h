@@ -145,7 +145,7 @@ class RunRecords {
   void removeAll();
 
  private:
-  std::string objectKey(const std::string& name) const { return fmt::format("runs/{}/{}", run_, name); }
+  std::string objectKey(const std::string& name) const { return stored::kRunStates.folder(run_) + name; }
 
   Workspace& workspace_;
   std::string run_;

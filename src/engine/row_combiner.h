@@ -20,7 +20,7 @@ class RowCombiner : private ObjectSink {
   void clear() { rows_.clear(); }
 
  private:
-  std::string newKey(std::string_view kind) override { return keys_.newKey(kind); }
+  std::string newKey(const ObjectKind& kind) override { return keys_.newKey(kind); }
   void add(std::string key, Buffer bytes) override { objects_.push_back({std::move(key), std::move(bytes)}); }
 
   Sealer& sealer_;

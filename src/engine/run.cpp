@@ -52,7 +52,7 @@ void noteRunName(Workspace& workspace, const std::string& name) {
 // of a run that is not open yet. So each such run removes those of its predecessors: whatever was there before the
 // swap belongs to a run that has ended, or to a command whose own swap can no longer succeed.
 bool swapWithLongParameters(Workspace& workspace, Run run, Ledger::Version version) {
-  const std::string folder = fmt::format("parameters/{}/", run.name);
+  const std::string folder = stored::kParameters.folder(run.name);
   std::vector<std::string> older;
   workspace.store.list(folder, [&](const Store::Entry& entry) { older.push_back(entry.key); });
   run.parameters_object = folder + randomName();

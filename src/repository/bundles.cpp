@@ -14,22 +14,22 @@ constexpr size_t kSegmentCacheBytes = 8 * kMiB;
 constexpr size_t kRootCacheBytes = 4 * kMiB;
 constexpr size_t kRowsBetweenPuts = 1 << 16;
 
-std::string rootsFolder(const std::string& run) { return fmt::format("pack-tables/{}/roots/", run); }
+std::string rootsFolder(const std::string& run) { return stored::kPackTables.folder(run) + "roots/"; }
 
 class PackTableSink final : public BufferedSink {
  public:
   using BufferedSink::BufferedSink;
-  std::string newKey(std::string_view /*kind*/) override { return BufferedSink::newKey("pack-tables"); }
+  std::string newKey(const ObjectKind& /*kind*/) override { return BufferedSink::newKey(stored::kPackTables); }
 };
 
 }  // namespace
 
 std::string newBundleKey(const std::string& run) {
-  return fmt::format("packs/{}/{}{}", run, randomName(), kBundleSuffix);
+  return fmt::format("{}{}{}", stored::kPacks.folder(run), randomName(), kBundleSuffix);
 }
 
 bool isBundleKey(std::string_view key) {
-  return key.size() == kBundleKeyBytes && key.starts_with("packs/") && key.ends_with(kBundleSuffix);
+  return key.size() == kBundleKeyBytes && stored::kPacks.has(key) && key.ends_with(kBundleSuffix);
 }
 
 std::pair<Bytes, Bytes> packPlaceRow(Sealer& sealer, const std::string& bundle, uint64_t bundle_size,

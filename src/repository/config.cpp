@@ -12,8 +12,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-const std::string kConfig = "config";
-
 Json featuresJson(const Features& features) {
   return {{"read", features.to_read}, {"write", features.to_write}, {"delete", features.to_delete}};
 }
@@ -69,26 +67,28 @@ std::optional<Config> readConfig(Store& store) {
   std::optional<Config> config;
   const auto parse = [&](ByteView text) { config = parseConfig(text); };
   try {
-    tolerate(Fault::kNotFound, [&] { readEither(store, kConfig, parse); });
+    tolerate(Fault::kNotFound, [&] { readEither(store, stored::kConfig.key(), parse); });
   } catch (const Error& error) {
     // The version has no checksum. But the twin is never the older of the two, so one that can be read shows damage.
-    const auto readTwin = [&] { tolerate(Fault::kNotFound, [&] { parse(store.get(twinKey(kConfig))); }); };
+    const auto readTwin = [&] {
+      tolerate(Fault::kNotFound, [&] { parse(store.get(twinKey(stored::kConfig.key()))); });
+    };
     if (error.fault() == Fault::kNewer) tolerate(Fault::kDamaged, readTwin);
     if (!config) throw;
-    warnOfTwin(kConfig);
+    warnOfTwin(stored::kConfig.key());
   }
   return config;
 }
 
 bool createConfig(Store& store, const Config& config) {
-  if (!store.putIfAbsent(kConfig, textOf(config))) return false;
-  store.put(twinKey(kConfig), textOf(config));
+  if (!store.putIfAbsent(stored::kConfig.key(), textOf(config))) return false;
+  store.put(twinKey(stored::kConfig.key()), textOf(config));
   return true;
 }
 
 void writeConfig(Store& store, const Config& config) {
   // The twin first, so that it is never the older of the two.
-  for (const std::string& key : {twinKey(kConfig), kConfig}) store.put(key, textOf(config));
+  for (const std::string& key : {twinKey(stored::kConfig.key()), stored::kConfig.key()}) store.put(key, textOf(config));
 }
 
 }  // namespace sheaf

@@ -18,7 +18,8 @@ constexpr size_t kPackBytes = 16 * kMiB;
 struct ContentWriter::State {
   PackBuilder& openPack() {
     if (!pack)
-      pack.emplace(sealer, parsePackKey(sink.newKey("packs")).value(), sink.takeBuffer(kPackBytes + kBlockBytes));
+      pack.emplace(sealer, parsePackKey(sink.newKey(stored::kPacks)).value(),
+                   sink.takeBuffer(kPackBytes + kBlockBytes));
     return *pack;
   }
 

@@ -21,12 +21,12 @@ constexpr size_t kIdsInReport = 1 << 20;
 // Keeps the segments out of "segments/", which prune sweeps.
 class ReportSink : public BufferedSink {
  public:
-  std::string newKey(std::string_view /*kind*/) override { return BufferedSink::newKey("damage-rows"); }
+  std::string newKey(const ObjectKind& /*kind*/) override { return BufferedSink::newKey(stored::kDamageRows); }
 };
 
 void forEachReport(Repository& repository, const std::string& source,
                    const std::function<void(const std::string& key, const Table& rows)>& visit) {
-  for (const std::string& key : listKeys(repository.store(), fmt::format("damage/{}/", source))) {
+  for (const std::string& key : listKeys(repository.store(), stored::kDamageReports.folder(source))) {
     Table rows;
     try {
       rows = loadDamageReport(repository, key);
@@ -70,7 +70,7 @@ void reportDamage(Repository& repository, const std::string& source,
     for (const Segment& segment : rows) {
       if (!segment.object.empty()) completePair(repository.store(), segment.object);
     }
-    putSealed(repository.store(), repository.sealer(), fmt::format("damage/{}/{}", source, randomName()), rows);
+    putSealed(repository.store(), repository.sealer(), stored::kDamageReports.folder(source) + randomName(), rows);
   }
 }
 

@@ -19,7 +19,6 @@
 namespace sheaf {
 namespace {
 
-const std::string kKeys = "keys/";
 constexpr size_t kSaltBytes = 16;
 // Each one that is tried costs a quarter of a second.
 constexpr size_t kMostKeys = 64;
@@ -80,9 +79,9 @@ std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::str
 std::string storeKey(Store& store, const KeyFile& file) {
   std::string id = randomName();
   try {
-    store.put(kKeys + id, encode(file));
+    store.put(stored::kKeys.key(id), encode(file));
     // Release 0.2.0 would remove the key and leave its twin.
-    if (readConfig(store).value_or(Config{}).format != 1) store.put(twinKey(kKeys + id), encode(file));
+    if (readConfig(store).value_or(Config{}).format != 1) store.put(twinKey(stored::kKeys.key(id)), encode(file));
   } catch (const Error& error) {
     fail(error.fault(), "{}. Key {} may have been stored all the same: see `sheaf key list`", error.what(), id);
   }
@@ -93,7 +92,8 @@ std::string storeKey(Store& store, const KeyFile& file) {
 bool purgeKey(Store& store, const std::string& id) {
   bool gone = true;
   // The twin twice, since a repair may write it again.
-  for (const std::string& key : {twinKey(kKeys + id), kKeys + id, twinKey(kKeys + id)}) {
+  for (const std::string& key :
+       {twinKey(stored::kKeys.key(id)), stored::kKeys.key(id), twinKey(stored::kKeys.key(id))}) {
     if (store.purge(key)) continue;
     store.remove({key});
     gone = false;
@@ -107,7 +107,7 @@ void removeKey(Store& store, const std::string& id) {
       fmt::format("the bucket may keep an old version of {}{}, which its password still opens: it is locked, or these "
                   "credentials may not list or delete versions. Delete that version, or treat the password as still "
                   "valid",
-                  kKeys, id));
+                  stored::kKeys.folder(), id));
 }
 
 }  // namespace
@@ -119,7 +119,8 @@ void requireSoundKey(ByteView bytes) {
 
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password) {
   if (password.empty()) fail(Fault::kUsage, "the password is empty");
-  if (listKeys(store, kKeys).size() >= kMostKeys) fail(Fault::kFailed, "a repository has at most {} keys", kMostKeys);
+  if (listKeys(store, stored::kKeys.folder()).size() >= kMostKeys)
+    fail(Fault::kFailed, "a repository has at most {} keys", kMostKeys);
   const PasswordCost cost;
   const Time time = wallClock();
   KeyFile file{.created = {time.seconds, time.nanoseconds},
@@ -133,8 +134,8 @@ std::string addKey(Store& store, const RepositoryAccess& access, ByteView passwo
 
 std::vector<KeyInfo> listPasswordKeys(Store& store) {
   std::vector<KeyInfo> keys;
-  for (const std::string& key : listKeys(store, kKeys)) {
-    KeyInfo info{.id = key.substr(kKeys.size()), .damaged = true};
+  for (const std::string& key : listKeys(store, stored::kKeys.folder())) {
+    KeyInfo info{.id = key.substr(stored::kKeys.prefix.size()), .damaged = true};
     const bool present = tolerate(Fault::kNotFound, [&] {
       tolerate(Fault::kDamaged, [&] {
         readEither(store, key, [&](ByteView bytes) {
@@ -167,14 +168,14 @@ std::string removeKeyByPrefix(Store& store, const std::string& prefix, std::vect
   std::erase(in_use, id);
   if (in_use.empty()) fail(Fault::kFailed, "key {} is the one in use: remove it with another password", id);
 
-  const std::optional<KeyFile> own = readKey(store, kKeys + in_use.front());
+  const std::optional<KeyFile> own = readKey(store, stored::kKeys.key(in_use.front()));
   if (!own) fail(Fault::kFailed, "key {}, which is the one in use, has just been removed", in_use.front());
   // Without the right to delete, the spare would stay.
-  store.remove({kKeys + randomName()});
+  store.remove({stored::kKeys.key(randomName())});
   std::string spare;
   withReserve(store, [&] { spare = storeKey(store, *own); });
   removeKey(store, id);
-  if (!readKey(store, kKeys + in_use.front())) {
+  if (!readKey(store, stored::kKeys.key(in_use.front()))) {
     fail(Fault::kFailed,
          "key {} was removed, but meanwhile another command has removed the one in use. So that a key is left, this "
          "password stays valid, as key {}",
@@ -193,17 +194,20 @@ std::vector<std::string> keysToReplace(Store& store, const std::string& reposito
 
 void removeReplacedKey(Store& store, const std::string& id, const std::string& successor) {
   // It is not listed either if a later command has replaced it in its turn.
-  awaitListed(store, "the new key", [&] { return std::ranges::count(listKeys(store, kKeys), kKeys + successor) > 0; });
+  awaitListed(store, "the new key", [&] {
+    return std::ranges::count(listKeys(store, stored::kKeys.folder()), stored::kKeys.key(successor)) > 0;
+  });
   removeKey(store, id);
 }
 
 MasterKey openKey(Store& store, const std::string& repository_id, ByteView password) {
-  std::vector<std::string> keys = awaitKeys(store, kKeys);
-  if (keys.empty()) fail(Fault::kDamaged, "the repository has lost its keys: nothing is under {}", kKeys);
+  std::vector<std::string> keys = awaitKeys(store, stored::kKeys.folder());
+  if (keys.empty())
+    fail(Fault::kDamaged, "the repository has lost its keys: nothing is under {}", stored::kKeys.folder());
   std::optional<Bytes> secret;
   std::set<std::string> tried;
   const auto opens = [&] {
-    if (!tried.empty()) keys = listKeys(store, kKeys);
+    if (!tried.empty()) keys = listKeys(store, stored::kKeys.folder());
     return std::ranges::any_of(keys, [&](const std::string& key) {
       return tried.insert(key).second && (secret = tryKey(store, key, repository_id, password));
     });
@@ -213,7 +217,7 @@ MasterKey openKey(Store& store, const std::string& repository_id, ByteView passw
     if (!key.damaged) continue;
     fail(Fault::kDamaged,
          "{}{} is damaged, and the password opens no other key: put it back from a copy, or use another password",
-         kKeys, key.id);
+         stored::kKeys.folder(), key.id);
   }
   const bool unproved = std::ranges::any_of(
       keys, [&](const std::string& key) { return !readKey(store, key).value_or(KeyFile{}).checksum; });
@@ -225,8 +229,8 @@ MasterKey openKey(Store& store, const std::string& repository_id, ByteView passw
 
 std::vector<std::string> keysOpenedBy(Store& store, const std::string& repository_id, ByteView password) {
   std::vector<std::string> ids;
-  for (const std::string& key : listKeys(store, kKeys)) {
-    if (tryKey(store, key, repository_id, password)) ids.push_back(key.substr(kKeys.size()));
+  for (const std::string& key : listKeys(store, stored::kKeys.folder())) {
+    if (tryKey(store, key, repository_id, password)) ids.push_back(key.substr(stored::kKeys.prefix.size()));
   }
   return ids;
 }

@@ -14,7 +14,6 @@
 namespace sheaf {
 namespace {
 
-constexpr std::string_view kSnapshots = "snapshots/";
 constexpr std::string_view kForgotten = ".forgotten";
 constexpr std::string_view kHeld = ".held";
 constexpr size_t kSequenceDigits = 10;
@@ -22,12 +21,12 @@ constexpr int kMostListings = 3;
 
 std::string newKey(const std::string& source, uint64_t sequence, const std::string& id,
                    const std::string& writer = randomName()) {
-  return fmt::format("{}{}/{:0{}}-{}-{}", kSnapshots, source, sequence, kSequenceDigits, id, writer);
+  return fmt::format("{}{}/{:0{}}-{}-{}", stored::kSnapshots.prefix, source, sequence, kSequenceDigits, id, writer);
 }
 
 // Nothing for a stray file.
 std::optional<Listed> parseKey(std::string_view key) {
-  key.remove_prefix(kSnapshots.size());
+  key.remove_prefix(stored::kSnapshots.prefix.size());
   const size_t slash = key.find('/');
   if (slash == std::string_view::npos) return std::nullopt;
   Listed listed{std::string(key.substr(0, slash))};
@@ -57,12 +56,13 @@ std::vector<std::string>& keysLike(Listed& listed, std::string_view key) {
 // It has neither an entry that authenticates, nor a manifest.
 bool isUnfounded(Store& store, Sealer& sealer, const Listed& listed) {
   return !tolerate(Fault::kDamaged, [&] { readListed(store, sealer, listed); }) &&
-         listKeys(store, fmt::format("manifests/{}/", listed.id)).empty();
+         listKeys(store, stored::kManifests.folder(listed.id)).empty();
 }
 
 std::vector<Listed> listOnce(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
   std::map<std::string, std::vector<Listed>> by_source;
-  for (std::string& key : listKeys(store, fmt::format("{}{}{}", kSnapshots, source, source.empty() ? "" : "/"))) {
+  for (std::string& key :
+       listKeys(store, fmt::format("{}{}{}", stored::kSnapshots.prefix, source, source.empty() ? "" : "/"))) {
     const std::optional<Listed> parsed = parseKey(key);
     if (!parsed) continue;
     Listed& listed = append(by_source[parsed->source], *parsed);

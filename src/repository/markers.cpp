@@ -9,7 +9,9 @@ namespace {
 
 constexpr int64_t kLifetimeSeconds = int64_t{31} * 24 * 3600;
 
-std::string prefixAt(int64_t seconds) { return fmt::format("markers/{:012}-", std::max<int64_t>(seconds, 0)); }
+std::string prefixAt(int64_t seconds) {
+  return fmt::format("{}{:012}-", stored::kMarkers.prefix, std::max<int64_t>(seconds, 0));
+}
 
 }  // namespace
 
@@ -17,7 +19,7 @@ std::string newMarkerKey() { return prefixAt(wallClock().seconds) + randomName()
 
 void sweepMarkers(Store& store) {
   const std::string oldest = prefixAt(wallClock().seconds - kLifetimeSeconds);
-  std::vector<std::string> keys = listKeys(store, "markers/");
+  std::vector<std::string> keys = listKeys(store, stored::kMarkers.folder());
   // Those of release 0.3.0 have no time, and are used for a moment only.
   std::erase_if(keys, [&](const std::string& key) { return key >= oldest && key.find('-') != std::string::npos; });
   store.remove(keys);

@@ -11,8 +11,6 @@ namespace {
 constexpr uint8_t kPackVersion = 1;
 constexpr size_t kHeaderTagBytes = 16;
 constexpr uint32_t kForwardedBit = 1;
-constexpr std::string_view kPacks = "packs/";
-constexpr std::string_view kMoved = "moved/";
 
 std::string packName(const PackId& pack) {
   return fmt::format("{:016x}/{:016x}-{}", pack.run, pack.writer, pack.number);
@@ -36,7 +34,7 @@ bool takeNumber(std::string_view& text, Number& number, int base) {
 
 // How often the pack was rewritten before this copy.
 uint64_t generationOf(std::string_view key) {
-  if (!key.starts_with(kMoved)) return 0;
+  if (!stored::kMovedPacks.has(key)) return 0;
   key.remove_prefix(key.rfind('/') + 1);
   uint64_t generation = 0;
   takeNumber(key, generation, 10);
@@ -45,14 +43,14 @@ uint64_t generationOf(std::string_view key) {
 
 }  // namespace
 
-std::string packKey(const PackId& pack) { return fmt::format("{}{}", kPacks, packName(pack)); }
+std::string packKey(const PackId& pack) { return stored::kPacks.key(packName(pack)); }
 
 std::string runOfPack(const PackId& pack) { return fmt::format("{:016x}", pack.run); }
 
-std::string movedFolder(const PackId& pack) { return fmt::format("{}{}/", kMoved, packName(pack)); }
+std::string movedFolder(const PackId& pack) { return stored::kMovedPacks.folder(packName(pack)); }
 
 std::optional<PackId> parsePackKey(std::string_view key) {
-  if (!key.starts_with(kPacks) && !key.starts_with(kMoved)) return std::nullopt;
+  if (!kindOfKey(key).holds_contents) return std::nullopt;
   std::string_view rest = key.substr(key.find('/') + 1);
   PackId pack;
   if (!takeNumber(rest, pack.run, 16) || !takeNumber(rest, pack.writer, 16) || !takeNumber(rest, pack.number, 10)) {

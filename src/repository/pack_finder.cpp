@@ -52,7 +52,7 @@ PackCopy PackFinder::find(const PackId& pack, Look look) {
       throw;
     return std::move(moved).value();
   }
-  if (place && (look == Look::kFirst || tolerate(Fault::kNotFound, [&] { store_.getRange(place->bundle, 0, 1); }))) {
+  if (place && (look == Look::kFirst || tolerate(Fault::kNotFound, [&] { store_.size(place->bundle); }))) {
     return {place->bundle, PackHeader(*place), place->offset, place->bundle_size};
   }
   if (!place && look == Look::kAgain) tables_.forget(pack);

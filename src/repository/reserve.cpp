@@ -6,7 +6,6 @@
 namespace sheaf {
 namespace {
 
-const std::string kReserve = "reserve";
 // A hundred blocks and more. A tombstone takes none of its own, and a change of the ledger a few.
 constexpr size_t kReserveBytes = 448 * kKiB;
 // A disk or a quota may also run out of files. A tombstone takes up to a dozen, with its twin, drafts and folders.
@@ -15,9 +14,9 @@ constexpr size_t kPutsAtOnce = 8;
 
 std::vector<std::string> spareFiles() {
   std::vector<std::string> keys(kSpareFiles);
-  for (size_t i = 0; i < keys.size(); ++i) keys[i] = fmt::format("reserve-files/{}", i);
+  for (size_t i = 0; i < keys.size(); ++i) keys[i] = stored::kReserveFiles.key(std::to_string(i));
   // So that a marker needs no new folder. No sweep takes this one for old.
-  keys.emplace_back("markers/reserve-folder");
+  keys.push_back(stored::kMarkers.key("reserve-folder"));
   return keys;
 }
 
@@ -25,7 +24,7 @@ std::vector<std::string> spareFiles() {
 
 std::vector<std::string> reserveKeys() {
   std::vector<std::string> keys = spareFiles();
-  keys.push_back(kReserve);
+  keys.push_back(stored::kReserve.key());
   return keys;
 }
 
@@ -33,11 +32,11 @@ void keepReserve(Store& store) {
   // One that a bad medium keeps cannot be made anew.
   const auto has = [&](const std::string& key) {
     bool found = true;
-    tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 0); }); });
+    tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, [&] { store.size(key); }); });
     return found;
   };
   // Random, since a filesystem may compress.
-  if (!has(kReserve)) store.put(kReserve, randomBytes(kReserveBytes));
+  if (!has(stored::kReserve.key())) store.put(stored::kReserve.key(), randomBytes(kReserveBytes));
   const std::vector<std::string> spare = spareFiles();
   if (has(spare.front())) return;
   // The first comes last, and stands for all.

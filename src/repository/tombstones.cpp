@@ -23,7 +23,7 @@ std::vector<Listed> readListing(Repository& repository, const std::string& sourc
   for (Listed& listed : listing) {
     if (listed.tombstones.empty() || listed.entries.empty() || listed.hasTombstoneOf(proofFor(repository, listed)))
       continue;
-    if (!listKeys(repository.store(), fmt::format("manifests/{}/", listed.id)).empty())
+    if (!listKeys(repository.store(), stored::kManifests.folder(listed.id)).empty())
       listed.void_tombstones = std::exchange(listed.tombstones, {});
   }
   return listing;

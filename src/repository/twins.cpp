@@ -1,16 +1,10 @@
 #include "repository/twins.h"
 
-#include <algorithm>
-#include <array>
-
 #include "base/retry.h"
 #include "base/warnings.h"
 
 namespace sheaf {
 namespace {
-
-constexpr std::array kTwinned{"config",    "keys/",        "ledgers/", "snapshots/",   "manifests/",
-                              "segments/", "pack-tables/", "damage/",  "damage-rows/", "receipts/"};
 
 // Whether the twin could be given to `parse` at once. If not, only waiting can tell what is lost.
 bool readTwinOfStuck(Store& store, const std::string& key, const std::function<void(ByteView)>& parse) {
@@ -32,9 +26,7 @@ bool isWhole(Store& store, const std::string& key, uint64_t size) {
   return tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, readEnd); }) && found;
 }
 
-bool hasTwin(std::string_view key) {
-  return std::ranges::any_of(kTwinned, [&](const char* kind) { return key.starts_with(kind); });
-}
+bool hasTwin(std::string_view key) { return kindOfKey(key).twinned; }
 
 std::string_view firstKey(std::string_view key) {
   return key.starts_with(kTwinFolder) ? key.substr(kTwinFolder.size()) : key;

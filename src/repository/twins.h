@@ -6,8 +6,8 @@
 //
 // A twin is written after its object and removed before it. So a twin that is alone always means a loss.
 
+#include "store/layout.h"
 #include "store/store.h"
-#include "table/twin_key.h"
 
 namespace sheaf {
 

@@ -35,12 +35,12 @@ void Receipt::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 namespace {
 
-constexpr const char* kFolder = "receipts/";
 constexpr size_t kReadAtOnce = 32;
 constexpr size_t kMostNamesSearched = 10'000;
 
 std::string folderOf(const RestoreParameters& parameters) {
-  return fmt::format("{}{}-{}/", kFolder, parameters.staging.restore, formatId(parameters.root.handle.id));
+  return fmt::format("{}{}-{}/", stored::kReceipts.folder(), parameters.staging.restore,
+                     formatId(parameters.root.handle.id));
 }
 
 using Series = std::map<uint64_t, Receipt>;  // by position
@@ -57,7 +57,8 @@ Restores readAll(Repository& repository, const std::string& folder, const Bytes&
   for (size_t i = 0; i < keys.size(); ++i) {
     const Bytes& its = stored[i].filesystem;
     if (!filesystem.empty() && !its.empty() && its != filesystem) continue;
-    const std::string restore = keys[i].substr(0, keys[i].rfind('/')) + (folder == kFolder ? its : "");
+    const std::string restore =
+        keys[i].substr(0, keys[i].rfind('/')) + (folder == stored::kReceipts.folder() ? its : "");
     Receipt& last = restores[restore][stored[i].series][stored[i].position];
     stored[i].ends_series |= last.ends_series;
     stored[i].given_up |= last.given_up;
@@ -240,6 +241,8 @@ std::vector<RestoreRemark> pathsGoneSince(Repository& repository, Target& target
   return gone;
 }
 
-std::vector<Receipt> allReceipts(Repository& repository) { return ofLastSeries(readAll(repository, kFolder, {})); }
+std::vector<Receipt> allReceipts(Repository& repository) {
+  return ofLastSeries(readAll(repository, stored::kReceipts.folder(), {}));
+}
 
 }  // namespace sheaf

@@ -81,13 +81,13 @@ bool isSmallRepository(Repository& repository) {
   uint64_t objects = 0;
   uint64_t bytes = 0;
   try {
-    for (const char* folder : {"packs/", "moved/", "segments/"}) {
+    for (const ObjectKind& kind : {stored::kPacks, stored::kMovedPacks, stored::kSegments}) {
       const auto add = [&](const Store::Entry& entry) {
         // Rows take far longer to go through than contents of the same size.
-        bytes += entry.key.starts_with("segments/") ? 32 * entry.size : entry.size;
+        bytes += stored::kSegments.has(entry.key) ? 32 * entry.size : entry.size;
         if (!ScratchRun::isSmall(++objects, bytes)) throw Large();
       };
-      if (!tolerate(Fault::kDamaged, [&] { repository.store().list(folder, add); })) return false;
+      if (!tolerate(Fault::kDamaged, [&] { repository.store().list(kind.folder(), add); })) return false;
     }
     return true;
   } catch (const Large&) {

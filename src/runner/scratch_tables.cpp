@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include "repository/run_folders.h"
+#include "store/layout.h"
 
 namespace sheaf {
 namespace {
@@ -31,9 +31,10 @@ ScratchTables::~ScratchTables() {
   for (const std::string& run : discarded_) {
     const Descriptor lock = openLock(run);
     if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
-    for (const char* folder : kRunFolders) {
-      std::filesystem::remove_all(directory_ / folder / run, ignored);
-      std::filesystem::remove(directory_ / folder, ignored);
+    for (const ObjectKind& kind : stored::kAll) {
+      if (!kind.by_run) continue;
+      std::filesystem::remove_all(directory_ / kind.prefix / run, ignored);
+      std::filesystem::remove(directory_ / kind.prefix, ignored);
     }
     std::filesystem::remove(directory_ / kLocks / run, ignored);
     std::filesystem::remove(directory_ / kLocks, ignored);

@@ -21,6 +21,8 @@ class MemoryStore final : public Store {
     return bytes.substr(offset, size);
   }
 
+  uint64_t size(const std::string& key) override { return find(key).size(); }
+
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     checkFolder(folder);
     // No iterator is kept across a visit, which may change the store.

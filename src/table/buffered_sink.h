@@ -13,8 +13,8 @@ class BufferedSink : public ObjectSink {
  public:
   explicit BufferedSink(std::string run = randomName()) : run_(std::move(run)) {}
 
-  std::string newKey(std::string_view kind) override {
-    return fmt::format("{}/{}/{}-{}", kind, run_, writer_, next_++);
+  std::string newKey(const ObjectKind& kind) override {
+    return fmt::format("{}{}/{}-{}", kind.prefix, run_, writer_, next_++);
   }
   void add(std::string key, Buffer bytes) override { objects_.emplace_back(std::move(key), std::move(bytes)); }
 

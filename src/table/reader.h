@@ -5,9 +5,9 @@
 
 #include "base/budget.h"
 #include "crypto/sealer.h"
+#include "store/layout.h"
 #include "store/store.h"
 #include "table/table.h"
-#include "table/twin_key.h"
 
 namespace sheaf {
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "store/layout.h"
 
 namespace sheaf {
 
@@ -68,7 +69,7 @@ class ObjectSink {
   virtual ~ObjectSink() = default;
   // A key that nobody else will use: "<kind>/<run>/<writer>-<number>". The run and the writer are
   // 16 hexadecimal digits, and the number is decimal.
-  virtual std::string newKey(std::string_view kind) = 0;
+  virtual std::string newKey(const ObjectKind& kind) = 0;
   virtual void add(std::string key, Buffer bytes) = 0;
   // An empty buffer for an object of up to this size, which add() can pass on with no copy.
   virtual Buffer takeBuffer(size_t /*bytes*/) { return {}; }

@@ -42,9 +42,9 @@ std::optional<Run> upgrade(Repository& repository, const Config& config) {
   writeConfig(repository.store(), upgraded(config));
   adoptPlace(repository);
   // Not before, since an older release would remove a key and leave its twin.
-  for (const char* folder : {"keys/", "ledgers/", "snapshots/"}) {
-    for (const std::string& key : listKeys(repository.store(), folder)) {
-      if (key.starts_with("snapshots/") && !key.ends_with(".held")) continue;
+  for (const ObjectKind& kind : {stored::kKeys, stored::kLedgerNotes, stored::kSnapshots}) {
+    for (const std::string& key : listKeys(repository.store(), kind.folder())) {
+      if (stored::kSnapshots.has(key) && !key.ends_with(".held")) continue;
       tolerate(Fault::kNotFound, [&] { completePair(repository.store(), key); });
     }
   }
@@ -73,7 +73,7 @@ void beginWriting(Repository& repository, Use use) {
   Store& store = repository.store();
   const Config config = requireConfig(store, use);
   // Others make do with one of two twin folders. But a snapshot or a hold may show only in the other.
-  for (const char* folder : {"snapshots/", "twin/snapshots/"}) {
+  for (const std::string& folder : {stored::kSnapshots.folder(), twinKey(stored::kSnapshots.prefix)}) {
     if (use == Use::kDelete) store.list(folder, [](const Store::Entry&) {});
   }
   repository.requireOwnLedger();

@@ -92,6 +92,7 @@ class SlowStore : public Store {
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
     return store_->getRange(key, offset, size);
   }
+  uint64_t size(const std::string& key) override { return store_->size(key); }
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     store_->list(folder, visit);
   }

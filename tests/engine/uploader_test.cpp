@@ -17,6 +17,7 @@ class Surroundings : public Store, public Host {
   }
   Bytes get(const std::string& /*key*/) override { return {}; }
   Bytes getRange(const std::string& /*key*/, uint64_t /*offset*/, uint64_t /*size*/) override { return {}; }
+  uint64_t size(const std::string& /*key*/) override { return 0; }
   void list(const std::string& /*folder*/, const std::function<void(const Entry&)>& /*visit*/) override {}
   void remove(const std::vector<std::string>& /*keys*/) override {}
   size_t requestCostBytes() const override { return 0; }

@@ -18,6 +18,7 @@ struct DistantStore final : Store {
   }
   void put(const std::string& /*key*/, ByteView /*bytes*/) override {}
   Bytes get(const std::string& /*key*/) override { return object; }
+  uint64_t size(const std::string& /*key*/) override { return object.size(); }
   void list(const std::string& /*folder*/, const std::function<void(const Entry&)>& /*visit*/) override {}
   void remove(const std::vector<std::string>& /*keys*/) override {}
   size_t requestCostBytes() const override { return kMiB; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "repository/twins.h"
+#include "store/forwarding.h"
 #include "upkeep/prune/prune.h"
 
 namespace sheaf::sim {
@@ -30,26 +31,18 @@ class ForgetfulLedger final : public Ledger {
   Lies lies_;
 };
 
-class ForgetfulStore final : public Store {
+class ForgetfulStore final : public ForwardingStore {
  public:
-  ForgetfulStore(Store& inner, Lies lies) : inner_(inner), lies_(std::move(lies)) {}
+  ForgetfulStore(Store& inner, Lies lies) : ForwardingStore(inner), lies_(std::move(lies)) {}
 
-  void put(const std::string& key, ByteView bytes) override { inner_.put(key, bytes); }
-  Bytes get(const std::string& key) override { return inner_.get(key); }
-  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
-    return inner_.getRange(key, offset, size);
-  }
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     const bool whole_kind = std::ranges::count(firstKey(folder), '/') == 1 && firstKey(folder) != "snapshots/";
     inner_.list(folder, [&](const Entry& entry) {
       if (!whole_kind || !lies_()) visit(entry);
     });
   }
-  void remove(const std::vector<std::string>& keys) override { inner_.remove(keys); }
-  size_t requestCostBytes() const override { return inner_.requestCostBytes(); }
 
  private:
-  Store& inner_;
   Lies lies_;
 };
 

@@ -64,7 +64,7 @@ void SimStore::write(const std::string& key, const Bytes& bytes) {
   if (now() < full_until_) fail(Fault::kNoSpace, "the disk is full");
   const size_t hash = std::hash<Bytes>()(bytes);
   if (written_.try_emplace(key, hash).first->second != hash) ++world_.seen["rewritten " + key.substr(0, key.find('/'))];
-  if (!tolerate(Fault::kNotFound, [&] { contents_->getRange(key, 0, 0); })) unsynced_.insert(key);
+  if (!tolerate(Fault::kNotFound, [&] { contents_->size(key); })) unsynced_.insert(key);
   contents_->put(key, bytes);
   // With nobody to ask for it, a sync still comes in the end.
   world_.later(world_.spread(1s, 10s), [this, key] { unsynced_.erase(key); });
@@ -97,6 +97,10 @@ Bytes SimStore::get(const std::string& key) {
 
 Bytes SimStore::getRange(const std::string& key, uint64_t offset, uint64_t size) {
   return request(world_, kStore, [=, this] { return contents_->getRange(key, offset, size); });
+}
+
+uint64_t SimStore::size(const std::string& key) {
+  return request(world_, kStore, [this, key] { return contents_->size(key); });
 }
 
 void SimStore::list(const std::string& folder, const std::function<void(const Entry&)>& visit) {

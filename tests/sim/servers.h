@@ -19,6 +19,7 @@ class SimStore final : public Store {
   void put(const std::string& key, ByteView bytes) override;
   Bytes get(const std::string& key) override;
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override;
+  uint64_t size(const std::string& key) override;
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override;
   void remove(const std::vector<std::string>& keys) override;
   size_t requestCostBytes() const override { return contents_->requestCostBytes(); }

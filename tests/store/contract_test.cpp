@@ -37,6 +37,18 @@ TEST_P(StoreContract, PutIfAbsentLeavesWhatIsThere) {
   });
 }
 
+TEST_P(StoreContract, TellsTheSizeOfAnObject) {
+  runFibers([&] {
+    for (const size_t size : {size_t{0}, size_t{1}, 3 * kMiB + 5}) {
+      const std::string key = "packs/run/" + std::to_string(size);
+      EXPECT_EQ(faultOf([&] { store_->size(key); }), Fault::kNotFound);
+      store_->put(key, Bytes(size, 'x'));
+      EXPECT_EQ(store_->size(key), size);
+      EXPECT_EQ(store_->get(key).size(), size);
+    }
+  });
+}
+
 TEST_P(StoreContract, StartsEmpty) {
   runFibers([&] {
     EXPECT_EQ(faultOf([&] { store_->get("config"); }), Fault::kNotFound);

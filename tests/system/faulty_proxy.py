@@ -82,18 +82,20 @@ class Handler(BaseHTTPRequestHandler):
                 name.lower(): value for name, value in response.getheaders()
                 if name.lower().startswith(("etag", "content-range", "x-amz-"))})
             upstream.close()
+            if self.command == "HEAD":
+                headers["content-length"] = response.getheader("content-length", "0")
             for part in self.server.hidden if "list-type=2" in self.path else []:
                 answer = re.sub(f"<Contents><Key>[^<]*{re.escape(part)}.*?</Contents>".encode(), b"", answer)
         if fault != "lose":
             self.send_response(status)
-            for header in headers.items():
+            for header in ({"content-length": str(len(answer))} | headers).items():
                 self.send_header(*header)
-            self.send_header("Content-Length", str(len(answer)))
             self.end_headers()
-            self.wfile.write(answer[:len(answer) // 2] if fault == "cut" else answer)
+            if self.command != "HEAD":
+                self.wfile.write(answer[:len(answer) // 2] if fault == "cut" else answer)
         self.close_connection = fault in ("lose", "cut")
 
-    do_GET = do_PUT = do_POST = do_DELETE = relay
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
 
     def log_message(self, format: str, *arguments: object) -> None:
         pass

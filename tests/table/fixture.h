@@ -46,6 +46,10 @@ class WatchedStore : public Store {
     bytes_read += size;
     return inner_->getRange(key, offset, size);
   }
+  uint64_t size(const std::string& key) override {
+    before("get", key);
+    return inner_->size(key);
+  }
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     before("list", folder);
     inner_->list(folder, [&](const Entry& entry) {

@@ -14,7 +14,7 @@ constexpr size_t kCopiesAtOnce = 4;
 constexpr uint64_t kRecordsPerCopy = 32768;
 constexpr Duration kCopyInterval = 10s;
 
-std::string runFolder(const BackupContext& context) { return "logs/" + context.services.run + "/"; }
+std::string runFolder(const BackupContext& context) { return stored::kLogCopies.folder(context.services.run); }
 
 Bytes getSealed(BackupContext& context, const std::string& key) {
   return context.repository.sealer().open(key, context.repository.store().get(key));

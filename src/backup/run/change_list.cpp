@@ -36,7 +36,7 @@ std::optional<Bytes> parsePath(ByteView text) {
 class FolderSink final : public BufferedSink {
  public:
   explicit FolderSink(std::string folder) : folder_(std::move(folder)) {}
-  std::string newKey(std::string_view /*kind*/) override { return folder_ + randomName(); }
+  std::string newKey(const ObjectKind& /*kind*/) override { return folder_ + randomName(); }
 
  private:
   std::string folder_;
@@ -100,7 +100,7 @@ std::pair<ByteView, ByteView> splitOffName(ByteView path) {
                                  : std::pair(path.substr(0, slash), path.substr(slash + 1));
 }
 
-std::string listFolder(const std::string& source) { return fmt::format("parameters/list-{}/", source); }
+std::string listFolder(const std::string& source) { return stored::kParameters.folder("list-" + source); }
 
 ChangeList readChangeList(const ReadSome& read, Store& store, Sealer& sealer, const std::string& source) {
   ListReader reader(store, sealer, listFolder(source));

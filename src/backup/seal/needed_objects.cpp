@@ -10,10 +10,9 @@ namespace {
 
 constexpr size_t kRequestsAtOnce = 16;
 constexpr size_t kListedAtOnce = 1000;
-constexpr std::string_view kPackTables = "pack-tables/";
 
 // One row stands for all objects of a run's pack table.
-std::string packTableKey(const std::string& run) { return fmt::format("{}{}/", kPackTables, run); }
+std::string packTableKey(const std::string& run) { return stored::kPackTables.folder(run); }
 
 // Of "<kind>/<run>/...".
 std::string folderOf(const std::string& key) { return key.substr(0, key.find('/', key.find('/') + 1) + 1); }
@@ -76,12 +75,12 @@ void NeededObjects::check(const KeyRange& range, Step& step) {
   parallelFor(folders.size(), kRequestsAtOnce, [&](size_t i) {
     auto& [folder, sought] = folders[i];
     // A directory cannot list a part of a folder, and needs a call for each size anyway.
-    if (store_.listsInOrder() && !folder.starts_with(kPackTables)) dropListed(folder, sought);
+    if (store_.listsInOrder() && !stored::kPackTables.has(folder)) dropListed(folder, sought);
     unlisted.insert(unlisted.end(), sought.begin(), sought.end());
   });
   parallelFor(unlisted.size(), kRequestsAtOnce, [&](size_t i) {
     const auto& [key, size] = unlisted[i];
-    if (key.starts_with(kPackTables) ? hasWholePackTable(store_, sealer_, runOf(key)) : isWhole(store_, key, size))
+    if (stored::kPackTables.has(key) ? hasWholePackTable(store_, sealer_, runOf(key)) : isWhole(store_, key, size))
       return;
     step.erase(kNeededTable, key);
     step.put(kGoneTable, goneKey(key), {});

@@ -74,7 +74,7 @@ void endFindingLostFiles(Planner& run) {
 }
 
 bool wasWrittenBy(const Segment& segment, const std::string& run) {
-  return segment.object.starts_with("segments/" + run + "/");
+  return segment.object.starts_with(stored::kSegments.folder(run));
 }
 
 std::optional<std::string> lostSegment(Store& store, const Tables& tables, const std::string& run) {

@@ -102,9 +102,11 @@ void HttpConnection::start(const std::string& endpoint, const HttpRequest& reque
   if (proxy_.empty()) useKnownAddresses(endpoint);
   set(CURLOPT_URL, (endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  set(CURLOPT_NOBODY, 0L);
   set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
   set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
-  if (request.method == "GET") set(CURLOPT_HTTPGET, 1L);
+  if (request.onlyReads()) set(CURLOPT_HTTPGET, 1L);
+  if (request.method == "HEAD") set(CURLOPT_NOBODY, 1L);
   SHEAF_ASSERT(curl_multi_add_handle(multi_.get(), easy_.get()) == CURLM_OK);
 }
 

@@ -218,7 +218,7 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
 }
 
 void HttpService::throwIfBlocked(const Endpoint& endpoint, const Call& call) {
-  if (!options_.block_limit || call.request.method == "GET" || endpoint.down) return;
+  if (!options_.block_limit || call.request.onlyReads() || endpoint.down) return;
   if (now() - blocked_ > kBlocksRemembered) blocks_ = 0;
   // Writes that stood still together are one event.
   const bool known = blocks_ > 0 && call.advanced < blocked_;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/warnings.h"
+#include "store/layout.h"
 #include "store/s3/reply.h"
 
 namespace sheaf {
@@ -88,8 +89,7 @@ void UnreadableObjects::giveUp(const std::string& key, bool certain, const std::
   Verdict& verdict = damaged_[key];
   verdict = {now(), certain || verdict.certain};
   if (verdict.certain) fail(Fault::kDamaged, "{}", message);
-  if (key.starts_with("packs/") || key.starts_with("moved/"))
-    fail(Fault::kDamaged, "{}; is one of its disks away?", message);
+  if (kindOfKey(key).holds_contents) fail(Fault::kDamaged, "{}; is one of its disks away?", message);
   fail(Fault::kUnreadable, "{}; is one of its disks away? If it is lost for good, delete it", message);
 }
 
@@ -135,10 +135,11 @@ bool UnreadableObjects::isWellAfter(Instant moment) {
 }
 
 bool UnreadableObjects::isWell(size_t endpoint) const {
-  const HttpResponse config = server_.read(endpoint, "config", "0-0");
+  const HttpResponse config = server_.read(endpoint, stored::kConfig.key(), "0-0");
   // One of the two may be what has rotted.
   const bool is_lost = config.status == 404 || config.status == 500 || isUndecoded(config);
-  if (!isServed(config) && !(is_lost && isServed(server_.read(endpoint, "twin/config", "0-0")))) return false;
+  if (!isServed(config) && !(is_lost && isServed(server_.read(endpoint, twinKey(stored::kConfig.key()), "0-0"))))
+    return false;
   const long status = server_.get(endpoint, kReadQuorum).status;
   return status != 0 && status != 503;
 }

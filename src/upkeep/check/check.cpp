@@ -152,7 +152,7 @@ class Planner {
     }
     enter(Phase::kMark, "list contents");
     scanVersions(kMarkUses);
-    stage_.tasks.push_back(makeTask(kListBundles, FolderPart{"packs/"}, kPackWeight));
+    stage_.tasks.push_back(makeTask(kListBundles, FolderPart{stored::kPacks.folder()}, kPackWeight));
   }
 
   void endAudit() {

@@ -10,9 +10,6 @@
 namespace sheaf {
 namespace {
 
-const std::string kPlaces = "checks/";
-const std::string kRecords = "findings/";
-
 // There are several if two checks have ended together.
 template <typename Note>
 std::vector<Note> loadNotes(Repository& repository, const std::string& folder) {
@@ -45,16 +42,18 @@ bool tryWriting(const char* what, const std::function<void()>& write) {
 }
 
 uint64_t loadCheckPlace(Repository& repository) {
-  const std::vector<uint64_t> places = loadNotes<uint64_t>(repository, kPlaces);
+  const std::vector<uint64_t> places = loadNotes<uint64_t>(repository, stored::kCheckPlaces.folder());
   return places.empty() ? 0 : places.back();
 }
 
-void saveCheckPlace(Repository& repository, uint64_t place) { replaceNotes(repository, kPlaces, place % kRingSize); }
+void saveCheckPlace(Repository& repository, uint64_t place) {
+  replaceNotes(repository, stored::kCheckPlaces.folder(), place % kRingSize);
+}
 
 std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
   std::optional<CheckRecord> latest;
   std::set<PackId> packs;
-  for (const CheckRecord& record : loadNotes<CheckRecord>(repository, kRecords)) {
+  for (const CheckRecord& record : loadNotes<CheckRecord>(repository, stored::kFindings.folder())) {
     packs.insert(record.damaged_packs.begin(), record.damaged_packs.end());
     if (!latest || record.finished > latest->finished) latest = record;
   }
@@ -62,10 +61,12 @@ std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
   return latest;
 }
 
-void saveCheckRecord(Repository& repository, const CheckRecord& record) { replaceNotes(repository, kRecords, record); }
+void saveCheckRecord(Repository& repository, const CheckRecord& record) {
+  replaceNotes(repository, stored::kFindings.folder(), record);
+}
 
 void addSuspects(Repository& repository, std::vector<PackId> packs) {
-  putSealed(repository.store(), repository.sealer(), kRecords + randomName(),
+  putSealed(repository.store(), repository.sealer(), stored::kFindings.key(randomName()),
             CheckRecord{.damaged_packs = std::move(packs)});
 }
 
@@ -78,13 +79,13 @@ std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& 
 }
 
 std::optional<DrillRecord> loadDrillRecord(Repository& repository, const std::string& source) {
-  const std::vector<DrillRecord> records = loadNotes<DrillRecord>(repository, fmt::format("drills/{}/", source));
+  const std::vector<DrillRecord> records = loadNotes<DrillRecord>(repository, stored::kDrills.folder(source));
   if (records.empty()) return std::nullopt;
   return std::ranges::max(records, {}, &DrillRecord::finished);
 }
 
 void saveDrillRecord(Repository& repository, const std::string& source, const DrillRecord& record) {
-  replaceNotes(repository, fmt::format("drills/{}/", source), record);
+  replaceNotes(repository, stored::kDrills.folder(source), record);
 }
 
 }  // namespace sheaf

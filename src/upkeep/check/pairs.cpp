@@ -37,7 +37,7 @@ PairState checkPair(Store& store, const std::string& key,
     return {PairState::kHalfLost, *damage + "; it cannot be replaced until the store's filesystem has been repaired"};
   if (!found) return {};
   // A removal that has passed the twin meanwhile must not be undone.
-  if (!tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 0); })) {
+  if (!tolerate(Fault::kNotFound, [&] { store.size(key); })) {
     store.remove({twin});
     return {};
   }

@@ -39,25 +39,25 @@ class RecordCheck {
     checkKeys();
     checkLedger();
     checkListing();
-    for (const std::string& key : listKeys(store_, "ledgers/")) {
+    for (const std::string& key : listKeys(store_, stored::kLedgerNotes.folder())) {
       const auto read = [&] { getSealed<std::string>(store_, repository_.sealer(), key); };
       if (const auto damage = damageIn([&] { tolerate(Fault::kNotFound, read); })) {
         problem(*damage, "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository");
       }
     }
-    for (const char* folder : {"runs/", "logs/"}) {
-      forEachDamaged(folder, [&](const std::string& damage, const std::string& key) {
+    for (const ObjectKind& kind : {stored::kRunStates, stored::kLogCopies}) {
+      forEachDamaged(kind.folder(), [&](const std::string& damage, const std::string& key) {
         if (!live_.contains(ownerOf(key))) return warning(damage, "its run has ended, and prune removes it");
         problem(damage, "if the open run fails on it, `sheaf abort` gives that up");
       });
     }
-    forEachDamaged("history/", [&](const std::string& damage, const std::string&) {
+    forEachDamaged(stored::kHistories.folder(), [&](const std::string& damage, const std::string&) {
       warning(damage, "that snapshot's report will have no charts");
     });
-    forEachDamaged("checks/", [&](const std::string& damage, const std::string&) {
+    forEachDamaged(stored::kCheckPlaces.folder(), [&](const std::string& damage, const std::string&) {
       warning(damage, "the instalments start again");
     });
-    forEachDamaged("findings/", [&](const std::string& damage, const std::string&) {
+    forEachDamaged(stored::kFindings.folder(), [&](const std::string& damage, const std::string&) {
       warning(damage, "it listed damaged packs, which `check --read-data` lists anew");
     });
     checkDamageReports();
@@ -86,11 +86,11 @@ class RecordCheck {
     const auto parse = [](ByteView text) {
       if (!tolerate(Fault::kNewer, [&] { parseConfig(text); })) Decoder::malformed();
     };
-    note(check::checkObjectPair(store_, "config", parse, repair_));
-    for (const std::string& key : listKeys(store_, "keys/"))
+    note(check::checkObjectPair(store_, stored::kConfig.key(), parse, repair_));
+    for (const std::string& key : listKeys(store_, stored::kKeys.folder()))
       note(check::checkObjectPair(store_, key, requireSoundKey, repair_));
 
-    std::vector<std::string> sealed = listKeys(store_, "ledgers/");
+    std::vector<std::string> sealed = listKeys(store_, stored::kLedgerNotes.folder());
     const auto add = [&](const std::vector<std::string>& keys) {
       sealed.insert(sealed.end(), keys.begin(), keys.end());
     };
@@ -104,7 +104,7 @@ class RecordCheck {
       sealed.push_back(info.manifest);
       if (check::isMadeWithTwins(info)) twinned[info.manifest] = info.id;
     }
-    std::vector<std::string> roots = listKeys(store_, "pack-tables/");
+    std::vector<std::string> roots = listKeys(store_, stored::kPackTables.folder());
     std::erase_if(roots, [](const std::string& key) { return key.find("/roots/") == std::string::npos; });
     add(roots);
     parallelFor(sealed.size(), kReadsAtOnce, [&](size_t i) {
@@ -138,7 +138,7 @@ class RecordCheck {
   }
 
   void checkDamageReports() {
-    for (const std::string& key : listKeys(store_, "damage/")) {
+    for (const std::string& key : listKeys(store_, stored::kDamageReports.folder())) {
       noteAside(checkSealedPair(key));
       Table rows;
       if (const auto damage =
@@ -149,7 +149,7 @@ class RecordCheck {
   }
 
   void checkReceipts() {
-    const std::vector<std::string> keys = listKeys(store_, "receipts/");
+    const std::vector<std::string> keys = listKeys(store_, stored::kReceipts.folder());
     parallelFor(keys.size(), kReadsAtOnce, [&](size_t i) {
       const check::PairState pair = checkSealedPair(keys[i]);
       noteAside(pair);

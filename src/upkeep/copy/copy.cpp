@@ -154,7 +154,8 @@ class CopyProgram final : public Program {
     state.sealer = self_;
     state.mended = counter(stage.counters, kPacksMended);
     stage.tables.erase(kListed);
-    if (hasRows(stage.tables, kWanted)) stage.tasks.push_back(makeTask(kListPacks, FolderPart{"moved/"}, kPackWeight));
+    if (hasRows(stage.tables, kWanted))
+      stage.tasks.push_back(makeTask(kListPacks, FolderPart{stored::kMovedPacks.folder()}, kPackWeight));
   }
 
   void endSeal(Stage& stage, State& state) {
@@ -231,8 +232,7 @@ std::optional<uint64_t> firstSequenceOf(Store& store, const Snapshot& snapshot) 
   if (snapshot.facts.first_sequence != 0) return snapshot.facts.first_sequence;
   // A run's timeline is not copied.
   bool made_here = false;
-  tolerate(Fault::kDamaged,
-           [&] { made_here = !listKeys(store, fmt::format("history/{}/", snapshot.info.id)).empty(); });
+  tolerate(Fault::kDamaged, [&] { made_here = !listKeys(store, stored::kHistories.folder(snapshot.info.id)).empty(); });
   return made_here ? std::optional(snapshot.info.sequence) : std::nullopt;
 }
 

@@ -19,7 +19,7 @@ namespace {
 class SegmentCopySink final : public BufferedSink {
  public:
   SegmentCopySink(const std::string& run, std::string origin) : BufferedSink(run), origin_(std::move(origin)) {}
-  std::string newKey(std::string_view kind) override {
+  std::string newKey(const ObjectKind& kind) override {
     std::string key = BufferedSink::newKey(kind);
     return key.insert(key.rfind('/') + 1, origin_ + '.');
   }

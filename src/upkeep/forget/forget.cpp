@@ -25,7 +25,7 @@ constexpr size_t kForgottenAtOnce = 16;
 
 // An empty object "accepted/<source>/<sequence>-<writer>" says that the snapshots before that one no
 // longer show a fall.
-std::string acceptedFolder(const std::string& source) { return fmt::format("accepted/{}/", source); }
+std::string acceptedFolder(const std::string& source) { return stored::kAcceptedFalls.folder(source); }
 
 std::string acceptedPrefix(const SnapshotInfo& info) {
   return fmt::format("{}{:010}", acceptedFolder(info.source), info.sequence);

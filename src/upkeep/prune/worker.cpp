@@ -92,8 +92,8 @@ class PruneWorker final : public Worker {
   bool isPinned(std::string_view key) {
     const std::string run = runOfKey(key);
     if (roots_.pinned_runs.contains(run)) return true;
-    if (key.starts_with("history/")) return roots_.snapshots.contains(run);
-    return key.starts_with("pack-tables/") && used_runs_.get(run);
+    if (stored::kHistories.has(key)) return roots_.snapshots.contains(run);
+    return stored::kPackTables.has(key) && used_runs_.get(run);
   }
 
   bool isMuch(uint64_t unused, uint64_t size) const { return unused * 100 > size * parameters_.most_unused_percent; }
@@ -102,7 +102,7 @@ class PruneWorker final : public Worker {
     std::string run;
     const auto rowOf = [&](const std::string& key) -> std::optional<std::pair<TableId, Bytes>> {
       const std::optional<PackId> pack = parsePackKey(key);
-      const bool among_packs = key.starts_with("packs/") || key.starts_with("moved/");
+      const bool among_packs = kindOfKey(key).holds_contents;
       if (runOfKey(key).empty() || (among_packs && !pack && !isBundleKey(key))) return std::nullopt;
       if (runOfKey(key) != run) {
         run = runOfKey(key);

@@ -83,7 +83,7 @@ class VerifyWorker final : public Worker {
  private:
   static void noteFailure(ByteView path, ByteView why, Step& step) {
     step.put(kFailures, path, why);
-    if (const ByteView object = segmentNamedBy(why); object.starts_with("segments/"))
+    if (const ByteView object = segmentNamedBy(why); stored::kSegments.has(object))
       step.put(kFailedSegments, object, {});
   }
 
