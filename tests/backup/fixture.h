@@ -8,6 +8,7 @@
 #include "engine/local.h"
 #include "support/memory_site.h"
 #include "support/mounted_source.h"
+#include "support/night_digest.h"
 
 namespace sheaf {
 
@@ -51,7 +52,9 @@ class ForwardingProgram : public Program {
     const std::unique_ptr<Program> program = makeBackup(site.repository, *source, site.parameters, own);
     services = &own;
     backup = program.get();
-    return decode<BackupState>(runLocally(*this, {}, own, *site.store).state).result;
+    const Stage last = runLocally(*this, {}, own, *site.store);
+    printNightDigest(site.repository, last);
+    return decode<BackupState>(last.state).result;
   }
 
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }

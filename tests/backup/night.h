@@ -33,6 +33,7 @@ class Night final : public Program {
     const Stage last = runLocally(*this, {}, services, *site_.store);
     site_.filesystem.before_call = [](std::string_view) {};
     counters = last.counters;
+    printNightDigest(site_.repository, last);
     return decode<BackupState>(last.state).result;
   }
 

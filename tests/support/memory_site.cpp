@@ -2,6 +2,7 @@
 
 #include "base/fiber.h"
 #include "engine/local.h"
+#include "support/night_digest.h"
 
 namespace sheaf {
 namespace {
@@ -91,6 +92,7 @@ MemorySite::Night MemorySite::backUp() {
   night.retakes = decode<BackupState>(last.state).catch_up.retakes;
   night.changes = oracle.changes();
   night.operations = source->operations();
+  printNightDigest(repository, last);
   return night;
 }
 
