@@ -2,7 +2,6 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
-#include "backup/catchup/marks.h"
 #include "backup/kinship.h"
 #include "backup/list/following.h"
 #include "backup/night/look.h"
@@ -11,6 +10,7 @@
 #include "backup/program.h"
 #include "backup/rolling/rolling.h"
 #include "backup/run/filter.h"
+#include "backup/run/marks.h"
 
 namespace sheaf {
 namespace {
@@ -28,7 +28,8 @@ std::optional<std::string> reasonToWalk(const BackupParameters& parameters, cons
 
 void startFromBase(Planner& run) {
   std::erase_if(run.stage.tables, [](const auto& table) {
-    const std::array kept{kReusableTable, kDamagedTable, kPackPlacesTable, kFormerNamesTable, kFormerObjectsTable};
+    const std::initializer_list<TableId> kept{kReusableTable, kDamagedTable, kPackPlacesTable, kFormerNamesTable,
+                                              kFormerObjectsTable};
     return std::ranges::count(kept, table.first) == 0;
   });
   // Even a rescan needs the notes, for what lies below a directory that it cannot list.
@@ -163,6 +164,17 @@ void startOverAfterGap(Planner& run) {
   const CatchUpState& catch_up = run.state.catch_up;
   const bool has_only_walked = run.state.mode != BackupMode::kLog && !catch_up.arrivals_stale && catch_up.retakes == 0;
   (has_only_walked ? rescanOwnCatalog : startOver)(run, "the change log had a gap during the run");
+}
+
+void startOverAfterFailedSeal(Planner& run) {
+  const std::string failure = std::exchange(run.state.seal_failure, {});
+  if (++run.state.failed_seals == kMostFailedSeals) {
+    fail(Fault::kDamaged,
+         "the run will not become a snapshot: {}, also after new walks. Give it up with `sheaf abort`, run `sheaf "
+         "check`, and back up again",
+         failure);
+  }
+  startOver(run, failure);
 }
 
 void forgetSavedFiles(Stage& stage) {

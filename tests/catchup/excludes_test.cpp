@@ -41,7 +41,7 @@ TEST(CatchUp, AppliesThemBelowADirectoryThatIsSeenToMoveANightLater) {
     const ObjectId result = scene.create(scene.mkdir(sick, "old"), "out");
     scene.night(BackupMode::kFull);
     fs.rename({sick, "old"}, {sick, "new"});
-    scene.deadly = [](const Task& task) { return task.kind == static_cast<uint8_t>(CatchUpTask::kLookUp); };
+    scene.deadly = [](const Task& task) { return task.kind == static_cast<uint8_t>(BackupTask::kLookUp); };
     scene.night(BackupMode::kLog, Verdict::kPartial);
     scene.deadly = [](const Task&) { return false; };
     EXPECT_EQ(scene.rows(BackupMode::kLog).at({"sick", "new", "out"}), result);
@@ -55,7 +55,7 @@ TEST(CatchUp, AppliesThemBelowADirectoryThatIsFoundWhileItsOldNameCannotBeLooked
     const ObjectId result = scene.create(scene.mkdir(sick, "old"), "out");
     scene.night(BackupMode::kFull);
     fs.rename({sick, "old"}, {scene.mkdir(kRoot, "new"), "job"});
-    scene.deadly = [](const Task& task) { return task.kind == static_cast<uint8_t>(CatchUpTask::kLookUp); };
+    scene.deadly = [](const Task& task) { return task.kind == static_cast<uint8_t>(BackupTask::kLookUp); };
     scene.night(BackupMode::kLog, Verdict::kPartial);
     scene.deadly = [](const Task&) { return false; };
     fs.failing = [&](ObjectId id) { return id == sick; };

@@ -43,8 +43,8 @@ class Trial {
     filesystem.before_call = [this](std::string_view call) { pause(call); };
     filesystem.failing = [this](ObjectId id) { return id != MemoryFilesystem::kRoot && drawError(); };
     site_.deadly = [this](const Task& task) {
-      const auto kind = static_cast<CatchUpTask>(task.kind);
-      return kind >= CatchUpTask::kCapture && kind <= CatchUpTask::kFollow && drawError();
+      const auto kind = static_cast<BackupTask>(task.kind);
+      return kind >= BackupTask::kCapture && kind <= BackupTask::kFollow && drawError();
     };
     const double hold = mix_.hold;
     for (int night = 0; night < kNights; ++night) {

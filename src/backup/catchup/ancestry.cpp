@@ -1,6 +1,6 @@
 #include "backup/catchup/ancestry.h"
 
-#include "backup/catchup/marks.h"
+#include "backup/run/marks.h"
 
 namespace sheaf {
 namespace {

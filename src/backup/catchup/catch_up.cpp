@@ -1,5 +1,6 @@
 #include "backup/catchup/catch_up.h"
 
+#include "backup/night/closing.h"
 #include "base/retry.h"
 #include "engine/partition.h"
 
@@ -76,6 +77,18 @@ class Reading {
   Planner& run_;
   CatchUpState& state_;
 };
+
+bool foundGap(Planner& run) {
+  CatchUpState& state = run.state.catch_up;
+  Logs logs(run.context, state);
+  // The run sees changes long before it reads their records.
+  state.undone = state.undone || !logs.haveLivedSince(state.lives);
+  if (state.undone || run.added(kGapsCounter) > 0) return true;
+  if (!std::ranges::all_of(state.to_check, [&](const Cut& cut) { return logs.continues(cut); })) return true;
+  if (run.added(kRecordsCounter) == state.records_due) return false;
+  fail(Fault::kFailed, "{} change log records were handled where {} were due", run.added(kRecordsCounter),
+       state.records_due);
+}
 
 }  // namespace
 
@@ -175,19 +188,16 @@ void readMovesSinceRanking(Planner& run) {
   if (const std::optional<Cut> end = reading.cut()) reading.read(from, *end, LogRead::kMoves);
 }
 
-bool foundGap(Planner& run) {
-  CatchUpState& state = run.state.catch_up;
-  Logs logs(run.context, state);
-  // The run sees changes long before it reads their records.
-  state.undone = state.undone || !logs.haveLivedSince(state.lives);
-  if (state.undone || run.added(kGapsCounter) > 0) return true;
-  if (!std::ranges::all_of(state.to_check, [&](const Cut& cut) { return logs.continues(cut); })) return true;
-  if (run.added(kRecordsCounter) == state.records_due) return false;
-  fail(Fault::kFailed, "{} change log records were handled where {} were due", run.added(kRecordsCounter),
-       state.records_due);
+bool gapStartsOver(Planner& run) {
+  if (run.state.closing.blind || !foundGap(run)) return false;
+  // Later, starting over would give up what the run has saved, and the night might end before it is back there.
+  const bool loses_nothing = run.cursor.row == "catch-up/read" && run.state.catch_up.retakes == 0;
+  run.state.closing.blind =
+      run.context.source.gone() || isClosing(run) || (run.state.closing.has_deadline && !loses_nothing);
+  return !run.state.closing.blind;
 }
 
-void planJoin(Planner& run, CatchUpTask kind) {
+void planJoin(Planner& run, BackupTask kind) {
   TableReader input(run.cache, run.stage.tables[inputTable(kind)]);
   CatalogView catalog(run.cache, run.stage.tables, run.context.source.info().root.id);
   run.stage.tasks = sliceTasks(run.context, kind, input, catalog, {});
@@ -196,7 +206,7 @@ void planJoin(Planner& run, CatchUpTask kind) {
 void planNewNames(Planner& run) {
   run.state.catch_up.arrivals_stale = true;
   moveTable(run.stage.tables, inputOf(kNewNamesTable), inputOf(kDirtyPlaces));
-  planJoin(run, CatchUpTask::kJoinNames);
+  planJoin(run, BackupTask::kJoinNames);
 }
 
 void endRefreshingObjects(Planner& run) {
@@ -245,14 +255,14 @@ bool hasManyUnsettledDirectories(Planner& run) {
 
 void planGivingFirstPlaces(Planner& run) {
   run.state.catch_up.unsettled = rowCount(run.stage.tables[inputOf(kUnsettledDirectories)]);
-  planJoin(run, CatchUpTask::kGiveFirstPlaces);
+  planJoin(run, BackupTask::kGiveFirstPlaces);
 }
 
-void planSettlingDirectories(Planner& run) { run.stage.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})}; }
+void planSettlingDirectories(Planner& run) { run.stage.tasks = {makeTask(BackupTask::kSettleDirectories, Slice{})}; }
 
 void planSettlingFiles(Planner& run) {
   ++run.state.catch_up.claim_rounds;
-  planJoin(run, CatchUpTask::kSettleFiles);
+  planJoin(run, BackupTask::kSettleFiles);
 }
 
 void endCatchUp(Planner& run) {

@@ -21,11 +21,13 @@ void readLateRecords(Planner& run);
 // What ranking has looked up holds only for files that have not moved since.
 void readMovesSinceRanking(Planner& run);
 // After each of those three.
-bool foundGap(Planner& run);
+// A gap makes a run start over, unless it is closing, or has a deadline and has begun to catch up. It then goes on
+// without the log, and the next run rescans.
+bool gapStartsOver(Planner& run);
 
 // Tasks of that kind for all of their input.
-void planJoin(Planner& run, CatchUpTask kind);
-template <CatchUpTask Kind>
+void planJoin(Planner& run, BackupTask kind);
+template <BackupTask Kind>
 void planJoin(Planner& run) {
   planJoin(run, Kind);
 }

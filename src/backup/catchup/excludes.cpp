@@ -14,7 +14,7 @@ constexpr int64_t kClockSlackSeconds = 3;
 
 void descend(const CatchUpTools& tools, ObjectId directory, Step& step) {
   const uint32_t weight = shareOf(tools.context.source.info().width, kDirectoriesAtOnce);
-  step.spawn(makeTask(CatchUpTask::kApplyRules, Slice{prefixRange(idKey(directory))}, weight));
+  step.spawn(makeTask(BackupTask::kApplyRules, Slice{prefixRange(idKey(directory))}, weight));
 }
 
 // Whether the file may have become a tag after the first cut, while things moved. A write shows in the log by its

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kLookInterval = 10s;
 
 bool findsEntries(const Task& task) {
-  const auto kind = static_cast<WalkTask>(task.kind);
-  return kind == WalkTask::kList || kind == WalkTask::kBatch || kind == WalkTask::kById;
+  const auto kind = static_cast<BackupTask>(task.kind);
+  return kind == BackupTask::kList || kind == BackupTask::kBatch || kind == BackupTask::kById;
 }
 
 }  // namespace
@@ -28,9 +28,10 @@ bool LogWatch::drops(const Task& task, Step& step) {
   }
   if (!lost_) return false;
   step.count(kDroppedTasksCounter);
-  const auto kind = static_cast<WalkTask>(task.kind);
-  if (kind == WalkTask::kList) putUnlisted(step, decode<ListTask>(task.state).directory.handle.id, kPostponed.error);
-  if (kind == WalkTask::kBatch) putUnlisted(step, decode<BatchTask>(task.state).directory.handle.id, kPostponed.error);
+  const auto kind = static_cast<BackupTask>(task.kind);
+  if (kind == BackupTask::kList) putUnlisted(step, decode<ListTask>(task.state).directory.handle.id, kPostponed.error);
+  if (kind == BackupTask::kBatch)
+    putUnlisted(step, decode<BatchTask>(task.state).directory.handle.id, kPostponed.error);
   return true;
 }
 

@@ -10,7 +10,7 @@ constexpr size_t kRowsPerTask = 16384;
 
 // Calls take(row) for the first rows of the task's range, and spawns the rest.
 template <typename Take>
-void takeRows(const CatchUpTools& tools, TableReader& table, CatchUpTask kind, Migration task, Step& step, Take take) {
+void takeRows(const CatchUpTools& tools, TableReader& table, BackupTask kind, Migration task, Step& step, Take take) {
   size_t count = 0;
   for (Cursor rows = table.scan(task.range); rows.row(); rows.next()) {
     if (++count > kRowsPerTask) {
@@ -25,13 +25,13 @@ void takeRows(const CatchUpTools& tools, TableReader& table, CatchUpTask kind, M
 
 // They get their new parent without a record of their own, if their ids stay.
 void markOldEntries(CatchUpTools& tools, const Migration& task, Step& step) {
-  takeRows(tools, tools.catalog.names, CatchUpTask::kMarkOldEntries, task, step,
+  takeRows(tools, tools.catalog.names, BackupTask::kMarkOldEntries, task, step,
            [&](const Row& row) { step.put(kDirtyPlaces, placeKey(parseNameKey(row.key)), {}); });
 }
 
 // The walk then reads the file only if its version has changed, and stores no chunk again.
 void offerOldContents(CatchUpTools& tools, const Migration& task, Step& step) {
-  takeRows(tools, tools.catalog.objects, CatchUpTask::kOfferOldContents, task, step, [&](const Row& row) {
+  takeRows(tools, tools.catalog.objects, BackupTask::kOfferOldContents, task, step, [&](const Row& row) {
     if (parseObjectKey(row.key).part == ObjectPart::kBacklink) return;
     step.put(kReusableTable, idKey(task.successor).append(row.key.substr(kIdBytes)), row.value);
   });

@@ -104,7 +104,8 @@ void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
   }
   if (!change.to || !tools.isCacheTag(*change.to)) return;
   // A walk may have heeded it.
-  for (const TableId table : {TableId{kLateTags}, kMovedDirectories}) step.put(table, idKey(change.to->parent), {});
+  for (const TableId table : std::initializer_list<TableId>{TableId{kLateTags}, kMovedDirectories})
+    step.put(table, idKey(change.to->parent), {});
 }
 
 }  // namespace
@@ -114,12 +115,12 @@ std::vector<Task> logReadTasks(const BackupContext& context, const LogRead& read
   const Stretch& whole = read.stretch;
   const ChangeLog* log = context.source.changeLog();
   if (!whole.copy.empty() || (log != nullptr && !log->traits().seeks_cheaply))
-    return {makeTask(CatchUpTask::kReadLog, read, weight)};
+    return {makeTask(BackupTask::kReadLog, read, weight)};
   const uint64_t size = std::max(kRecordsPerTask, (whole.to - whole.from + kMostPieces - 1) / kMostPieces);
   std::vector<Task> tasks;
   for (uint64_t from = whole.from; from < whole.to; from += size) {
     const LogRead piece{{whole.log, from, std::min(whole.to, from + size)}, read.uses};
-    tasks.push_back(makeTask(CatchUpTask::kReadLog, piece, weight));
+    tasks.push_back(makeTask(BackupTask::kReadLog, piece, weight));
   }
   return tasks;
 }
@@ -132,7 +133,7 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
   }
   if (stretch.copy.empty() && stretch.to - stretch.from > kRecordsPerTask) {
     const LogRead rest{{stretch.log, stretch.from + kRecordsPerTask, stretch.to}, read.uses};
-    step.spawn(makeTask(CatchUpTask::kReadLog, rest, taskWeight(tools.context)));
+    step.spawn(makeTask(BackupTask::kReadLog, rest, taskWeight(tools.context)));
     stretch.to = rest.stretch.from;
   }
   ChangesById by_object;

@@ -1,10 +1,10 @@
 // Brings the names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-#include "backup/keep/last_copies.h"
 #include "backup/keep/last_places.h"
 #include "backup/night/order.h"
 #include "backup/walk/by_place.h"
+#include "backup/walk/predecessors.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -16,7 +16,7 @@ constexpr size_t kNewNamesAtOnce = 64;
 struct Parent {
   Outcome outcome;
   std::unique_ptr<Directory> directory;
-  bool kept = false;  // with its entries, so it may lie outside the source (backup/walk/unseen.h)
+  bool unseen = false;  // with its entries, so it may lie outside the source (backup/walk/unseen.h)
 };
 
 // A name that one stage listed twice has left the loser's backlink.
@@ -48,8 +48,8 @@ std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id, const std::o
 }
 
 // Its records were passed over. False if it has gone since.
-bool readIfKept(CatchUpTools& tools, const Place& place, ObjectId id, Step& step) {
-  const std::optional<ObjectRecord> record = tools.walk.mayBeKept(id) ? tools.catalog.record(id) : std::nullopt;
+bool readIfUnseen(CatchUpTools& tools, const Place& place, ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = tools.walk.mayBeUnseen(id) ? tools.catalog.record(id) : std::nullopt;
   if (!record) return true;
   const FileType type = record->attributes.type;
   const Bytes rules = type == FileType::kDirectory ? tools.ruleState(place) : Bytes();
@@ -75,10 +75,10 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
     listIfUsersHide(tools, dirty, row, step);
     return row;
   }
-  if (same) return readIfKept(tools, dirty.place, row.id, step) ? dirty.old : std::nullopt;
+  if (same) return readIfUnseen(tools, dirty.place, row.id, step) ? dirty.old : std::nullopt;
   const std::optional<Arrival> arrival = arrivalOf(tools.table(kArrivals), row.id);
   if (const std::optional<FileType> type = knownType(tools, row.id, arrival)) {
-    if (!readIfKept(tools, dirty.place, row.id, step)) return std::nullopt;
+    if (!readIfUnseen(tools, dirty.place, row.id, step)) return std::nullopt;
     markNamed(step, row.id);
     tools.notePathChanged(row.id, *type, step);
     return NameRow{row.id, *type};
@@ -106,7 +106,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
     if (coversSaved(tools, dirty.old)) outcome = {Outcome::kHidden};
   }
   std::optional<NameRow> row;
-  if (parent.kept) {
+  if (parent.unseen) {
     // It only gives up a name whose object has another.
     const bool left = dirty.old && (outcome.gone() || (outcome.ok() && handle.id != dirty.old->id));
     if (!left || tools.catalog.places(dirty.old->id, 2).size() < 2) return;
@@ -117,7 +117,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
     row = dirty.old;
     if (row && !row->excluded && std::ranges::count(dirty.claimants, row->id) > 0)
       LastPlaces(tools.walk).closeIfItMayHoldNews(row->id, step);
-    // Settling may take the name away.
+    // Arbitration may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
   }
   const auto holds = [](const std::optional<NameRow>& name, ObjectId id) {
@@ -172,10 +172,10 @@ void joinNames(CatchUpTools& tools, Rows rows, Step& step) {
         continue;
       }
       batch.push_back(std::move(dirty));
-      if (batch.size() == kBatchRows) spawnBatch(tools, CatchUpTask::kLookUp, batch, step);
+      if (batch.size() == kBatchRows) spawnBatch(tools, BackupTask::kLookUp, batch, step);
     }
   }
-  spawnBatch(tools, CatchUpTask::kLookUp, batch, step);
+  spawnBatch(tools, BackupTask::kLookUp, batch, step);
 }
 
 void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Step& step) {
@@ -186,7 +186,7 @@ void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Ste
   }
   tools.fanOut(ids.size(), [&](size_t i) {
     Parent& parent = parents.at(ids[i]);
-    parent.kept = tools.walk.hasUnseenEntries(ids[i]) && tools.walk.isKept(ids[i]);
+    parent.unseen = tools.walk.hasUnseenEntries(ids[i]) && tools.walk.isUnseen(ids[i]);
     parent.outcome = openDirectoryById(tools.walk, {ids[i]}, parent.directory);
   });
   tools.fanOut(places.size(),

@@ -109,7 +109,7 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     DirtyObject object{keyId(group[0].key)};
     if (bytes > kJoinBytes) {
       const Slice rest{{idKey(object.id), idSpan(rows).to}, true};
-      step.spawn(makeTask(CatchUpTask::kJoinObjects, rest, taskWeight(tools.context)));
+      step.spawn(makeTask(BackupTask::kJoinObjects, rest, taskWeight(tools.context)));
       break;
     }
     for (const BatchRow& row : group) object.changes.add(row.key, row.value);
@@ -130,10 +130,10 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     batch.push_back(std::move(object));
     bytes += record_bytes;
     if (batch.size() < kBatchRows && bytes - spawned_bytes < kBatchBytes) continue;
-    spawnBatch(tools, CatchUpTask::kCapture, batch, step);
+    spawnBatch(tools, BackupTask::kCapture, batch, step);
     spawned_bytes = bytes;
   }
-  spawnBatch(tools, CatchUpTask::kCapture, batch, step);
+  spawnBatch(tools, BackupTask::kCapture, batch, step);
 }
 
 void captureAgain(CatchUpTools& tools, const std::vector<DirtyObject>& objects, Step& step) {

@@ -3,31 +3,9 @@
 // What the catch-up keeps in its tasks.
 
 #include "backup/catchup/logs.h"
-#include "backup/catchup/marks.h"
+#include "backup/run/marks.h"
 
 namespace sheaf {
-
-// Where a table is named, the task's state is a Slice of it.
-enum class CatchUpTask : uint8_t {
-  kReadLog = kFirstCatchUpKind,  // a LogRead
-  kJoinObjects,                  // kDirtyObjects
-  kJoinNames,                    // kDirtyPlaces
-  kCapture,                      // some DirtyObjects
-  kLookUp,                       // some DirtyPlaces
-  kFollow,                       // kLateMarks
-  kFindMoved,                    // kMovedDirectories
-  kApplyRules,                   // kNamesTable, within one directory
-  kRankPlaces,                   // kLateMarks
-  kCheckPlaces,                  // kUnsettledDirectories
-  kSettleDirectories,            // kCheckedDirectories, all of it
-  kSettleFiles,                  // kUnsettledFiles
-  kJoinMigrations,               // kMigrations
-  kMarkOldEntries,               // a Migration
-  kOfferOldContents,             // a Migration
-  kCountLateMigrations,          // kLateMigrations
-  kGiveFirstPlaces,              // kUnsettledDirectories
-  kCountStranded,                // kLateMarks
-};
 
 struct LogRead {
   enum Use : uint8_t {

@@ -37,23 +37,23 @@ struct SliceKind {
   size_t batch_rows = kBatchRows;
 };
 
-const std::map<CatchUpTask, SliceKind> kSliceKinds = {
-    {CatchUpTask::kJoinObjects,
+const std::map<BackupTask, SliceKind> kSliceKinds = {
+    {BackupTask::kJoinObjects,
      {inputOf(kDirtyObjects), kIdBytes, joinObjects, joinObjects, &CatalogView::objects, kJoinRows}},
-    {CatchUpTask::kJoinNames, {inputOf(kDirtyPlaces), 0, joinNames, joinNames, &CatalogView::names, kJoinRows}},
-    {CatchUpTask::kFollow,
+    {BackupTask::kJoinNames, {inputOf(kDirtyPlaces), 0, joinNames, joinNames, &CatalogView::names, kJoinRows}},
+    {BackupTask::kFollow,
      {kLateMarks, kIdBytes, followDepartures, giveUpDepartures, &CatalogView::objects, kFollowRows}},
-    {CatchUpTask::kJoinMigrations, {kMigrations, kIdBytes, joinMigrations}},
-    {CatchUpTask::kCountLateMigrations, {kLateMigrations, 0, countLateMigrations}},
-    {CatchUpTask::kFindMoved, {kMovedDirectories, kIdBytes, findMoved}},
-    {CatchUpTask::kApplyRules, {kNamesTable, 0, applyRules}},
-    {CatchUpTask::kCountStranded, {kLateMarks, kIdBytes, countStranded, countStranded, nullptr, kRankRows}},
-    {CatchUpTask::kRankPlaces, {kLateMarks, kIdBytes, rankPlaces, rankPlaces, nullptr, kRankRows}},
-    {CatchUpTask::kSettleFiles,
+    {BackupTask::kJoinMigrations, {kMigrations, kIdBytes, joinMigrations}},
+    {BackupTask::kCountLateMigrations, {kLateMigrations, 0, countLateMigrations}},
+    {BackupTask::kFindMoved, {kMovedDirectories, kIdBytes, findMoved}},
+    {BackupTask::kApplyRules, {kNamesTable, 0, applyRules}},
+    {BackupTask::kCountStranded, {kLateMarks, kIdBytes, countStranded, countStranded, nullptr, kRankRows}},
+    {BackupTask::kRankPlaces, {kLateMarks, kIdBytes, rankPlaces, rankPlaces, nullptr, kRankRows}},
+    {BackupTask::kSettleFiles,
      {inputOf(kUnsettledFiles), 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows}},
-    {CatchUpTask::kGiveFirstPlaces,
+    {BackupTask::kGiveFirstPlaces,
      {inputOf(kUnsettledDirectories), 0, giveFirstPlaces, giveFirstPlaces, &CatalogView::names, kSettleRows}},
-    {CatchUpTask::kCheckPlaces,
+    {BackupTask::kCheckPlaces,
      {inputOf(kUnsettledDirectories), 0, checkPlaces, checkPlaces, &CatalogView::names, kSettleRows}},
 };
 
@@ -75,7 +75,7 @@ std::vector<KeyRange> cutByCatalog(TableReader& input, TableReader& joined, cons
 
 // The task's rows if they are one batch. Otherwise it spawns the pieces, and returns none.
 std::vector<BatchRow> takeBatch(CatchUpTools& tools, const Task& task, size_t batch_rows, Step& step) {
-  const auto kind = static_cast<CatchUpTask>(task.kind);
+  const auto kind = static_cast<BackupTask>(task.kind);
   const size_t group_bytes = kSliceKinds.at(kind).group_bytes;
   TableReader& table = tools.table(kSliceKinds.at(kind).table);
   const auto slice = decode<Slice>(task.state);
@@ -104,7 +104,7 @@ std::vector<BatchRow> takeBatch(CatchUpTools& tools, const Task& task, size_t ba
 }
 
 // Salvaging takes a batch apart until one object or name is left, which is then an error of the snapshot.
-template <CatchUpTask Kind, typename Item>
+template <BackupTask Kind, typename Item>
 void takeApart(CatchUpTools& tools, const std::vector<Item>& items, Step& step) {
   if (items.size() == 1) return giveUp(tools, items[0], step);
   for (const Item& item : items) step.spawn(makeTask(Kind, std::vector{item}));
@@ -120,18 +120,18 @@ TaskKinds::Handler inBatches(CatchUpTools& tools, size_t batch_rows, void (*take
 }  // namespace
 
 void addCatchUpTasks(TaskKinds& kinds, CatchUpTools& tools) {
-  kinds.add(CatchUpTask::kReadLog, tools, readLog);
-  kinds.add(CatchUpTask::kCapture, tools, captureAgain, takeApart<CatchUpTask::kCapture, DirtyObject>);
-  kinds.add(CatchUpTask::kLookUp, tools, lookUpAgain, takeApart<CatchUpTask::kLookUp, DirtyPlace>);
-  kinds.add(CatchUpTask::kSettleDirectories, [&tools](const Task&, Step& step) { settleDirectories(tools, step); });
-  kinds.add(CatchUpTask::kMarkOldEntries, tools, markOldEntries);
-  kinds.add(CatchUpTask::kOfferOldContents, tools, offerOldContents);
+  kinds.add(BackupTask::kReadLog, tools, readLog);
+  kinds.add(BackupTask::kCapture, tools, captureAgain, takeApart<BackupTask::kCapture, DirtyObject>);
+  kinds.add(BackupTask::kLookUp, tools, lookUpAgain, takeApart<BackupTask::kLookUp, DirtyPlace>);
+  kinds.add(BackupTask::kSettleDirectories, [&tools](const Task&, Step& step) { settleDirectories(tools, step); });
+  kinds.add(BackupTask::kMarkOldEntries, tools, markOldEntries);
+  kinds.add(BackupTask::kOfferOldContents, tools, offerOldContents);
   for (const auto& [kind, how] : kSliceKinds) {
     kinds.add(kind, inBatches(tools, how.batch_rows, how.run), inBatches(tools, 1, how.give_up));
   }
 }
 
-TableId inputTable(CatchUpTask kind) { return kSliceKinds.at(kind).table; }
+TableId inputTable(BackupTask kind) { return kSliceKinds.at(kind).table; }
 
 CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, Walk& walk)
     : context(context),
@@ -207,7 +207,7 @@ FileType CatchUpTools::probeType(ObjectId id, FileType if_gone) {
 
 uint32_t taskWeight(const BackupContext& context) { return shareOf(context.source.info().width, kTasksAtOnce); }
 
-std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& input, CatalogView& catalog,
+std::vector<Task> sliceTasks(const BackupContext& context, BackupTask kind, TableReader& input, CatalogView& catalog,
                              const Slice& slice) {
   const SliceKind how = kSliceKinds.at(kind);
   std::vector<KeyRange> pieces;

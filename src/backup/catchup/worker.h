@@ -69,15 +69,15 @@ class CatchUpTools {
 void addCatchUpTasks(TaskKinds& kinds, CatchUpTools& tools);
 
 // The table of which tasks of that kind are slices.
-TableId inputTable(CatchUpTask kind);
+TableId inputTable(BackupTask kind);
 // Also how many calls a task has in flight.
 uint32_t taskWeight(const BackupContext& context);
 // Tasks of one kind for the pieces of a range of its input, cut by the indexes of that or the catalog.
-std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& input, CatalogView& catalog,
+std::vector<Task> sliceTasks(const BackupContext& context, BackupTask kind, TableReader& input, CatalogView& catalog,
                              const Slice& slice);
 // Leaves `batch` empty.
 template <typename Item>
-void spawnBatch(const CatchUpTools& tools, CatchUpTask kind, std::vector<Item>& batch, Step& step) {
+void spawnBatch(const CatchUpTools& tools, BackupTask kind, std::vector<Item>& batch, Step& step) {
   if (!batch.empty()) step.spawn(makeTask(kind, std::exchange(batch, {}), taskWeight(tools.context)));
 }
 // The runs of rows that share an id.

@@ -5,12 +5,11 @@
 
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
-#include "backup/relist/tasks.h"
+#include "backup/walk/scans.h"
+#include "backup/walk/sightings.h"
 
 namespace sheaf {
 namespace {
-
-enum class KeepingTask : uint8_t { kFind = kFirstKeepingKind, kFindLost, kEntries, kChunks };
 
 constexpr size_t kChunksPerTask = 16384;
 constexpr size_t kMostLinks = 4096;
@@ -27,7 +26,8 @@ void runChunks(Walk& walk, const KeyRange& range, Step& step) {
   size_t count = 0;
   for (Cursor rows = walk.base().objects.scan(range); rows.row(); rows.next()) {
     const Row& row = *rows.row();
-    if (++count > kChunksPerTask) return step.spawn(makeTask(KeepingTask::kChunks, KeyRange{Bytes(row.key), range.to}));
+    if (++count > kChunksPerTask)
+      return step.spawn(makeTask(BackupTask::kKeepChunks, KeyRange{Bytes(row.key), range.to}));
     step.put(kObjectsTable, row.key, row.value);
   }
 }
@@ -48,7 +48,7 @@ bool keepEntries(Walk& walk, ObjectId id, Bytes rules, bool is_top, Step& step) 
   if (is_top || nights > 0) step.put(kKeptTable, idKey(id), encode(nights + 1));
   if (is_top) putNote(step, {.reason = Note::kUnproved, .id = id, .error = ENOENT});
   const NamesTask entries{{{id}, {}, std::move(rules)}, prefixRange(idKey(id))};
-  step.spawn(makeTask(KeepingTask::kEntries, entries, walk.weighRequests(kRelistConcurrency)));
+  step.spawn(makeTask(BackupTask::kKeepEntries, entries, walk.weighRequests(kRelistConcurrency)));
   return true;
 }
 
@@ -79,7 +79,7 @@ bool mayStillBeLinked(Walk& walk, ObjectId id, const ObjectRecord& record, const
 
 void runEntries(Walk& walk, const NamesTask& task, Step& step) {
   std::vector<std::pair<Place, NameRow>> names;
-  takeSomeNames(walk, walk.base().names, task, KeepingTask::kEntries, step, [&](const Row& row) {
+  takeSomeNames(walk, walk.base().names, task, BackupTask::kKeepEntries, step, [&](const Row& row) {
     names.emplace_back(parseNameKey(row.key), decodeName(row.value));
     return true;
   });
@@ -141,13 +141,13 @@ void keepIfTop(Walk& walk, ObjectId id, Step& step) {
 
 void runFind(Walk& walk, const KeyRange& range, Step& step) {
   const std::vector<ObjectId> dropped =
-      droppedObjects(walk, range, KeepingTask::kFind, /*files_too=*/hadNoPasses(walk), step);
+      droppedObjects(walk, range, BackupTask::kKeepDropped, /*files_too=*/hadNoPasses(walk), step);
   parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { keepIfTop(walk, dropped[i], step); });
 }
 
 // Directories that were met, and left their paths before they were listed.
 void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
-  forEachId(walk, walk.table(kLossesTable), KeepingTask::kFindLost, range, step, [&](ObjectId id, auto rows) {
+  forEachId(walk, walk.table(kLossesTable), BackupTask::kKeepLost, range, step, [&](ObjectId id, auto rows) {
     if (rows[0].key != lossKey(id, LossRow::kOwedListing) || !walk.catalog.record(id)) return;
     const std::optional<Bytes> path = walk.catalog.path(id);
     const bool had_entries = walk.base().names.scan(prefixRange(idKey(id))).row() != nullptr;
@@ -159,7 +159,7 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 
 void putBackFile(ObjectId id, const ObjectRecord& record, const Place& place, Step& step) {
   if (record.data == ObjectRecord::kChunked || record.unfinished) {
-    step.spawn(makeTask(KeepingTask::kChunks, partRange(id, ObjectPart::kChunk)));
+    step.spawn(makeTask(BackupTask::kKeepChunks, partRange(id, ObjectPart::kChunk)));
   }
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   putName(step, place, {id, record.attributes.type});
@@ -180,15 +180,15 @@ bool mayKeepSubtrees(Planner& run) {
 
 void planKeeping(Planner& run) {
   run.stage.tables[inputOf(kKeptTable)] = tableOf(run.context.base(run.state).tables, kKeptTable);
-  planOverChangedObjects(run, KeepingTask::kFind);
-  run.partition(kLossesTable, partitioningOf(KeepingTask::kFindLost, run.width));
+  planOverChangedObjects(run, BackupTask::kKeepDropped);
+  run.partition(kLossesTable, partitioningOf(BackupTask::kKeepLost, run.width));
 }
 
 void addKeepingTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(KeepingTask::kFind, walk, runFind);
-  kinds.add(KeepingTask::kFindLost, walk, runFindLost);
-  kinds.add(KeepingTask::kEntries, walk, runEntries);
-  kinds.add(KeepingTask::kChunks, walk, runChunks);
+  kinds.add(BackupTask::kKeepDropped, walk, runFind);
+  kinds.add(BackupTask::kKeepLost, walk, runFindLost);
+  kinds.add(BackupTask::kKeepEntries, walk, runEntries);
+  kinds.add(BackupTask::kKeepChunks, walk, runChunks);
 }
 
 }  // namespace sheaf

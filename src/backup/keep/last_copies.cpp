@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kAtOnce = 16;
 constexpr size_t kMostLinks = 1024;
 
-Partitioning finding(size_t width) { return {LastCopyTask::kFindFiles, 512, kIdBytes, shareOf(width, 3)}; }
+Partitioning finding(size_t width) { return {BackupTask::kFindLastCopies, 512, kIdBytes, shareOf(width, 3)}; }
 
 bool hasVanished(Walk& walk, ObjectId id) {
   const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp);
@@ -112,12 +112,6 @@ void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {
 
 }  // namespace
 
-void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step) {
-  if (!held || !isStandIn(held->id) || row.type != FileType::kRegular) return;
-  const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), row.id, walk.state.base_stamp);
-  if (skip && skip->isPending()) putNote(step, *skip);
-}
-
 bool mayLackCopies(Planner& run) {
   return (run.state.base || run.state.former) && !run.state.gave_up_contents &&
          !tonightsNotes(run.stage.tables, run.state).empty();
@@ -130,7 +124,7 @@ void planLastCopies(Planner& run) {
 }
 
 void addLastCopyTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(LastCopyTask::kFindFiles, walk, findLastCopies);
+  kinds.add(BackupTask::kFindLastCopies, walk, findLastCopies);
   addChunkCopyTasks(kinds, walk);
   addLastEntryTasks(kinds, walk);
 }

@@ -10,10 +10,6 @@
 
 namespace sheaf {
 
-// For a name that goes from `held` to `row`. A stand-in's successor may stay unread with no further try, and only
-// tonight's notes lead to last copies.
-void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step);
-
 // A row in the table of stages, once all names are settled.
 bool mayLackCopies(Planner& run);
 void planLastCopies(Planner& run);

@@ -17,7 +17,7 @@ struct Inheritance {
   int error = 0;   // if it is one name, why that could not be looked up
 };
 
-Partitioning finding(size_t width) { return {LastCopyTask::kFindDirectories, 512, 0, shareOf(width, 3)}; }
+Partitioning finding(size_t width) { return {BackupTask::kFindHeirs, 512, 0, shareOf(width, 3)}; }
 
 // It is the same for all links of one file.
 ObjectId idOfCopy(Walk& walk, const Place& before, ObjectId former) {
@@ -28,7 +28,7 @@ ObjectId idOfCopy(Walk& walk, const Place& before, ObjectId former) {
 }
 
 void spawnInheritance(Walk& walk, const Inheritance& task, Step& step) {
-  step.spawn(makeTask(LastCopyTask::kInherit, task, walk.weighRequests(kAtOnce)));
+  step.spawn(makeTask(BackupTask::kInherit, task, walk.weighRequests(kAtOnce)));
 }
 
 void inheritEntry(Walk& walk, const Inheritance& task, const Place& before, const NameRow& row, Step& step) {
@@ -146,8 +146,8 @@ void planLastEntries(Planner& run) {
 }
 
 void addLastEntryTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(LastCopyTask::kFindDirectories, walk, findHeirs);
-  kinds.add(LastCopyTask::kInherit, walk, inherit);
+  kinds.add(BackupTask::kFindHeirs, walk, findHeirs);
+  kinds.add(BackupTask::kInherit, walk, inherit);
 }
 
 }  // namespace sheaf

@@ -6,15 +6,13 @@
 
 #include "backup/keep/kept.h"
 #include "backup/keep/tidy.h"
-#include "backup/relist/tasks.h"
 #include "backup/run/stand_ins.h"
 #include "backup/walk/predecessors.h"
+#include "backup/walk/scans.h"
 #include "backup/walk/unseen.h"
 
 namespace sheaf {
 namespace {
-
-enum class SurvivorTask : uint8_t { kFindError = kFirstKeepingKind + 4, kFind };
 
 constexpr size_t kDeepest = 4096;
 
@@ -158,7 +156,8 @@ void Inquiry::keepIfInside(ObjectId id, Step& step) {
 }
 
 void runFind(Walk& walk, const KeyRange& range, Step& step) {
-  const std::vector<ObjectId> dropped = droppedObjects(walk, range, SurvivorTask::kFind, /*files_too=*/true, step);
+  const std::vector<ObjectId> dropped =
+      droppedObjects(walk, range, BackupTask::kFindSurvivors, /*files_too=*/true, step);
   Inquiry inquiry(walk);
   parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { inquiry.keepIfInside(dropped[i], step); });
 }
@@ -174,7 +173,8 @@ void runFindError(Walk& walk, bool /*nothing*/, Step& step) {
   TableReader notes(walk.cache, tonightsNotes(walk.tables, walk.state));
   for (Cursor rows = notes.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
     if (rows.row()->stamp <= walk.state.base_stamp) continue;
-    if (hidesNames(walk, decode<Note>(rows.row()->value))) return step.spawn(makeTask(SurvivorTask::kFind, KeyRange{}));
+    if (hidesNames(walk, decode<Note>(rows.row()->value)))
+      return step.spawn(makeTask(BackupTask::kFindSurvivors, KeyRange{}));
   }
 }
 
@@ -187,11 +187,11 @@ bool mayHaveSurvivors(Planner& run) {
          counter(run.stage.counters, kDroppedObjectsCounter) > 0;
 }
 
-void planSurvivors(Planner& run) { run.stage.tasks.push_back(makeTask(SurvivorTask::kFindError, true)); }
+void planSurvivors(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTask::kFindHidingError, true)); }
 
 void addSurvivorTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(SurvivorTask::kFindError, walk, runFindError);
-  kinds.add(SurvivorTask::kFind, walk, runFind);
+  kinds.add(BackupTask::kFindHidingError, walk, runFindError);
+  kinds.add(BackupTask::kFindSurvivors, walk, runFind);
 }
 
 }  // namespace sheaf

@@ -10,14 +10,6 @@
 namespace sheaf {
 namespace {
 
-// What follows the id in a key of kOrphanTable.
-constexpr ByteView kBroken = "b";
-constexpr ByteView kChunks = "c";
-constexpr ByteView kDead = "d";
-constexpr ByteView kEntries = "e";
-constexpr ByteView kTooFewLinks = "l";
-constexpr ByteView kSurplusNames = "s";
-
 // The lookups that a task has in flight.
 constexpr size_t kAtOnce = 16;
 constexpr size_t kRowsPerDrop = 16384;
@@ -35,11 +27,11 @@ struct DropTask {
 
 Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
   const uint64_t rows = joinRows(cache, tableOf(tables, inputOf(kOrphanTable)), tableOf(tables, kObjectsTable), 256);
-  return {TidyTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
+  return {BackupTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
 }
 
-Partitioning salvaging(size_t width) { return {TidyTask::kSalvageNames, 4096, 0, shareOf(width, 2)}; }
-Partitioning mending(size_t width) { return {TidyTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
+Partitioning salvaging(size_t width) { return {BackupTask::kSalvageNames, 4096, 0, shareOf(width, 2)}; }
+Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
 
 // The seal would have to look the object up to find this out of date.
 void dropNote(ObjectId id, Step& step) { step.erase(kNotesTable, noteKey({.reason = Note::kVanished, .id = id})); }
@@ -55,14 +47,6 @@ bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Ste
 }
 
 }  // namespace
-
-void dropIfNameless(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id), {}); }
-Bytes deathKey(ObjectId id) { return idKey(id).append(kDead); }
-void dropUnusedChunks(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kChunks), {}); }
-void dropEntriesOfFile(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kEntries), {}); }
-void salvageObject(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kBroken), {}); }
-void countLinksByNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kTooFewLinks), {}); }
-void dropSurplusNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
 
 void planTidy(Planner& run) { run.partition(inputOf(kOrphanTable), tidying(run.cache, run.stage.tables, run.width)); }
 
@@ -89,10 +73,10 @@ Tidier::Tidier(Walk& walk, const Stage& stage)
       tidying_(tidying(walk.cache, stage.tables, width_)) {}
 
 void Tidier::addTasks(TaskKinds& kinds) {
-  kinds.add(TidyTask::kTidy, *this, &Tidier::tidy);
-  kinds.add(TidyTask::kDrop, [this](const Task& task, Step& step) { drop(task.state, step); });
-  kinds.add(TidyTask::kSalvageNames, *this, &Tidier::salvageNames);
-  kinds.add(TidyTask::kMendBacklinks, *this, &Tidier::mendBacklinks);
+  kinds.add(BackupTask::kTidy, *this, &Tidier::tidy);
+  kinds.add(BackupTask::kDrop, [this](const Task& task, Step& step) { drop(task.state, step); });
+  kinds.add(BackupTask::kSalvageNames, *this, &Tidier::salvageNames);
+  kinds.add(BackupTask::kMendBacklinks, *this, &Tidier::mendBacklinks);
 }
 
 void Tidier::tidy(const KeyRange& range, Step& step) {
@@ -102,7 +86,7 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   for (Cursor rows = orphans_.scan(range); rows.row(); rows.next()) {
     if (!rows.row()->value.empty()) continue;  // it has a name again
     const ByteView key = rows.row()->key;
-    if (key.substr(kIdBytes) == kDead) continue;
+    if (key.substr(kIdBytes) == OrphanRow::kDead) continue;
     const bool may_only_drop = key.size() == kIdBytes && !mayKeep(keyId(key));
     const std::optional<ObjectSummary> summary = may_only_drop ? summaries.seek(keyId(key)) : std::nullopt;
     if (!tidyBySummary(keyId(key), summary, step)) {
@@ -114,17 +98,17 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   parallelFor(keys.size(), kAtOnce, [&](size_t i) {
     const ObjectId id = keyId(keys[i]);
     const ByteView what = ByteView(keys[i]).substr(kIdBytes);
-    if (what == kSurplusNames) {
+    if (what == OrphanRow::kSurplusNames) {
       trimNames(id, step);
-    } else if (what == kEntries) {
+    } else if (what == OrphanRow::kEntries) {
       dropFormerEntries(id, step);
-    } else if (what == kBroken) {
+    } else if (what == OrphanRow::kBroken) {
       salvage(id, step);
-    } else if (what == kTooFewLinks) {
+    } else if (what == OrphanRow::kTooFewLinks) {
       ObjectRecord record = *catalog_.record(id);
       record.attributes.links = catalog_.places(id, SIZE_MAX).size();
       step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-    } else if (what == kChunks) {
+    } else if (what == OrphanRow::kChunks) {
       const std::optional<ObjectRecord> record = catalog_.record(id);
       std::vector<uint64_t> used;
       if (record && record->data == ObjectRecord::kChunked) used.push_back(record->attempt);
@@ -154,7 +138,7 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
     if (file) return;
     const DropTask entries{
         .entries = true, .range = prefixRange(idKey(id)), .may_keep = last_places_.mayKeepEntries(id)};
-    return step.spawn(makeTask(TidyTask::kDrop, entries, shareOf(width_, 64)));
+    return step.spawn(makeTask(BackupTask::kDrop, entries, shareOf(width_, 64)));
   }
   // Directories that were listed at different times can hold one another.
   if (file || isReached(id)) return;
@@ -205,7 +189,7 @@ void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint
     const ByteView key = rows.row()->key;
     if (++count > kRowsPerDrop) {
       const DropTask rest{false, {Bytes(key), range.to}, id, keep_attempts};
-      return step.spawn(makeTask(TidyTask::kDrop, rest, shareOf(width_, 16)));
+      return step.spawn(makeTask(BackupTask::kDrop, rest, shareOf(width_, 16)));
     }
     if (keep_attempts.empty() || std::ranges::count(keep_attempts, parseObjectKey(key).first) == 0)
       step.erase(kObjectsTable, key);
@@ -217,7 +201,7 @@ void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
   if (parts.size() > 1) {
     for (const KeyRange& part : parts) {
       const DropTask entries{.entries = true, .range = part, .may_keep = may_keep};
-      step.spawn(makeTask(TidyTask::kDrop, entries, shareOf(width_, 16)));
+      step.spawn(makeTask(BackupTask::kDrop, entries, shareOf(width_, 16)));
     }
     return;
   }
@@ -229,7 +213,7 @@ void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
     // Going down within the stage saves a deep tree one stage for each level.
     if (!may_keep && row.type == FileType::kDirectory && row.id != catalog_.root &&
         catalog_.places(row.id, 2) == std::vector{place}) {
-      step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
+      step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
     } else {
       dropIfNameless(step, row.id);
       if (last_places_.active() && !may_keep) step.put(kOrphanTable, deathKey(row.id), {});
@@ -241,7 +225,7 @@ void Tidier::dropFormerEntries(ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = catalog_.record(id);
   if (record && record->attributes.type == FileType::kDirectory) return;
   dropRows(id, partRange(id, ObjectPart::kListed), {}, step);
-  step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
+  step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
 }
 
 void Tidier::salvage(ObjectId id, Step& step) {

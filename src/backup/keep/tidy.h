@@ -1,12 +1,13 @@
 #pragma once
 
 // Removing rows that have become useless. A stage names the objects in kOrphanTable, and a later one,
-// with no walk under way, looks at each. dropIfNameless() is in tables.h.
+// with no walk under way, deals with each.
 
 #include <set>
 
 #include "backup/keep/last_places.h"
 #include "backup/keep/names.h"
+#include "backup/run/orphans.h"
 #include "backup/run/planner.h"
 #include "backup/run/summaries.h"
 #include "backup/walk/walk.h"
@@ -14,31 +15,7 @@
 
 namespace sheaf {
 
-enum class TidyTask : uint8_t {
-  kTidy = kFirstTidyKind,
-  kDrop,
-  kMendBacklinks,
-  kStoreAgain,
-  kSalvageNames,
-  kSuspects,
-  kFindHeirs
-};
-
-// The key of kOrphanTable that says that the object is not to keep its last place (backup/keep/last_places.h).
-Bytes deathKey(ObjectId id);
-// Objects that the run has dropped, and does not know to be deleted.
-constexpr std::string_view kDroppedObjectsCounter = "objects_dropped";
-// Drops the chunks of every attempt but those that the record names.
-void dropUnusedChunks(Step& step, ObjectId id);
-// For a directory whose id has gone to something else.
-void dropEntriesOfFile(Step& step, ObjectId id);
 constexpr std::string_view kSalvagedCounter = "audit_salvaged";
-// For an object that keeps failing the audit. It becomes an error of the snapshot, with as much of it as is sound.
-void salvageObject(Step& step, ObjectId id);
-// For a file that was read after it had lost names which the snapshot rightly has.
-void countLinksByNames(Step& step, ObjectId id);
-// For an object that was met in several places as it moved, or has left a place that the run could not look at.
-void dropSurplusNames(Step& step, ObjectId id);
 
 void planTidy(Planner& run);
 // Where one stage lists a name twice and finds two objects, one row wins and both backlinks stay. These

@@ -15,8 +15,6 @@
 namespace sheaf {
 namespace {
 
-enum class HintTask : uint8_t { kCarry = kFirstListKind, kResolve, kNames, kDirectories, kBelow };
-
 constexpr size_t kDirectoriesAtOnce = 4;
 
 // A row of kHintedNamesTable. With an empty name it stands for the directory's own attributes.
@@ -25,7 +23,7 @@ struct HintedName {
   Node directory;
 };
 
-Partitioning partitioning(HintTask kind) { return {kind, 256, 0, 2}; }
+Partitioning partitioning(BackupTask kind) { return {kind, 256, 0, 2}; }
 
 bool readsView(const Planner& run) {
   return !run.context.parameters.view.path.empty() || run.context.source.info().trust.frozen();
@@ -52,7 +50,7 @@ bool hidesHints(const Note& note) {
 // Ids or notes: the last snapshot's for tonight, or tonight's failed directories for the next night.
 void runCarry(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& carried = walk.table(inputOf(kCarriedHintsTable));
-  if (spawnPartitions(carried, range, partitioning(HintTask::kCarry), step)) return;
+  if (spawnPartitions(carried, range, partitioning(BackupTask::kCarryHints), step)) return;
   const bool failed = walk.state.in("list/failed");
   const TableId hints = failed ? kLateHintsTable : kHintsTable;
   for (Cursor rows = carried.scan(range); rows.row(); rows.next()) {
@@ -86,7 +84,7 @@ bool isCovered(TableReader& hints, ByteView directory) {
 }
 
 void hintRoot(Walk& walk, Hint hint, Step& step) {
-  step.spawn(makeTask(WalkTask::kRoot, RootTask{hint == Hint::kBelow ? kRescan : kAddUnknown}));
+  step.spawn(makeTask(BackupTask::kRoot, RootTask{hint == Hint::kBelow ? kRescan : kAddUnknown}));
   if (hint == Hint::kLook) listAgainLater(PathFinder(walk).directory(), step);
 }
 
@@ -119,7 +117,7 @@ void hintTagsLinkedTo(Walk& walk, PathFinder& finder, ByteView path, Step& step)
 
 void runResolve(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& hints = walk.table(inputOf(kHintsTable));
-  if (spawnPartitions(hints, range, partitioning(HintTask::kResolve), step)) return;
+  if (spawnPartitions(hints, range, partitioning(BackupTask::kResolveHints), step)) return;
   PathFinder finder(walk);
   std::optional<Bytes> uncovered;
   std::optional<Bytes> beyond;  // the start of the paths that the last one's stop stands for
@@ -167,7 +165,7 @@ void refreshDirectory(Walk& walk, Node node, Step& step) {
 
 void runNames(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& names = walk.table(inputOf(kHintedNamesTable));
-  if (spawnPartitions(names, range, partitioning(HintTask::kNames), step)) return;
+  if (spawnPartitions(names, range, partitioning(BackupTask::kHintedNames), step)) return;
   std::map<std::pair<ObjectId, bool>, BatchTask> batches;
   std::vector<Node> directories;
   Cursor held = walk.catalog.names.scan(range);
@@ -191,7 +189,7 @@ void runNames(Walk& walk, const KeyRange& range, Step& step) {
 
 void runDirectories(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& directories = walk.table(inputOf(kHintedDirectoriesTable));
-  if (spawnPartitions(directories, range, partitioning(HintTask::kDirectories), step)) return;
+  if (spawnPartitions(directories, range, partitioning(BackupTask::kHintedDirectories), step)) return;
   std::vector<Node> nodes;
   for (Cursor rows = directories.scan(range); rows.row(); rows.next()) nodes.push_back(decode<Node>(rows.row()->value));
   parallelFor(nodes.size(), kDirectoriesAtOnce, [&](size_t i) {
@@ -302,25 +300,27 @@ void planCarriedHints(Planner& run) {
   for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
     addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
   }
-  run.partition(inputOf(kCarriedHintsTable), partitioning(HintTask::kCarry));
+  run.partition(inputOf(kCarriedHintsTable), partitioning(BackupTask::kCarryHints));
   // These are read live, and a list that compares views knows nothing of them.
   const BackupParameters& parameters = run.context.parameters;
-  if (parameters.cross_mounts) run.stage.tasks.push_back(makeTask(HintTask::kBelow, parameters.view.mounts));
+  if (parameters.cross_mounts) run.stage.tasks.push_back(makeTask(BackupTask::kHintBelow, parameters.view.mounts));
 }
 
-void planResolvingHints(Planner& run) { run.partition(inputOf(kHintsTable), partitioning(HintTask::kResolve)); }
+void planResolvingHints(Planner& run) { run.partition(inputOf(kHintsTable), partitioning(BackupTask::kResolveHints)); }
 
-void planHintedNames(Planner& run) { run.partition(inputOf(kHintedNamesTable), partitioning(HintTask::kNames)); }
+void planHintedNames(Planner& run) {
+  run.partition(inputOf(kHintedNamesTable), partitioning(BackupTask::kHintedNames));
+}
 
 void planHintedDirectories(Planner& run) {
-  run.partition(inputOf(kHintedDirectoriesTable), partitioning(HintTask::kDirectories));
+  run.partition(inputOf(kHintedDirectoriesTable), partitioning(BackupTask::kHintedDirectories));
 }
 
 bool failedInLook(Planner& run) { return run.state.list.in_look && !isClosing(run) && run.has(kUnlistedTable); }
 
 void planFailedHints(Planner& run) {
   run.stage.tables[inputOf(kCarriedHintsTable)] = run.stage.tables[kUnlistedTable];
-  run.partition(inputOf(kCarriedHintsTable), partitioning(HintTask::kCarry));
+  run.partition(inputOf(kCarriedHintsTable), partitioning(BackupTask::kCarryHints));
 }
 
 void endHints(Planner& run) {
@@ -332,11 +332,11 @@ void endHints(Planner& run) {
 }
 
 void addListTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(HintTask::kCarry, walk, runCarry);
-  kinds.add(HintTask::kBelow, walk, hintBelow);
-  kinds.add(HintTask::kResolve, walk, runResolve);
-  kinds.add(HintTask::kNames, walk, runNames);
-  kinds.add(HintTask::kDirectories, walk, runDirectories);
+  kinds.add(BackupTask::kCarryHints, walk, runCarry);
+  kinds.add(BackupTask::kHintBelow, walk, hintBelow);
+  kinds.add(BackupTask::kResolveHints, walk, runResolve);
+  kinds.add(BackupTask::kHintedNames, walk, runNames);
+  kinds.add(BackupTask::kHintedDirectories, walk, runDirectories);
   addLostLinkTasks(kinds, walk);
   addUnsavedLinkTasks(kinds, walk);
 }

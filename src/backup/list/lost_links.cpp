@@ -11,14 +11,11 @@
 namespace sheaf {
 namespace {
 
-// It follows that of unsaved_links.cpp.
-enum class LostLinkTask : uint8_t { kFindPartlySaved = kFirstListKind + 6, kFind };
-
 constexpr size_t kMostLinks = 65536;
 constexpr size_t kFilesAtOnce = 8;
 
-Partitioning partitioning(size_t width) { return {LostLinkTask::kFind, 2048, kIdBytes, shareOf(width, 8)}; }
-Partitioning scanning(size_t width) { return {LostLinkTask::kFindPartlySaved, 32768, kIdBytes, shareOf(width, 8)}; }
+Partitioning partitioning(size_t width) { return {BackupTask::kFindLostLinks, 2048, kIdBytes, shareOf(width, 8)}; }
+Partitioning scanning(size_t width) { return {BackupTask::kFindPartlySaved, 32768, kIdBytes, shareOf(width, 8)}; }
 
 void lookAgain(Walk& walk, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
@@ -78,8 +75,8 @@ void planLostLinks(Planner& run) {
 }
 
 void addLostLinkTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(LostLinkTask::kFindPartlySaved, walk, runFindPartlySaved);
-  kinds.add(LostLinkTask::kFind, walk, runFind);
+  kinds.add(BackupTask::kFindPartlySaved, walk, runFindPartlySaved);
+  kinds.add(BackupTask::kFindLostLinks, walk, runFind);
 }
 
 }  // namespace sheaf

@@ -7,13 +7,10 @@
 namespace sheaf {
 namespace {
 
-// It follows those of following.cpp.
-enum class UnsavedLinkTask : uint8_t { kAsk = kFirstListKind + 5 };
-
 constexpr std::string_view kExcludedCounter = "list_excluded_paths";
 constexpr std::string_view kUnknownCounter = "list_unknown_links";
 
-Partitioning partitioning() { return {UnsavedLinkTask::kAsk, 256, 0, 2}; }
+Partitioning partitioning() { return {BackupTask::kAskForUnsaved, 256, 0, 2}; }
 
 // A way down the live tree, whatever the catalog has of it. Beyond a name that fails, it follows only the rules.
 struct Way {
@@ -101,6 +98,6 @@ bool mayHaveLostUnsavedLinks(Planner& run) {
          run.state.base->newest_time;
 }
 
-void addUnsavedLinkTasks(TaskKinds& kinds, Walk& walk) { kinds.add(UnsavedLinkTask::kAsk, walk, runAsk); }
+void addUnsavedLinkTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kAskForUnsaved, walk, runAsk); }
 
 }  // namespace sheaf

@@ -1,14 +1,10 @@
 #include "backup/night/closing.h"
 
-#include "backup/catchup/catch_up.h"
-#include "backup/keep/tidy.h"
 #include "backup/night/kept_names.h"
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
-#include "backup/relist/proof.h"
-#include "backup/relist/tasks.h"
-#include "backup/rolling/rolling.h"
+#include "backup/run/orphans.h"
 
 namespace sheaf {
 namespace {
@@ -26,18 +22,26 @@ bool isOneOf(const Task& task, std::initializer_list<AnyKind> kinds) {
   return std::ranges::count(kinds, task.kind, &AnyKind::value) > 0;
 }
 
-bool marksUnseen(const Task& task) { return isOneOf(task, {WalkTask::kFindUnlisted, WalkTask::kBelowUnlisted}); }
+bool marksUnseen(const Task& task) { return isOneOf(task, {BackupTask::kFindUnlisted, BackupTask::kBelowUnlisted}); }
 
 // Only a run that follows a log relies on those marks.
 bool scansCatalog(const Task& task, const BackupState& state) {
-  return isOneOf(task, {WalkTask::kById}) || (marksUnseen(task) && state.logged);
+  return isOneOf(task, {BackupTask::kById}) || (marksUnseen(task) && state.logged);
 }
+
+// What writes the verdict down asks the source nothing, and must not be left out.
+bool isPartOfProof(const Task& task) {
+  return task.kind >= AnyKind(BackupTask::kRest).value && task.kind < AnyKind(BackupTask::kListRestless).value;
+}
+
+// A run that is closing leaves the share of the rolling rescan to the next.
+bool isPartOfShare(const Task& task) { return isOneOf(task, {BackupTask::kFindShare, BackupTask::kReview}); }
 
 bool isPartOfAPass(const Task& task) {
   if (isPartOfProof(task)) return true;
   return isOneOf(task,
-                 {WalkTask::kRevisit, RelistTask::kRoot, RelistTask::kById, RelistTask::kDescend, RelistTask::kOldNames,
-                  RelistTask::kOwedFiles, RelistTask::kFindStrays, RelistTask::kTakeStrays});
+                 {BackupTask::kRevisit, BackupTask::kPassRoot, BackupTask::kPassById, BackupTask::kDescend,
+                  BackupTask::kOldNames, BackupTask::kOwedFiles, BackupTask::kFindStrays, BackupTask::kTakeStrays});
 }
 
 // The last row takes what the first has deferred.
@@ -100,15 +104,6 @@ void Closer::account(const Task& task, Step& step) const {
 
 bool isClosing(const Planner& run) { return windDownOf(run.stage.counters) != WindDown::kNone; }
 
-bool gapStartsOver(Planner& run) {
-  if (run.state.closing.blind || !foundGap(run)) return false;
-  // Later, starting over would give up what the run has saved, and the night might end before it is back there.
-  const bool loses_nothing = run.cursor.row == "catch-up/read" && run.state.catch_up.retakes == 0;
-  run.state.closing.blind =
-      run.context.source.gone() || isClosing(run) || (run.state.closing.has_deadline && !loses_nothing);
-  return !run.state.closing.blind;
-}
-
 bool lostMovesOfWalk(Planner& run) {
   return run.state.closing.blind && run.state.base && run.state.mode != BackupMode::kLog &&
          counter(run.stage.counters, kDroppedObjectsCounter) > 0;
@@ -128,16 +123,16 @@ bool leftTreeUnproved(Planner& run) {
          (goesOn(run) && leftWork(run));
 }
 
-void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkTree, true)); }
+void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTask::kMarkTree, true)); }
 
 void addClosingTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(ClosingTask::kMarkTree, walk, markTree);
+  kinds.add(BackupTask::kMarkTree, walk, markTree);
   addLookTasks(kinds, walk);
-  kinds.add(ClosingTask::kAskForKept, walk, runAskingForKept);
-  kinds.add(ClosingTask::kFirst, walk, runFirst);
-  kinds.add(ClosingTask::kPostponed, walk, runPostponed);
-  kinds.add(ClosingTask::kQueue, walk, runQueueing);
-  kinds.add(ClosingTask::kTurn, walk, runTurn);
+  kinds.add(BackupTask::kAskForKept, walk, runAskingForKept);
+  kinds.add(BackupTask::kFirst, walk, runFirst);
+  kinds.add(BackupTask::kPostponed, walk, runPostponed);
+  kinds.add(BackupTask::kQueue, walk, runQueueing);
+  kinds.add(BackupTask::kTurn, walk, runTurn);
 }
 
 }  // namespace sheaf

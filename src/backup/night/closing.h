@@ -39,9 +39,6 @@ class Closer {
 
 // For the table of stages.
 
-// A gap makes a run start over, unless it is closing, or has a deadline and has begun to catch up. It then goes on
-// without the log, and the next run rescans.
-bool gapStartsOver(Planner& run);
 // What a rescan has dropped may have moved behind it, which only the log would have told.
 bool lostMovesOfWalk(Planner& run);
 bool cutRescanShort(const Planner& run);

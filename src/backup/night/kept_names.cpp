@@ -1,14 +1,14 @@
 #include "backup/night/kept_names.h"
 
 #include "backup/night/closing.h"
-#include "backup/night/look.h"
 #include "backup/night/order.h"
+#include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
 
 namespace sheaf {
 namespace {
 
-Partitioning asking(size_t width) { return {ClosingTask::kAskForKept, 256, 0, shareOf(width, 32)}; }
+Partitioning asking(size_t width) { return {BackupTask::kAskForKept, 256, 0, shareOf(width, 32)}; }
 
 void askFor(Walk& walk, PathFinder& finder, const Place& place, Step& step) {
   const std::optional<NameRow> kept = walk.base().name(place);

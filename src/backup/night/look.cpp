@@ -15,8 +15,6 @@ namespace {
 
 // A long look that finds no change is not soon repeated: what is owed gets this many times as long.
 constexpr int64_t kShareOfStillTree = 8;
-// After so many gaps in one rescan, a lasting log is no help to it.
-constexpr uint32_t kMostGaps = 2;
 // The lead checks them by itself.
 constexpr size_t kMostNamesGivenBack = 1 << 18;
 
@@ -26,19 +24,13 @@ struct DirectoryTask {
   Urgency urgency;
 };
 
-Partitioning lookingOn(size_t width) { return {ClosingTask::kLookOn, 1024, kIdBytes, shareOf(width, 8)}; }
-Partitioning owingDamaged(size_t width) { return {ClosingTask::kOweDamaged, 4096, kIdBytes, shareOf(width, 8)}; }
-Partitioning findingOwed(size_t width) { return {ClosingTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
-Partitioning findingSlipped(size_t width) { return {ClosingTask::kFindSlipped, 4096, 0, shareOf(width, 8)}; }
+Partitioning lookingOn(size_t width) { return {BackupTask::kLookOn, 1024, kIdBytes, shareOf(width, 8)}; }
+Partitioning owingDamaged(size_t width) { return {BackupTask::kOweDamaged, 4096, kIdBytes, shareOf(width, 8)}; }
+Partitioning findingOwed(size_t width) { return {BackupTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
+Partitioning findingSlipped(size_t width) { return {BackupTask::kFindSlipped, 4096, 0, shareOf(width, 8)}; }
 
 int64_t millisecondsBetween(Time from, Time to) {
   return (to.seconds - from.seconds) * 1000 + (int64_t{to.nanoseconds} - int64_t{from.nanoseconds}) / 1'000'000;
-}
-
-// It has left its path. No later night of the look tries again, unless that meets it elsewhere.
-void lose(Walk& walk, ObjectId id, Step& step) {
-  putNote(step, {.reason = Note::kVanished, .id = id});
-  noteRestless(walk, step);
 }
 
 void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
@@ -63,13 +55,13 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
     putNote(step, {.reason = Note::kUnlisted, .id = task.id, .error = ENOENT, .is_error = false});
     // If only an error or a mount was in the way, no list will name it.
     if (walk.state.list.in_look) step.put(kLateHintsTable, hintKey(*path, Hint::kBelow), {});
-    return lose(walk, task.id, step);
+    return loseInLook(walk, task.id, step);
   }
   takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
 }
 
 void spawnDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
-  step.spawn(makeTask(ClosingTask::kTakeDirectory, task, walk.weighRequests(kBatchConcurrency)));
+  step.spawn(makeTask(BackupTask::kTakeDirectory, task, walk.weighRequests(kBatchConcurrency)));
 }
 
 void lookOn(Walk& walk, const KeyRange& range, Step& step) {
@@ -211,12 +203,6 @@ void beginLook(Planner& run) {
   run.stage.tables.erase(kUnlookedTable);
 }
 
-bool keepsPlace(const BackupState& state) {
-  const bool walks = state.mode == BackupMode::kFull || state.mode == BackupMode::kRescan;
-  const bool log_keeps_it = state.logged && state.catch_up.persistent && state.closing.look.gaps < kMostGaps;
-  return walks && state.closing.has_deadline && state.walksOverRows() && !log_keeps_it;
-}
-
 bool goesOn(Planner& run) { return run.state.closing.goes_on; }
 
 void planLookingOn(Planner& run) { run.partition(kLastUnlookedTable, lookingOn(run.width)); }
@@ -247,6 +233,8 @@ void planFindingOwed(Planner& run) {
   run.partition(kDamagedTable, owingDamaged(run.width));
 }
 
+bool mayHavePassedUnseen(Planner& run) { return run.state.closing.look.marked && !isClosing(run); }
+
 // The stage that is being planned has its stamp already.
 void endWalking(Planner& run) { run.state.closing.walk_stamp = run.stage.stamp - 1; }
 
@@ -265,22 +253,22 @@ bool mayLeaveLookUnproved(Planner& run) {
 }
 
 void planMarkingLook(Planner& run) {
-  if (isRestless(run)) return run.stage.tasks.push_back(makeTask(ClosingTask::kMarkLook, true));
+  if (isRestless(run)) return run.stage.tasks.push_back(makeTask(BackupTask::kMarkLook, true));
   planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), findingSlipped(run.width), run.stage.tasks);
 }
 
 void addLookTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(ClosingTask::kMarkLook, walk, markLook);
-  kinds.add(ClosingTask::kFindSlipped, walk, findSlipped);
-  kinds.add(ClosingTask::kLookOn, walk, lookOn);
-  kinds.add(ClosingTask::kOweDamaged, walk, oweDamaged);
-  kinds.add(ClosingTask::kFindOwed, walk, findOwed);
-  kinds.add(ClosingTask::kLoseOwed, walk, loseOwedFiles);
-  kinds.add(ClosingTask::kCopyUnlooked, walk, copyUnlooked);
+  kinds.add(BackupTask::kMarkLook, walk, markLook);
+  kinds.add(BackupTask::kFindSlipped, walk, findSlipped);
+  kinds.add(BackupTask::kLookOn, walk, lookOn);
+  kinds.add(BackupTask::kOweDamaged, walk, oweDamaged);
+  kinds.add(BackupTask::kFindOwed, walk, findOwed);
+  kinds.add(BackupTask::kLoseOwed, walk, loseOwedFiles);
+  kinds.add(BackupTask::kCopyUnlooked, walk, copyUnlooked);
   const auto salvage = [](Walk& /*walk*/, const DirectoryTask& task, Step& step) {
     putUnlisted(step, task.id, kKilledWalker.error);
   };
-  kinds.add(ClosingTask::kTakeDirectory, walk, takeDirectory, +salvage);
+  kinds.add(BackupTask::kTakeDirectory, walk, takeDirectory, +salvage);
 }
 
 void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& look) {
@@ -315,23 +303,6 @@ void carryKeptCounts(Planner& run, const Look& next) {
   if (!next.open && !leftNamesPending(run.stage.counters, run.state))
     earlier = run.state.closing.goes_on ? newerThan(earlier, run.state.closing.look.stamp) : Table{};
   addTables(run.stage.tables, {{kKeptTable, earlier}});
-}
-
-bool locateFile(Walk& walk, FileTask& file, Step& step) {
-  const ObjectId id = file.node.handle.id;
-  PathFinder finder(walk, PathFinder::kRemembering);
-  // If the look has seen all its names gone, to miss it is no news.
-  bool has_path = false;
-  for (const Place& place : walk.catalog.places(id, kMostPlacesOfOwed)) {
-    has_path |= walk.catalog.path(place.parent).has_value();
-    if (std::optional<Handle> handle = finder.find(id, place)) {
-      file.node.handle = std::move(*handle);
-      file.unlocated = false;
-      return true;
-    }
-  }
-  if (has_path && walk.source.allows(ClosingSource::Calls::kAll)) lose(walk, id, step);
-  return false;
 }
 
 void spawnOwedDirectory(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {

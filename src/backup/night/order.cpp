@@ -9,13 +9,7 @@ namespace {
 constexpr uint64_t kRowsPerTask = 256;
 constexpr size_t kOwedAtOnce = 32;
 
-// A row of kNewDirectoriesTable or kOwedTable. Those of the last snapshot's kPendingTable are such rows too.
-struct Owed {
-  int64_t since = 0;
-  std::optional<ListTask> listing;  // as tonight's walk has met it
-};
-
-Partitioning partitioning(ClosingTask kind, TableId table, size_t width) {
+Partitioning partitioning(BackupTask kind, TableId table, size_t width) {
   return {.kind = kind,
           .rows = kRowsPerTask,
           .group_bytes = kIdBytes,
@@ -23,15 +17,11 @@ Partitioning partitioning(ClosingTask kind, TableId table, size_t width) {
           .state = [table](const KeyRange& range) { return encode(PostponedRange{table, range}); }};
 }
 
-void plan(Planner& run, ClosingTask kind, TableId table) { run.partition(table, partitioning(kind, table, run.width)); }
+void plan(Planner& run, BackupTask kind, TableId table) { run.partition(table, partitioning(kind, table, run.width)); }
 
 Urgency urgencyAt(Walk& walk, const Place& place) {
   const std::optional<Bytes> above = walk.state.closing.first.empty() ? std::nullopt : walk.catalog.path(place.parent);
   return above ? urgencyOf(walk.state.closing.first, *above + (above->empty() ? "" : "/") + place.name) : Urgency{};
-}
-
-bool hasEntries(Walk& walk, ObjectId directory) {
-  return walk.catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
 }
 
 // The log has covered whatever the catalog has, so an owed directory only gets what it lacks.
@@ -78,7 +68,7 @@ void take(Walk& walk, TableId table, ObjectId id, ByteView row, const Urgency& u
   spawnListing(walk, *listing, step);
 }
 
-void forEachRow(Walk& walk, ClosingTask kind, const PostponedRange& task, Step& step,
+void forEachRow(Walk& walk, BackupTask kind, const PostponedRange& task, Step& step,
                 const std::function<void(ObjectId, ByteView)>& body) {
   TableReader& table = walk.table(task.table);
   if (spawnPartitions(table, task.range, partitioning(kind, task.table, walk.source.info().width), step)) return;
@@ -107,40 +97,7 @@ void beginOrder(Planner& run) {
       run.state.base || !closing.first.empty() ? ClosingState::kListingsToo : ClosingState::kLargeFiles;
 }
 
-bool waitsForTurn(const ObjectRecord& record) {
-  return record.attributes.type == FileType::kRegular && (record.attributes.size > kChunkBytes || record.unfinished);
-}
-
 bool isUrgent(Walk& walk, const Place& place) { return urgencyAt(walk, place).any(); }
-
-Urgency urgencyBelow(const Walk& walk, const Node& parent, ByteView name) {
-  const std::vector<Bytes>& first = walk.state.closing.first;
-  if (first.empty() || parent.urgency.first) return {.first = parent.urgency.first};
-  if (parent.handle.id == walk.catalog.root) return urgencyOf(first, name);
-  return parent.urgency.way.empty() ? Urgency{} : urgencyOf(first, parent.urgency.way + '/' + Bytes(name));
-}
-
-bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step) {
-  const ObjectId id = listing.directory.handle.id;
-  if (walk.state.closing.postponing != ClosingState::kListingsToo || id == walk.catalog.root) return false;
-  if (listing.directory.urgency.any()) return false;
-  // A walk before a gap may have set it aside already.
-  if (!known || (walk.state.restarts > 0 && walk.table(kNewDirectoriesTable).get(idKey(id)))) {
-    step.put(kNewDirectoriesTable, idKey(id), encode(Owed{.listing = listing}));
-    return true;
-  }
-  if (!hasRows(walk.tables, kLastPendingTable) || !walk.table(kLastPendingTable).get(idKey(id))) return false;
-  const bool from_log = walk.state.mode == BackupMode::kLog;
-  if (from_log && !walk.hasUnseenEntries(id)) return true;  // kOwedTable has it
-  // A rescan first looks at what the catalog holds.
-  if (!from_log && hasEntries(walk, id)) return false;
-  oweListing(id, listing, step);
-  return true;
-}
-
-void oweListing(ObjectId id, const std::optional<ListTask>& listing, Step& step) {
-  step.put(kOwedTable, idKey(id), encode(Owed{.listing = listing}));
-}
 
 bool takesPostponedWork(const BackupState& state) { return state.cursor.row.ends_with("/later"); }
 
@@ -152,12 +109,11 @@ bool owesFirst(Planner& run) { return !run.state.closing.first_taken; }
 
 void planFirst(Planner& run) {
   run.state.closing.first_taken = true;
-  for (const TableId table : {kNewDirectoriesTable, kOwedTable, kLargeFilesTable})
-    plan(run, ClosingTask::kFirst, table);
+  for (const TableId table : {kNewDirectoriesTable, kOwedTable, kLargeFilesTable}) plan(run, BackupTask::kFirst, table);
 }
 
 void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
-  forEachRow(walk, ClosingTask::kFirst, task, step, [&](ObjectId id, ByteView row) {
+  forEachRow(walk, BackupTask::kFirst, task, step, [&](ObjectId id, ByteView row) {
     const std::optional<Place> place = walk.catalog.placeOf(id);
     const Urgency urgency = place ? urgencyAt(walk, *place) : Urgency{};
     if (!urgency.any()) return;
@@ -166,12 +122,12 @@ void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
   });
 }
 
-void planNewDirectories(Planner& run) { plan(run, ClosingTask::kPostponed, inputOf(kNewDirectoriesTable)); }
+void planNewDirectories(Planner& run) { plan(run, BackupTask::kPostponed, inputOf(kNewDirectoriesTable)); }
 
-void planOwed(Planner& run) { plan(run, ClosingTask::kPostponed, inputOf(kOwedTable)); }
+void planOwed(Planner& run) { plan(run, BackupTask::kPostponed, inputOf(kOwedTable)); }
 
 void runPostponed(Walk& walk, const PostponedRange& task, Step& step) {
-  forEachRow(walk, ClosingTask::kPostponed, task, step,
+  forEachRow(walk, BackupTask::kPostponed, task, step,
              [&](ObjectId id, ByteView row) { take(walk, task.table, id, row, {}, step); });
 }
 

@@ -1,19 +1,16 @@
 #include "backup/night/reread.h"
 
-#include "backup/open.h"
 #include "backup/walk/paths.h"
 #include "base/retry.h"
 
 namespace sheaf {
 namespace {
 
-enum class RereadTask : uint8_t { kVerify = kFirstRereadKind, kFind };
-
 constexpr std::string_view kDamagedBaseCounter = "base_segments_damaged";
 // Without a deadline, the time that is left is as long as the run has taken, and at least this.
 constexpr int64_t kLeastSeconds = 600;
 
-Partitioning finding(size_t width) { return {RereadTask::kFind, 1024, kIdBytes, shareOf(width, 4)}; }
+Partitioning finding(size_t width) { return {BackupTask::kFindRereads, 1024, kIdBytes, shareOf(width, 4)}; }
 
 void verify(Walk& walk, const Segment& segment, Step& step) {
   bool found = false;
@@ -50,8 +47,8 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
     // To find all paths before any file is read could take the night. What is spawned first runs last.
     if (!walk.source.info().trust.opensById() && !places.empty() &&
         std::exchange(directory, places[0].parent) != places[0].parent && !files.empty()) {
-      step.spawn(
-          makeTask(RereadTask::kFind, KeyRange{idKey(key.id), range.to}, finding(walk.source.info().width).weight));
+      step.spawn(makeTask(BackupTask::kFindRereads, KeyRange{idKey(key.id), range.to},
+                          finding(walk.source.info().width).weight));
       break;
     }
     std::optional<Handle> handle = places.empty() ? std::nullopt : locate(walk, finder, key.id, places[0]);
@@ -71,11 +68,6 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
 
 }  // namespace
 
-bool hasNoTimeToReread(const Walk& walk) {
-  const std::optional<Time>& ends = walk.state.reread.ends;
-  return !walk.source.allows(ClosingSource::Calls::kAll) || (ends && wallClock() > *ends);
-}
-
 void openRereading(Planner& run, bool begins_full) {
   RereadState& state = run.state.reread = {};
   if (!run.state.base) return;
@@ -92,7 +84,7 @@ bool buildsFullOnBase(Planner& run) { return run.state.base && run.state.mode ==
 void planVerifyingBase(Planner& run) {
   for (const auto& [id, table] : run.context.base(run.state).tables) {
     for (const Segment& segment : table)
-      run.stage.tasks.push_back(makeTask(RereadTask::kVerify, segment, shareOf(run.width, 2)));
+      run.stage.tasks.push_back(makeTask(BackupTask::kVerifyBase, segment, shareOf(run.width, 2)));
   }
 }
 
@@ -122,8 +114,8 @@ void describeRereads(const Planner& run, RunFacts& facts) {
 }
 
 void addRereadTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(RereadTask::kVerify, walk, verify);
-  kinds.add(RereadTask::kFind, walk, findOwed);
+  kinds.add(BackupTask::kVerifyBase, walk, verify);
+  kinds.add(BackupTask::kFindRereads, walk, findOwed);
 }
 
 }  // namespace sheaf

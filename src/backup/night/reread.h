@@ -8,13 +8,11 @@
 // this last, in the time that is left. Only a --full without a deadline reads each file as its walk meets it.
 
 #include "backup/run/planner.h"
+#include "backup/walk/postpone.h"
 #include "backup/walk/walk.h"
 #include "engine/task_kinds.h"
 
 namespace sheaf {
-
-// Grows with each file that is left for a later night.
-constexpr std::string_view kRereadsLeftCounter = "rereads_left";
 
 // When the run is opened.
 void openRereading(Planner& run, bool begins_full);
@@ -26,7 +24,6 @@ bool foundBaseDamaged(Planner& run);
 bool owesRereads(Planner& run);
 void planRereads(Planner& run);
 
-bool hasNoTimeToReread(const Walk& walk);
 bool leftFullUnfinished(const Planner& run);
 void describeRereads(const Planner& run, RunFacts& facts);
 

@@ -18,14 +18,7 @@ constexpr size_t kGroupBytes = 8;
 constexpr uint64_t kRowsPerTask = 1024;
 constexpr size_t kLookupsAtOnce = 32;
 
-// A row of kLargeFilesTable, by id, and of kTurnsTable, by group, weight and id.
-struct LargeFile {
-  FileTask file;
-  Attributes attributes;
-  bool outdated = false;  // it has changed since a night left it unfinished, so its waiting has earned nothing
-};
-
-Partitioning queueing(size_t width) { return {ClosingTask::kQueue, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning queueing(size_t width) { return {BackupTask::kQueue, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
 
 uint64_t groupOf(Walk& walk, const LargeFile& large) {
   const std::optional<Place> place = walk.catalog.placeOf(large.file.node.handle.id);
@@ -45,14 +38,6 @@ uint64_t bytesOfTurn(uint32_t turn) {
 }
 
 }  // namespace
-
-bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, bool outdated, Step& step) {
-  if (walk.state.closing.postponing == ClosingState::kNothing || file.node.urgency.first) return false;
-  LargeFile large{file, attributes, outdated};
-  large.file.alone = true;
-  step.put(kLargeFilesTable, idKey(file.node.handle.id), encode(large));
-  return true;
-}
 
 FileTask postponedFile(ByteView row) { return decode<LargeFile>(row).file; }
 
@@ -76,7 +61,7 @@ void runQueueing(Walk& walk, const KeyRange& range, Step& step) {
 
 void planTurn(Planner& run) {
   ++run.state.closing.turns;
-  run.partition(inputOf(kTurnsTable), {.kind = ClosingTask::kTurn,
+  run.partition(inputOf(kTurnsTable), {.kind = BackupTask::kTurn,
                                        .rows = kRowsPerTask,
                                        .group_bytes = kGroupBytes,
                                        .weight = shareOf(run.width, 8),
@@ -94,7 +79,7 @@ void runTurn(Walk& walk, const Turn& turn, Step& step) {
     group = key.substr(0, kGroupBytes);
     if (count == kRowsPerTask) {
       const Turn rest{{Bytes(key), turn.range.to}, spent};
-      return step.spawn(makeTask(ClosingTask::kTurn, rest, shareOf(walk.source.info().width, 8)));
+      return step.spawn(makeTask(BackupTask::kTurn, rest, shareOf(walk.source.info().width, 8)));
     }
     const uint64_t weight = Decoder(key.substr(kGroupBytes)).fixed64();
     const auto large = decode<LargeFile>(rows.row()->value);

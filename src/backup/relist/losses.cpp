@@ -71,7 +71,7 @@ ObjectId alarmOf(Walk& walk, const OwnedRow& row) {
   return {};
 }
 
-void forEachLoss(Walk& walk, RelistTask kind, const KeyRange& range, Step& step,
+void forEachLoss(Walk& walk, BackupTask kind, const KeyRange& range, Step& step,
                  const std::function<void(const OwnedRow&)>& body) {
   forEachId(walk, walk.table(kLossesTable), kind, range, step, [&](ObjectId, auto rows) {
     for (const OwnedRow& row : rows) body(row);
@@ -81,19 +81,19 @@ void forEachLoss(Walk& walk, RelistTask kind, const KeyRange& range, Step& step,
 }  // namespace
 
 void runOwedFiles(Walk& walk, const KeyRange& range, Step& step) {
-  forEachLoss(walk, RelistTask::kOwedFiles, range, step, [&](const OwnedRow& row) {
+  forEachLoss(walk, BackupTask::kOwedFiles, range, step, [&](const OwnedRow& row) {
     if (kindOf(row) == LossRow::kOwedFile) readOwedFile(walk, keyId(row.key), step);
   });
 }
 
 void runJudge(Walk& walk, const KeyRange& range, Step& step) {
-  forEachLoss(walk, RelistTask::kJudge, range, step, [&](const OwnedRow& row) {
+  forEachLoss(walk, BackupTask::kJudgeLosses, range, step, [&](const OwnedRow& row) {
     if (alarmOf(walk, row)) step.count(kAlarmsCounter);
   });
 }
 
 void runReport(Walk& walk, const KeyRange& range, Step& step) {
-  forEachLoss(walk, RelistTask::kReport, range, step, [&](const OwnedRow& row) {
+  forEachLoss(walk, BackupTask::kReportLosses, range, step, [&](const OwnedRow& row) {
     const ObjectId alarm = walk.state.relist.alarm ? alarmOf(walk, row) : ObjectId{};
     if (alarm) putNote(step, {.reason = Note::kUnproved, .id = alarm});
     if (kindOf(row) != LossRow::kOwedListing) return;

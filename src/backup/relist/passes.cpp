@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kPasses = 3;
 constexpr uint32_t kMostPasses = 6;
 
-void plan(Planner& run, RelistTask kind, TableId table) { run.partition(table, partitioningOf(kind, run.width)); }
+void plan(Planner& run, BackupTask kind, TableId table) { run.partition(table, partitioningOf(kind, run.width)); }
 
 bool opensById(const Planner& run) { return run.context.source.info().trust.opensById(); }
 
@@ -21,11 +21,9 @@ uint64_t unmetOf(const Counters& counters) {
   return counter(counters, kSoughtCounter) - counter(counters, kFoundStillCounter);
 }
 
-Partitioning overChangedObjects(AnyKind kind, size_t width) { return {kind, 8192, kIdBytes, shareOf(width, 8)}; }
-
 }  // namespace
 
-void planOwedFiles(Planner& run) { plan(run, RelistTask::kOwedFiles, kLossesTable); }
+void planOwedFiles(Planner& run) { plan(run, BackupTask::kOwedFiles, kLossesTable); }
 
 void endOwedFiles(Planner& run) {
   RelistState& state = run.state.relist;
@@ -38,7 +36,7 @@ bool mayRaiseAlarm(Planner& run) {
   return run.state.relist.pass >= kPasses && !run.state.relist.proved && run.has(kLossesTable);
 }
 
-void planJudging(Planner& run) { plan(run, RelistTask::kJudge, kLossesTable); }
+void planJudging(Planner& run) { plan(run, BackupTask::kJudgeLosses, kLossesTable); }
 
 void endJudging(Planner& run) { run.state.relist.alarm = run.added(kAlarmsCounter) > 0; }
 
@@ -55,80 +53,39 @@ void planPass(Planner& run) {
   run.state.relist.changes_before = counter(run.stage.counters, kChangesCounter);
   run.state.relist.unmet_before = unmetOf(run.stage.counters);
   if (std::exchange(run.state.relist.crowded, false)) run.stage.tables.erase(kRestlessTable);
-  if (opensById(run)) return plan(run, RelistTask::kById, kVisitsTable);
-  run.stage.tasks.push_back(makeTask(RelistTask::kRoot, RootTask{kPass}));
+  if (opensById(run)) return plan(run, BackupTask::kPassById, kVisitsTable);
+  run.stage.tasks.push_back(makeTask(BackupTask::kPassRoot, RootTask{kPass}));
 }
 
 bool mayHaveStrays(Planner& run) { return opensById(run) && run.state.base && !run.state.relist.proved; }
 
-void planFindingStrays(Planner& run) { planOverChangedObjects(run, RelistTask::kFindStrays); }
+void planFindingStrays(Planner& run) { planOverChangedObjects(run, BackupTask::kFindStrays); }
 
-void planTakingStrays(Planner& run) { plan(run, RelistTask::kTakeStrays, inputOf(kStraysTable)); }
+void planTakingStrays(Planner& run) { plan(run, BackupTask::kTakeStrays, inputOf(kStraysTable)); }
 
 bool tookStrays(Planner& run) { return run.added(kStraysCounter) > 0; }
 
-void planReport(Planner& run) { plan(run, RelistTask::kReport, kLossesTable); }
+void planReport(Planner& run) { plan(run, BackupTask::kReportLosses, kLossesTable); }
 
-void planSettling(Planner& run) { plan(run, RelistTask::kSettle, inputOf(kUnsettledTable)); }
+void planSettling(Planner& run) { plan(run, BackupTask::kSettle, inputOf(kUnsettledTable)); }
 
-void planClaims(Planner& run) { plan(run, RelistTask::kClaims, inputOf(kNameClaimsTable)); }
+void planClaims(Planner& run) { plan(run, BackupTask::kNameClaims, inputOf(kNameClaimsTable)); }
 
 void addRelistTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(WalkTask::kRevisit, walk, runRevisit);
-  kinds.add(RelistTask::kRoot, walk, runPassRoot);
-  kinds.add(RelistTask::kById, walk, runPassById);
-  kinds.add(RelistTask::kDescend, walk, runDescend);
-  kinds.add(RelistTask::kOldNames, walk, runOldNames);
-  kinds.add(RelistTask::kOwedFiles, walk, runOwedFiles);
-  kinds.add(RelistTask::kJudge, walk, runJudge);
-  kinds.add(RelistTask::kReport, walk, runReport);
-  kinds.add(RelistTask::kFindStrays, walk, runFindStrays);
-  kinds.add(RelistTask::kTakeStrays, walk, runTakeStrays);
-  kinds.add(RelistTask::kSettle, walk, runSettle);
-  kinds.add(RelistTask::kClaims, walk, runClaims);
+  kinds.add(BackupTask::kRevisit, walk, runRevisit);
+  kinds.add(BackupTask::kPassRoot, walk, runPassRoot);
+  kinds.add(BackupTask::kPassById, walk, runPassById);
+  kinds.add(BackupTask::kDescend, walk, runDescend);
+  kinds.add(BackupTask::kOldNames, walk, runOldNames);
+  kinds.add(BackupTask::kOwedFiles, walk, runOwedFiles);
+  kinds.add(BackupTask::kJudgeLosses, walk, runJudge);
+  kinds.add(BackupTask::kReportLosses, walk, runReport);
+  kinds.add(BackupTask::kFindStrays, walk, runFindStrays);
+  kinds.add(BackupTask::kTakeStrays, walk, runTakeStrays);
+  kinds.add(BackupTask::kSettle, walk, runSettle);
+  kinds.add(BackupTask::kNameClaims, walk, runClaims);
   addProofTasks(kinds, walk);
   addKeepingTasks(kinds, walk);
-}
-
-Partitioning partitioningOf(AnyKind kind, size_t width) { return {kind, 512, kIdBytes, shareOf(width, 8)}; }
-
-void forEachId(Walk& walk, TableReader& table, AnyKind kind, const KeyRange& range, Step& step,
-               const std::function<void(ObjectId, std::span<const OwnedRow>)>& body) {
-  const Partitioning how = partitioningOf(kind, walk.source.info().width);
-  if (spawnPartitions(table, range, how, step)) return;
-  std::vector<std::vector<OwnedRow>> groups;
-  for (Cursor rows = table.scan(range); rows.row(); rows.next()) {
-    if (groups.empty() || keyId(groups.back()[0].key) != keyId(rows.row()->key)) groups.emplace_back();
-    groups.back().push_back({Bytes(rows.row()->key), Bytes(rows.row()->value)});
-  }
-  parallelFor(groups.size(), std::max<size_t>(how.weight, kRelistConcurrency),
-              [&](size_t i) { body(keyId(groups[i][0].key), groups[i]); });
-}
-
-void takeSomeNames(Walk& walk, TableReader& table, const KeyRange& range, AnyKind kind,
-                   const std::function<Bytes(const KeyRange&)>& state, Step& step,
-                   const std::function<bool(const Row&)>& take) {
-  constexpr uint64_t kNamesPerTask = 32768;
-  uint64_t read = 0;
-  size_t taken = 0;
-  for (Cursor rows = table.scan(range); rows.row(); rows.next()) {
-    if (++read <= kNamesPerTask && taken < kBatchEntries) {
-      taken += take(*rows.row());
-      continue;
-    }
-    const KeyRange rest{Bytes(rows.row()->key), range.to};
-    const Partitioning how{
-        .kind = kind, .rows = kNamesPerTask, .weight = walk.weighRequests(kBatchConcurrency), .state = state};
-    if (!spawnPartitions(table, rest, how, step))
-      step.spawn({.kind = kind.value, .weight = how.weight, .state = state(rest)});
-    return;
-  }
-}
-
-void takeSomeNames(Walk& walk, TableReader& table, const NamesTask& task, AnyKind kind, Step& step,
-                   const std::function<bool(const Row&)>& take) {
-  const auto state = [&](const KeyRange& part) { return encode(NamesTask{task.directory, part}); };
-  takeSomeNames(walk, table, task.range, kind, state, step, take);
 }
 
 void dropSuperseded(std::vector<DirectoryVisit>& visits) {
@@ -160,27 +117,6 @@ bool provesListing(std::span<const DirectoryVisit> visits, const DirectoryVisit&
 
 bool goesByPath(const Walk& walk, const DirectoryVisit& visit) {
   return visit.by_path || walk.source.info().trust.ids == Trust::Ids::kByPath;
-}
-
-void planOverChangedObjects(Planner& run, AnyKind kind) {
-  planPartitions(run.cache, newerThan(run.stage.tables[kObjectsTable], run.state.base_stamp),
-                 overChangedObjects(kind, run.width), run.stage.tasks);
-}
-
-std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step) {
-  TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), walk.state.base_stamp));
-  if (spawnPartitions(changed, range, overChangedObjects(kind, walk.source.info().width), step)) return {};
-  std::vector<ObjectId> dropped;
-  Cursor before = walk.base().objects.scan(range);
-  for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
-    const Row& row = *rows.row();
-    if (!row.deleted || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
-    before.seek(row.key);
-    if (!before.row() || before.row()->key != row.key) continue;
-    if (files_too || decodeRecord(before.row()->value).attributes.type == FileType::kDirectory)
-      dropped.push_back(keyId(row.key));
-  }
-  return dropped;
 }
 
 Found findAt(Walk& walk, ObjectId id, const Place& place) {

@@ -45,6 +45,5 @@ bool namedNoRestless(Planner& run);
 void planListingRoot(Planner& run);
 
 void addProofTasks(TaskKinds& kinds, Walk& walk);
-bool isPartOfProof(const Task& task);
 
 }  // namespace sheaf

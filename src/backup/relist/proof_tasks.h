@@ -6,24 +6,6 @@
 
 namespace sheaf {
 
-enum class ProofTask : uint8_t {
-  kRest = kFirstProofKind,
-  kOutlastCache,
-  kPin,
-  kSweepRoot,
-  kSweep,
-  kTakeIn,
-  kCheckPinned,
-  kCheckLosses,
-  kSurveyRoot,
-  kSurvey,
-  kFindWays,
-  kCheckLevel,
-  kCheckWays,
-  kListRestless,
-  kListRoot,
-};
-
 constexpr std::string_view kPinnedCounter = "relist_pinned";
 constexpr std::string_view kNoPauseCounter = "relist_no_pause";
 constexpr std::string_view kCrowdedCounter = "relist_crowded";

@@ -42,7 +42,7 @@ void runOutlastCache(Walk& walk, const RootTask& /*task*/, Step& /*step*/) {
 // It ends at the first change, since the wait is of use only on a still tree.
 void runRest(Walk& walk, const KeyRange& range, Step& step) {
   std::vector<Young> young;
-  forEachId(walk, walk.table(kRestlessTable), ProofTask::kRest, range, step, [&](ObjectId id, auto) {
+  forEachId(walk, walk.table(kRestlessTable), BackupTask::kRest, range, step, [&](ObjectId id, auto) {
     const std::vector<DirectoryVisit> visits = visitsOf(walk, id);
     if (visits.size() == 1 && visits[0].stamp && !visits[0].settled) young.push_back({visits[0]});
   });

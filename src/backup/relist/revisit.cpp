@@ -8,7 +8,7 @@
 namespace sheaf {
 namespace {
 
-void spawnNames(Walk& walk, RelistTask kind, const Node& directory, Step& step) {
+void spawnNames(Walk& walk, BackupTask kind, const Node& directory, Step& step) {
   step.spawn(makeTask(kind, NamesTask{directory, prefixRange(idKey(directory.handle.id))}, walk.weighRequests(2)));
 }
 
@@ -18,7 +18,7 @@ void listAgain(Walk& walk, Node node, const DirectoryVisit& met, Step& step) {
   node.listed_before = !walk.has_losses || !walk.table(kLossesTable).get(owed);
   if (!node.listed_before) step.erase(kLossesTable, owed);
   noteVisit(walk, {node, met.stamp, met.settled, met.by_path}, step);
-  if (walk.state.base) spawnNames(walk, RelistTask::kOldNames, node, step);
+  if (walk.state.base) spawnNames(walk, BackupTask::kOldNames, node, step);
   spawnListing(walk, {std::move(node)}, step);
 }
 
@@ -54,11 +54,11 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
     const DirectoryVisit moved{node, met.stamp, true, met.by_path};
     step.put(kVisitsTable, visitKey(moved), encode(moved));
   }
-  spawnNames(walk, RelistTask::kDescend, node, step);
+  spawnNames(walk, BackupTask::kDescend, node, step);
 }
 
 // Looks up those names of `table` for which `select` gives an entry.
-void lookUpNames(Walk& walk, TableReader& table, RelistTask kind, const NamesTask& task, Step& step,
+void lookUpNames(Walk& walk, TableReader& table, BackupTask kind, const NamesTask& task, Step& step,
                  const std::function<std::optional<Entry>(const Row&)>& select) {
   std::vector<Entry> entries;
   takeSomeNames(walk, table, task, kind, step, [&](const Row& row) {
@@ -78,7 +78,7 @@ void runPassRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
 }
 
 void runPassById(Walk& walk, const KeyRange& range, Step& step) {
-  forEachId(walk, walk.table(kVisitsTable), RelistTask::kById, range, step, [&](ObjectId, auto rows) {
+  forEachId(walk, walk.table(kVisitsTable), BackupTask::kPassById, range, step, [&](ObjectId, auto rows) {
     std::vector<DirectoryVisit> visits;
     for (const OwnedRow& row : rows) visits.push_back(decode<DirectoryVisit>(row.value));
     dropSuperseded(visits);
@@ -95,7 +95,7 @@ void runRevisit(Walk& walk, const DirectoryVisit& task, Step& step) {
 }
 
 void runDescend(Walk& walk, const NamesTask& task, Step& step) {
-  lookUpNames(walk, walk.catalog.names, RelistTask::kDescend, task, step, [&](const Row& row) -> std::optional<Entry> {
+  lookUpNames(walk, walk.catalog.names, BackupTask::kDescend, task, step, [&](const Row& row) -> std::optional<Entry> {
     const NameRow held = decodeName(row.value);
     if (held.type != FileType::kDirectory || held.excluded) return std::nullopt;
     // One that was never entered, as a mount point, is listed.
@@ -107,7 +107,7 @@ void runDescend(Walk& walk, const NamesTask& task, Step& step) {
 // A listing can lack a name that is saved over while it is made, although the name is there at every instant.
 void runOldNames(Walk& walk, const NamesTask& task, Step& step) {
   Cursor held = walk.catalog.names.scan(task.range);
-  lookUpNames(walk, walk.base().names, RelistTask::kOldNames, task, step, [&](const Row& row) -> std::optional<Entry> {
+  lookUpNames(walk, walk.base().names, BackupTask::kOldNames, task, step, [&](const Row& row) -> std::optional<Entry> {
     held.seek(row.key);
     if (decodeName(row.value).excluded || (held.row() && held.row()->key == row.key)) return std::nullopt;
     return Entry{.listed = {parseNameKey(row.key).name}, .shown = false};

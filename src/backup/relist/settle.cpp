@@ -13,6 +13,7 @@
 
 #include "backup/keep/names.h"
 #include "backup/relist/tasks.h"
+#include "backup/run/orphans.h"
 
 namespace sheaf {
 namespace {
@@ -232,7 +233,7 @@ void lose(Walk& walk, const Claim& claim, Step& step) {
 
 void runSettle(Walk& walk, const KeyRange& range, Step& step) {
   NameJudge judge(walk.cache, walk.tables, walk.catalog, walk.state.base_stamp);
-  forEachId(walk, walk.table(inputOf(kUnsettledTable)), RelistTask::kSettle, range, step, [&](ObjectId id, auto marks) {
+  forEachId(walk, walk.table(inputOf(kUnsettledTable)), BackupTask::kSettle, range, step, [&](ObjectId id, auto marks) {
     std::optional<ObjectRecord> record = walk.catalog.record(id);
     if (!record || dropIfLeftItsPath(walk, id, step)) return;
     if (record->attributes.type == FileType::kDirectory) return settleDirectory(walk, judge, id, marks, step);
@@ -241,16 +242,18 @@ void runSettle(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void runClaims(Walk& walk, const KeyRange& range, Step& step) {
-  forEachId(walk, walk.table(inputOf(kNameClaimsTable)), RelistTask::kClaims, range, step, [&](ObjectId, auto rows) {
-    std::set<Claim> claims;
-    for (const OwnedRow& row : rows) claims.insert(decode<Claim>(row.value));
-    if (const std::optional<Claim> holder = claimOfHolder(walk, claims.begin()->place)) claims.insert(*holder);
-    const Claim& winner = winnerOf(walk, claims);
-    putName(step, winner.place, {winner.id, winner.type});
-    for (const Claim& claim : claims) {
-      if (claim.id != winner.id) lose(walk, claim, step);
-    }
-  });
+  forEachId(walk, walk.table(inputOf(kNameClaimsTable)), BackupTask::kNameClaims, range, step,
+            [&](ObjectId, auto rows) {
+              std::set<Claim> claims;
+              for (const OwnedRow& row : rows) claims.insert(decode<Claim>(row.value));
+              if (const std::optional<Claim> holder = claimOfHolder(walk, claims.begin()->place))
+                claims.insert(*holder);
+              const Claim& winner = winnerOf(walk, claims);
+              putName(step, winner.place, {winner.id, winner.type});
+              for (const Claim& claim : claims) {
+                if (claim.id != winner.id) lose(walk, claim, step);
+              }
+            });
 }
 
 }  // namespace sheaf

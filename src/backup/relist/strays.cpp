@@ -67,14 +67,14 @@ void takeStray(Walk& walk, const Node& parent, ObjectId id, Step& step) {
 }  // namespace
 
 void runFindStrays(Walk& walk, const KeyRange& range, Step& step) {
-  const std::vector<ObjectId> dropped = droppedObjects(walk, range, RelistTask::kFindStrays, /*files_too=*/false, step);
+  const std::vector<ObjectId> dropped = droppedObjects(walk, range, BackupTask::kFindStrays, /*files_too=*/false, step);
   parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { noteIfInside(walk, dropped[i], step); });
 }
 
 // The rows are (parent, child). A child waits for a later stage until its parent has been walked.
 void runTakeStrays(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& strays = walk.table(inputOf(kStraysTable));
-  forEachId(walk, strays, RelistTask::kTakeStrays, range, step, [&](ObjectId parent, auto rows) {
+  forEachId(walk, strays, BackupTask::kTakeStrays, range, step, [&](ObjectId parent, auto rows) {
     const std::vector<DirectoryVisit> visits = visitsOf(walk, parent);
     if (visits.empty() || !walk.catalog.record(parent)) {
       for (const OwnedRow& row : rows) step.put(kStraysTable, row.key, {});

@@ -10,7 +10,7 @@ namespace {
 
 void spawnSurvey(Walk& walk, const Node& directory, const Bytes& path, Step& step) {
   const SurveyTask task{{directory, prefixRange(idKey(directory.handle.id))}, path};
-  step.spawn(makeTask(ProofTask::kSurvey, task, walk.weighRequests(2)));
+  step.spawn(makeTask(BackupTask::kSurvey, task, walk.weighRequests(2)));
 }
 
 // `ask` takes the directory's status.
@@ -53,7 +53,7 @@ void runSurvey(Walk& walk, const SurveyTask& task, Step& step) {
   const Node& parent = task.names.directory;
   const auto state = [&](const KeyRange& part) { return encode(SurveyTask{{parent, part}, task.path}); };
   std::vector<std::pair<Place, ObjectId>> below;
-  takeSomeNames(walk, walk.base().names, task.names.range, ProofTask::kSurvey, state, step, [&](const Row& row) {
+  takeSomeNames(walk, walk.base().names, task.names.range, BackupTask::kSurvey, state, step, [&](const Row& row) {
     const NameRow name = decodeName(row.value);
     if (name.type != FileType::kDirectory || name.excluded) return false;
     // What has lost its name tonight is rescanned wherever it turns up.

@@ -25,7 +25,7 @@ void enter(Walk& walk, const Node& directory, std::vector<ObjectId> pinned_above
   step.put(kSweptTable, key, {});
   // No name is empty.
   const SweepTask task{{directory, {key + '\0', prefixRange(key).to}}, std::move(pinned_above)};
-  step.spawn(makeTask(ProofTask::kSweep, task, walk.weighRequests(2)));
+  step.spawn(makeTask(BackupTask::kSweep, task, walk.weighRequests(2)));
 }
 
 // False if it is not pinned. A directory can be mounted below itself.
@@ -71,7 +71,7 @@ class Sweep {
     TableReader& table = listed_ ? walk_.table(kInstantTable) : walk_.catalog.names;
     const auto state = [&](const KeyRange& part) { return encode(SweepTask{{parent_, part}, task_.pinned_above}); };
     std::vector<DirectoryEntry> entries;
-    takeSomeNames(walk_, table, task_.names.range, ProofTask::kSweep, state, step_, [&](const Row& row) {
+    takeSomeNames(walk_, table, task_.names.range, BackupTask::kSweep, state, step_, [&](const Row& row) {
       const NameRow name = listed_ ? nameOf(decode<PinnedEntry>(row.value)) : decodeName(row.value);
       if (name.type != FileType::kDirectory || name.excluded) return false;
       entries.push_back({parseNameKey(row.key).name, name.type, name.id});
@@ -113,7 +113,7 @@ class Sweep {
 using NewEntries = std::vector<std::pair<Place, PinnedEntry>>;
 
 // Calls `body` for each directory that the pin has listed, with those of its entries that the catalog lacked.
-void forEachListed(Walk& walk, ProofTask kind, const KeyRange& range, Step& step,
+void forEachListed(Walk& walk, BackupTask kind, const KeyRange& range, Step& step,
                    const std::function<void(const Node&, const NewEntries&)>& body) {
   forEachId(walk, walk.table(kInstantTable), kind, range, step, [&](ObjectId, auto rows) {
     const auto pinned = decode<PinnedDirectory>(rows[0].value);
@@ -176,7 +176,7 @@ void runSweep(Walk& walk, const SweepTask& task, Step& step) { Sweep(walk, task,
 
 // A directory that is new is walked from the entry that leads to it.
 void runTakeIn(Walk& walk, const KeyRange& range, Step& step) {
-  forEachListed(walk, ProofTask::kTakeIn, range, step, [&](Node directory, const NewEntries& pinned) {
+  forEachListed(walk, BackupTask::kTakeIn, range, step, [&](Node directory, const NewEntries& pinned) {
     if (pinned.empty() || !isEntered(walk, directory.handle.id)) return;
     directory.policy = kPass;
     directory.listed_before = true;
@@ -192,7 +192,7 @@ void runTakeIn(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void runCheckPinned(Walk& walk, const KeyRange& range, Step& step) {
-  forEachListed(walk, ProofTask::kCheckPinned, range, step, [&](const Node& directory, const NewEntries& pinned) {
+  forEachListed(walk, BackupTask::kCheckPinned, range, step, [&](const Node& directory, const NewEntries& pinned) {
     if (!wasSwept(walk, directory.handle.id)) return;
     if (!isEntered(walk, directory.handle.id)) return step.count(kSpoiledCounter);
     // A file that keeps moving can have dodged every lookup, but not the instant.
@@ -204,7 +204,7 @@ void runCheckPinned(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void runCheckLosses(Walk& walk, const KeyRange& range, Step& step) {
-  forEachId(walk, walk.table(kLossesTable), ProofTask::kCheckLosses, range, step, [&](ObjectId id, auto rows) {
+  forEachId(walk, walk.table(kLossesTable), BackupTask::kCheckLosses, range, step, [&](ObjectId id, auto rows) {
     for (const OwnedRow& row : rows) {
       const auto kind = static_cast<LossRow>(row.key[kIdBytes]);
       if (kind == LossRow::kOwedListing && wasSwept(walk, id)) spoilListed(walk, id, step);

@@ -54,7 +54,7 @@ bool owesWays(Planner& run) {
 void planFindingWays(Planner& run) {
   run.stage.tables.erase(kWaysTable);
   run.state.relist.next_level.clear();
-  run.partition(kVisitsTable, partitioningOf(ProofTask::kFindWays, run.width));
+  run.partition(kVisitsTable, partitioningOf(BackupTask::kFindWays, run.width));
 }
 
 void planCheckingWays(Planner& run) {
@@ -63,7 +63,7 @@ void planCheckingWays(Planner& run) {
   if (rows.row() == nullptr || run.added(kSpoiledCounter) > 0) return;
   const Bytes level(rows.row()->key.substr(0, levelKey(0).size()));
   const bool waits = run.state.relist.next_level.empty() || level > levelKey(kLevelsThatWait);
-  const ProofTask kind = waits ? ProofTask::kCheckLevel : ProofTask::kCheckWays;
+  const BackupTask kind = waits ? BackupTask::kCheckLevel : BackupTask::kCheckWays;
   // No id is all ones.
   run.state.relist.next_level = level + Bytes(kIdBytes, '\xff');
   run.stage.tasks.push_back(makeTask(kind, KeyRange{level, run.state.relist.next_level}));
@@ -75,7 +75,7 @@ void endCheckingWays(Planner& run) {
 
 void runFindWays(Walk& walk, const KeyRange& range, Step& step) {
   std::set<ObjectId> parents;
-  forEachId(walk, walk.table(kVisitsTable), ProofTask::kFindWays, range, step, [&](ObjectId id, auto rows) {
+  forEachId(walk, walk.table(kVisitsTable), BackupTask::kFindWays, range, step, [&](ObjectId id, auto rows) {
     const ObjectId parent = goesByPath(walk, decode<DirectoryVisit>(rows[0].value)) ? parentOf(walk, id) : ObjectId{};
     const std::optional<uint64_t> depth = parents.insert(parent).second ? depthOf(walk, parent) : std::nullopt;
     if (depth) step.put(kWaysTable, levelKey(*depth) + idKey(parent), {});
@@ -84,11 +84,11 @@ void runFindWays(Walk& walk, const KeyRange& range, Step& step) {
 
 void runCheckLevel(Walk& walk, const KeyRange& range, Step& step) {
   runOutlastCache(walk, {}, step);
-  step.spawn(makeTask(ProofTask::kCheckWays, range));
+  step.spawn(makeTask(BackupTask::kCheckWays, range));
 }
 
 void runCheckWays(Walk& walk, const KeyRange& range, Step& step) {
-  Partitioning how = partitioningOf(ProofTask::kCheckWays, walk.source.info().width);
+  Partitioning how = partitioningOf(BackupTask::kCheckWays, walk.source.info().width);
   how.group_bytes = 0;
   if (spawnPartitions(walk.table(kWaysTable), range, how, step)) return;
   std::vector<ObjectId> ids;

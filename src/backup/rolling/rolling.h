@@ -15,7 +15,6 @@ constexpr std::string_view kMissedChangesCounter = "missed_changes";
 void openRolling(Planner& run, const std::optional<Turns>& turns);
 // The rows in the table of stages. A log must be read to its end between the look and its judging.
 bool hasShare(Planner& run);
-bool isPartOfShare(const Task& task);  // a run that is closing leaves the share to the next
 void planShare(Planner& run);
 void endShare(Planner& run);
 void planJudgingShare(Planner& run);

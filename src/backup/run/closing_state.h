@@ -7,6 +7,9 @@
 
 namespace sheaf {
 
+// After so many gaps in one rescan, a lasting log is no help to it.
+constexpr uint32_t kMostGaps = 2;
+
 // A rescan that may take several nights (backup/night/look.h). Snapshots store it, so fields may only be appended.
 struct Look {
   Time began;

@@ -19,6 +19,11 @@ namespace sheaf {
 
 constexpr const char* kBackupKind = "backup";
 
+// RunFacts::revision. Up to release 0.3.0, which has none, nights could lose names that no log or list brings back.
+constexpr uint64_t kNamesRevision = 1;
+// Up to release 0.4.0, a hole was stored on the word of seeking alone.
+constexpr uint64_t kHolesRevision = 2;
+
 // Fixed when the run is opened.
 struct BackupParameters {
   std::string name;  // of the source, in this repository
@@ -61,6 +66,8 @@ struct BackupResume {
   bool full_goes_on = false;      // the run was a --full one, and has left work for the next
 };
 
+constexpr uint32_t kMostFailedSeals = 3;
+
 struct BackupState {
   StageCursor cursor;
   BackupMode mode = BackupMode::kFull;
@@ -97,11 +104,11 @@ struct BackupState {
   bool firstWalk() const { return in("walk") && !walksOverRows(); }
 };
 
-// Each part numbers its kinds of task from here on. The walk and the passes start at zero, and the audit at 56.
-constexpr uint8_t kFirstTidyKind = 48;
-constexpr uint8_t kFirstCatchUpKind = 64;
-constexpr uint8_t kFirstSealKind = 128;
-constexpr uint8_t kFirstRereadKind = 192;
-constexpr uint8_t kFirstClosingKind = 200;
+// Whether the walk writes down what it has left (backup/night/look.h).
+inline bool keepsPlace(const BackupState& state) {
+  const bool walks = state.mode == BackupMode::kFull || state.mode == BackupMode::kRescan;
+  const bool log_keeps_it = state.logged && state.catch_up.persistent && state.closing.look.gaps < kMostGaps;
+  return walks && state.closing.has_deadline && state.walksOverRows() && !log_keeps_it;
+}
 
 }  // namespace sheaf

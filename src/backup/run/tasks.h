@@ -12,29 +12,6 @@ namespace sheaf {
 
 constexpr uint64_t kLastCookie = UINT64_MAX;
 
-enum class WalkTask : uint8_t {
-  kRoot,
-  kList,
-  kBatch,
-  kFile,
-  kRange,
-  kDeferred,
-  kCompare,
-  kRemoveNames,
-  kRevisit,
-  kById,
-  kRound,
-  kFindUnlisted,
-  kBelowUnlisted,
-  kInstant,
-  kMarkRoot,
-  kMarkAll,
-  kTakePassed,
-};
-constexpr uint8_t kFirstRelistKind = 32;
-constexpr uint8_t kFirstRollingKind = 160;
-constexpr uint8_t kFirstListKind = 176;
-
 // An object to visit, and what a walk below it needs.
 struct Node {
   Handle handle;

@@ -10,9 +10,9 @@ namespace {
 // How many snapshots may be made while a check runs.
 constexpr uint64_t kNightsOfACheck = 32;
 
-Partitioning partitioning(size_t width) { return {TidyTask::kStoreAgain, 512, 0, shareOf(width, 8)}; }
+Partitioning partitioning(size_t width) { return {BackupTask::kStoreAgain, 512, 0, shareOf(width, 8)}; }
 
-Partitioning findingHeirs(size_t width) { return {TidyTask::kFindHeirs, 16384, kIdBytes, shareOf(width, 8)}; }
+Partitioning findingHeirs(size_t width) { return {BackupTask::kFindSharers, 16384, kIdBytes, shareOf(width, 8)}; }
 
 struct SuspectsTask {
   Table objects;  // of a snapshot
@@ -21,7 +21,7 @@ struct SuspectsTask {
 
 void runSuspects(Walk& walk, const SuspectsTask& task, Step& step) {
   const auto state = [&](const KeyRange& part) { return encode(SuspectsTask{task.objects, part}); };
-  const Partitioning how{.kind = TidyTask::kSuspects, .rows = 512, .weight = 1, .state = state};
+  const Partitioning how{.kind = BackupTask::kSuspects, .rows = 512, .weight = 1, .state = state};
   if (spawnPartitions(walk.table(kDamagedTable), task.range, how, step)) return;
   TableReader objects(walk.cache, task.objects);
   // An older snapshot may be damaged itself, or be pruned meanwhile.
@@ -68,7 +68,7 @@ void planSuspectContents(Planner& run) {
     if (info.source != run.state.base->source || info.sequence + kNightsOfACheck < run.state.base->sequence) continue;
     const auto plan = [&] {
       const SuspectsTask task{tableOf(repository.load(info).tables, kObjectsTable)};
-      run.stage.tasks.push_back(makeTask(TidyTask::kSuspects, task));
+      run.stage.tasks.push_back(makeTask(BackupTask::kSuspects, task));
     };
     tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, plan); });
   }
@@ -77,9 +77,9 @@ void planSuspectContents(Planner& run) {
 void planFindingHeirs(Planner& run) { run.partition(kObjectsTable, findingHeirs(run.width)); }
 
 void addDamageTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(TidyTask::kStoreAgain, walk, runStoreAgain);
-  kinds.add(TidyTask::kSuspects, walk, runSuspects);
-  kinds.add(TidyTask::kFindHeirs, walk, runFindHeirs);
+  kinds.add(BackupTask::kStoreAgain, walk, runStoreAgain);
+  kinds.add(BackupTask::kSuspects, walk, runSuspects);
+  kinds.add(BackupTask::kFindSharers, walk, runFindHeirs);
 }
 
 }  // namespace sheaf

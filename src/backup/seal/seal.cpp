@@ -7,7 +7,6 @@
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
 #include "backup/night/reread.h"
-#include "backup/open.h"
 #include "backup/rolling/rolling.h"
 #include "backup/run/filter.h"
 #include "backup/walk/sightings.h"
@@ -25,14 +24,13 @@ constexpr std::string_view kOutOfReach = "audit_out_of_reach";
 constexpr std::string_view kUnproved = "audit_unproved";
 constexpr std::string_view kUnprovedRoot = "audit_unproved_root";  // several notes can become the root's one
 constexpr uint32_t kMostRepairs = 6;
-constexpr uint32_t kMostFailedSeals = 3;
 // Each note costs lookups at random places of the catalog.
 constexpr size_t kNotesAtOnce = 16;
 
 uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.info().width, 3); }
 
 // The notes without an object all share one id, so no cut respects ids.
-Partitioning sweeping(const BackupContext& context) { return {SealTask::kSweepNotes, 256, 0, weightIn(context)}; }
+Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 256, 0, weightIn(context)}; }
 
 void countSkippedBytes(const ObjectRecord& record, Step& step) {
   const ByteSum size = ByteSum::of(record.attributes.size);
@@ -53,7 +51,7 @@ void weighHidden(CatalogView& catalog, const HiddenNames& part, Step& step) {
   for (Cursor rows = catalog.names.scan(part.range); rows.row(); rows.next()) {
     const ByteView key = rows.row()->key;
     if (names.size() == kNamesInTask) {
-      step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{part.top, {Bytes(key), part.range.to}}));
+      step.spawn(makeTask(BackupTask::kWeighHidden, HiddenNames{part.top, {Bytes(key), part.range.to}}));
       break;
     }
     names.emplace_back(Place{keyId(key), Bytes(key.substr(kIdBytes))}, decodeName(rows.row()->value));
@@ -63,7 +61,7 @@ void weighHidden(CatalogView& catalog, const HiddenNames& part, Step& step) {
     // By its first name alone, so that a link counts once, and a cycle that the audit has yet to find ends.
     if (row.excluded || row.id == part.top || catalog.places(row.id, 1) != std::vector{place}) return;
     if (row.type == FileType::kDirectory) {
-      return step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{part.top, prefixRange(idKey(row.id))}));
+      return step.spawn(makeTask(BackupTask::kWeighHidden, HiddenNames{part.top, prefixRange(idKey(row.id))}));
     }
     const std::optional<ObjectRecord> record = catalog.record(row.id);
     if (record && !record->old && record->data != ObjectRecord::kMissing) countSkippedBytes(*record, step);
@@ -132,17 +130,6 @@ void endCycleCheck(Planner& run) {
 }
 
 bool sealFailed(Planner& run) { return !run.state.seal_failure.empty(); }
-
-void startOverAfterFailedSeal(Planner& run) {
-  const std::string failure = std::exchange(run.state.seal_failure, {});
-  if (++run.state.failed_seals == kMostFailedSeals) {
-    fail(Fault::kDamaged,
-         "the run will not become a snapshot: {}, also after new walks. Give it up with `sheaf abort`, run `sheaf "
-         "check`, and back up again",
-         failure);
-  }
-  startOver(run, failure);
-}
 
 void stageSnapshot(Planner& run) {
   BackupContext& context = run.context;
@@ -244,8 +231,8 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       packs_(context, stage, state, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
-  kinds.add(SealTask::kSweepNotes, *this, &Sealing::sweepNotes);
-  kinds.add(SealTask::kWeighHidden, catalog_, &weighHidden);
+  kinds.add(BackupTask::kSweepNotes, *this, &Sealing::sweepNotes);
+  kinds.add(BackupTask::kWeighHidden, catalog_, &weighHidden);
   packs_.addTasks(kinds);
   for (const AuditTask kind : {AuditTask::kNames, AuditTask::kObjects})
     kinds.add(kind, std::bind_front(&Sealing::audit, this));
@@ -336,7 +323,7 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     if (!record || !explainsSkip(note.reason)) return;
     countSkippedBytes(*record, step);
     if (note.reason == Note::kHidden && record->attributes.type == FileType::kDirectory) {
-      step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{note.id, prefixRange(idKey(note.id))}));
+      step.spawn(makeTask(BackupTask::kWeighHidden, HiddenNames{note.id, prefixRange(idKey(note.id))}));
     }
   });
 }

@@ -11,18 +11,6 @@
 
 namespace sheaf {
 
-enum class SealTask : uint8_t {
-  kSweepNotes = kFirstSealKind,
-  kCheckPacks,
-  kCheckObjects,
-  kFindLostFiles,
-  kFindLastCopies,
-  kCopyChunks,
-  kWeighHidden,
-  kListOlderPacks,
-  kCheckOlderPacks
-};
-
 void mergeForSnapshot(Planner& run);
 void planAudit(Planner& run);
 void endAudit(Planner& run);
@@ -33,8 +21,6 @@ void planCycleCheck(Planner& run);
 void endCycleCheck(Planner& run);
 // Whether one of those has found what no repair can mend.
 bool sealFailed(Planner& run);
-// A new walk makes a new catalog. Throws Error(kDamaged) if that has been tried often enough.
-void startOverAfterFailedSeal(Planner& run);
 // Stores the manifest, sets `state.result`, and ends the run.
 void stageSnapshot(Planner& run);
 

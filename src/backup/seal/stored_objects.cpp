@@ -12,11 +12,11 @@ constexpr std::string_view kToReadCounter = "lost_files_to_read";
 constexpr std::string_view kGivenUpCounter = "lost_files_given_up";
 constexpr size_t kRequestsAtOnce = 16;
 
-Partitioning checking(size_t width) { return {SealTask::kCheckPacks, 256, 0, shareOf(width, 4)}; }
-Partitioning finding(size_t width) { return {SealTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
-Partitioning checkingObjects(size_t width) { return {SealTask::kCheckObjects, 4096, 0, shareOf(width, 4)}; }
-Partitioning listingOlder(size_t width) { return {SealTask::kListOlderPacks, 65536, kIdBytes, shareOf(width, 8)}; }
-Partitioning checkingOlder(size_t width) { return {SealTask::kCheckOlderPacks, 4096, 0, shareOf(width, 4)}; }
+Partitioning checking(size_t width) { return {BackupTask::kCheckPacks, 256, 0, shareOf(width, 4)}; }
+Partitioning finding(size_t width) { return {BackupTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
+Partitioning checkingObjects(size_t width) { return {BackupTask::kCheckObjects, 4096, 0, shareOf(width, 4)}; }
+Partitioning listingOlder(size_t width) { return {BackupTask::kListOlderPacks, 65536, kIdBytes, shareOf(width, 8)}; }
+Partitioning checkingOlder(size_t width) { return {BackupTask::kCheckOlderPacks, 4096, 0, shareOf(width, 4)}; }
 
 }  // namespace
 
@@ -104,11 +104,11 @@ PackChecker::PackChecker(BackupContext& context, const Stage& stage, const Backu
 }
 
 void PackChecker::addTasks(TaskKinds& kinds) {
-  kinds.add(SealTask::kCheckPacks, *this, &PackChecker::checkUses);
-  kinds.add(SealTask::kCheckObjects, *this, &PackChecker::checkObjects);
-  kinds.add(SealTask::kListOlderPacks, *this, &PackChecker::listOlderPacks);
-  kinds.add(SealTask::kCheckOlderPacks, *this, &PackChecker::checkOlderPacks);
-  kinds.add(SealTask::kFindLostFiles, *this, &PackChecker::findLostFiles);
+  kinds.add(BackupTask::kCheckPacks, *this, &PackChecker::checkUses);
+  kinds.add(BackupTask::kCheckObjects, *this, &PackChecker::checkObjects);
+  kinds.add(BackupTask::kListOlderPacks, *this, &PackChecker::listOlderPacks);
+  kinds.add(BackupTask::kCheckOlderPacks, *this, &PackChecker::checkOlderPacks);
+  kinds.add(BackupTask::kFindLostFiles, *this, &PackChecker::findLostFiles);
 }
 
 std::vector<ContentRef> PackChecker::usesIn(const KeyRange& range) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "backup/open.h"
 #include "backup/walk/by_place.h"
 
 namespace sheaf {

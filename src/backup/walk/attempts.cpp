@@ -1,6 +1,6 @@
 #include "backup/walk/attempts.h"
 
-#include "backup/keep/tidy.h"
+#include "backup/run/orphans.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/growing.h"
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "backup/night/look.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/entries.h"
+#include "backup/walk/look_entries.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
@@ -107,7 +107,7 @@ void finishBatch(const BatchTask& batch, Step& step) {
 
 void spawnBatch(Walk& walk, const BatchTask& batch, Step& step) {
   const size_t entries = batch.entries.size();
-  step.spawn(makeTask(WalkTask::kBatch, batch, walk.weighEntries(std::min(entries, kBatchConcurrency), entries)));
+  step.spawn(makeTask(BackupTask::kBatch, batch, walk.weighEntries(std::min(entries, kBatchConcurrency), entries)));
 }
 
 void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries, uint64_t* numbered, Step& step) {

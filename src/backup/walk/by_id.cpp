@@ -16,7 +16,8 @@ constexpr uint64_t kRowsPerTask = 1024;
 constexpr size_t kMostRecordBytes = 1 * kMiB;
 
 Partitioning visiting(size_t width) {
-  return {WalkTask::kById, kRowsPerTask, kIdBytes, static_cast<uint32_t>(std::min(kBatchConcurrency, (width + 1) / 2))};
+  return {BackupTask::kById, kRowsPerTask, kIdBytes,
+          static_cast<uint32_t>(std::min(kBatchConcurrency, (width + 1) / 2))};
 }
 
 size_t visitById(Walk& walk, ObjectId id, ByteView stored, Step& step) {

@@ -11,7 +11,7 @@ enum class Deferred : uint8_t { kFile, kAttempt, kSpoiled, kGrew, kOutdated, kSt
 
 constexpr uint64_t kRowsPerTask = 512;
 
-Partitioning partitioning(uint32_t weight) { return {WalkTask::kDeferred, kRowsPerTask, kIdBytes, weight}; }
+Partitioning partitioning(uint32_t weight) { return {BackupTask::kDeferred, kRowsPerTask, kIdBytes, weight}; }
 
 template <typename Value>
 void defer(ObjectId id, Deferred kind, uint64_t attempt, const Value& value, Step& step) {
@@ -44,7 +44,7 @@ void settleObject(Walk& walk, Cursor& rows, Step& step) {
     } else {
       const NamesTask all{decode<Node>(value), prefixRange(idKey(id)), walk.catalog.fullyListed(id)};
       if (all.complete) forgetUnseen(walk, id, all.directory.policy, step);
-      step.spawn(makeTask(WalkTask::kCompare, all));
+      step.spawn(makeTask(BackupTask::kCompare, all));
     }
   }
   settleFile(walk, id, open, step);

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "backup/night/look.h"
-#include "backup/night/reread.h"
 #include "backup/walk/by_place.h"
+#include "backup/walk/look_entries.h"
 #include "backup/walk/observe.h"
+#include "backup/walk/postpone.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -17,7 +17,7 @@ constexpr Duration kRetryPause = 100ms;
 }  // namespace
 
 void spawnFile(Walk& walk, const FileTask& file, Step& step) {
-  step.spawn(makeTask(WalkTask::kFile, file, walk.weighBytes(2 * file.size + walk.entry_bytes)));
+  step.spawn(makeTask(BackupTask::kFile, file, walk.weighBytes(2 * file.size + walk.entry_bytes)));
 }
 
 void runFile(Walk& walk, FileTask file, Step& step) {

@@ -170,7 +170,7 @@ void giveUp(Attempt attempt, Outcome outcome, Step& step) {
 }  // namespace
 
 void spawnInstant(Walk& walk, const Attempt& attempt, Step& step) {
-  step.spawn(makeTask(WalkTask::kInstant, attempt, walk.weighBytes(kMostTailBytes + 2 * kChunkBytes)));
+  step.spawn(makeTask(BackupTask::kInstant, attempt, walk.weighBytes(kMostTailBytes + 2 * kChunkBytes)));
 }
 
 void runInstant(Walk& walk, Attempt attempt, Step& step) {

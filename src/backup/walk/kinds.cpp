@@ -29,22 +29,22 @@ void salvageRange(Walk& /*walk*/, const RangeTask& range, Step& step) {
 }  // namespace
 
 void addWalkTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(WalkTask::kRoot, walk, runRoot);
-  kinds.add(WalkTask::kList, walk, runListing, salvageListing);
-  kinds.add(WalkTask::kBatch, walk, runBatch, salvageBatch);
-  kinds.add(WalkTask::kFile, walk, runFile, salvageFile);
-  kinds.add(WalkTask::kRange, walk, runRange, salvageRange);
-  kinds.add(WalkTask::kInstant, walk, runInstant, salvageInstant);
-  kinds.add(WalkTask::kDeferred, walk, runDeferred);
-  kinds.add(WalkTask::kCompare, walk, runCompare);
-  kinds.add(WalkTask::kRemoveNames, walk, runRemoveNames);
-  kinds.add(WalkTask::kById, walk, runById, salvageById);
-  kinds.add(WalkTask::kFindUnlisted, walk, runFindUnlisted);
-  kinds.add(WalkTask::kBelowUnlisted, walk, runBelowUnlisted);
-  kinds.add(WalkTask::kMarkRoot, walk, runMarkRoot);
-  kinds.add(WalkTask::kMarkAll, walk, runMarkAll);
-  kinds.add(WalkTask::kTakePassed, walk, runTakePassed);
-  kinds.add(WalkTask::kRound, walk, runRound);
+  kinds.add(BackupTask::kRoot, walk, runRoot);
+  kinds.add(BackupTask::kList, walk, runListing, salvageListing);
+  kinds.add(BackupTask::kBatch, walk, runBatch, salvageBatch);
+  kinds.add(BackupTask::kFile, walk, runFile, salvageFile);
+  kinds.add(BackupTask::kRange, walk, runRange, salvageRange);
+  kinds.add(BackupTask::kInstant, walk, runInstant, salvageInstant);
+  kinds.add(BackupTask::kDeferred, walk, runDeferred);
+  kinds.add(BackupTask::kCompare, walk, runCompare);
+  kinds.add(BackupTask::kRemoveNames, walk, runRemoveNames);
+  kinds.add(BackupTask::kById, walk, runById, salvageById);
+  kinds.add(BackupTask::kFindUnlisted, walk, runFindUnlisted);
+  kinds.add(BackupTask::kBelowUnlisted, walk, runBelowUnlisted);
+  kinds.add(BackupTask::kMarkRoot, walk, runMarkRoot);
+  kinds.add(BackupTask::kMarkAll, walk, runMarkAll);
+  kinds.add(BackupTask::kTakePassed, walk, runTakePassed);
+  kinds.add(BackupTask::kRound, walk, runRound);
 }
 
 }  // namespace sheaf

@@ -2,10 +2,10 @@
 
 #include <cmath>
 
-#include "backup/night/look.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/deferred.h"
+#include "backup/walk/look_entries.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
@@ -267,7 +267,7 @@ void spawnListing(Walk& walk, const ListTask& task, Step& step) {
   const bool large = task.part == ListTask::kRange || task.part == ListTask::kRemainder;
   const uint32_t weight =
       large ? walk.weighEntries(kBatchConcurrency, kBatchEntries) : walk.weighEntries(usual, 2 * usual);
-  step.spawn(makeTask(WalkTask::kList, task, weight));
+  step.spawn(makeTask(BackupTask::kList, task, weight));
 }
 
 void salvageListing(Walk& walk, ListTask task, Step& step) {

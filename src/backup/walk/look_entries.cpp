@@ -1,11 +1,10 @@
-// What a look makes of the listings and entries that the walk meets, and of those that it closes before.
-
 #include "backup/walk/look_entries.h"
 
 #include <algorithm>
 
-#include "backup/night/order.h"
 #include "backup/walk/decide.h"
+#include "backup/walk/paths.h"
+#include "backup/walk/postpone.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -111,7 +110,7 @@ void copyUnlooked(Walk& walk, const KeyRange& range, Step& step) {
   size_t count = 0;
   for (Cursor rows = walk.table(kLastUnlookedTable).scan(range); rows.row(); rows.next()) {
     if (++count > kRowsPerCopy)
-      return step.spawn(makeTask(ClosingTask::kCopyUnlooked, KeyRange{Bytes(rows.row()->key), range.to}));
+      return step.spawn(makeTask(BackupTask::kCopyUnlooked, KeyRange{Bytes(rows.row()->key), range.to}));
     step.put(kUnlookedTable, rows.row()->key, {});
   }
 }
@@ -176,7 +175,7 @@ void noteRestless(const Walk& walk, Step& step) {
 }
 
 void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step) {
-  if (spawnNameRanges(walk, walk.catalog.names, ClosingTask::kLoseOwed, task, kBatchEntries, step)) return;
+  if (spawnNameRanges(walk, walk.catalog.names, BackupTask::kLoseOwed, task, kBatchEntries, step)) return;
   for (Cursor rows = walk.catalog.names.scan(task.range); rows.row(); rows.next()) {
     const Entry entry{{parseNameKey(rows.row()->key).name}, decodeName(rows.row()->value)};
     if (isOwed(walk, task.directory.handle.id, entry) && !wasRead(walk, entry.held->id))
@@ -214,6 +213,28 @@ void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, c
   if (saved.settled || !(unchanged || (isLooking(walk.state) && attributes.type == FileType::kUnknown))) return;
   if (const std::optional<Place> place = walk.catalog.placeOf(file.node.handle.id))
     step.put(kUnlookedTable, nameKey(place->parent, place->name), {});
+}
+
+bool locateFile(Walk& walk, FileTask& file, Step& step) {
+  const ObjectId id = file.node.handle.id;
+  PathFinder finder(walk, PathFinder::kRemembering);
+  // If the look has seen all its names gone, to miss it is no news.
+  bool has_path = false;
+  for (const Place& place : walk.catalog.places(id, kMostPlacesOfOwed)) {
+    has_path |= walk.catalog.path(place.parent).has_value();
+    if (std::optional<Handle> handle = finder.find(id, place)) {
+      file.node.handle = std::move(*handle);
+      file.unlocated = false;
+      return true;
+    }
+  }
+  if (has_path && walk.source.allows(ClosingSource::Calls::kAll)) loseInLook(walk, id, step);
+  return false;
+}
+
+void loseInLook(Walk& walk, ObjectId id, Step& step) {
+  putNote(step, {.reason = Note::kVanished, .id = id});
+  noteRestless(walk, step);
 }
 
 }  // namespace sheaf

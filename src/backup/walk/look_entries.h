@@ -1,8 +1,10 @@
 #pragma once
 
-// What look.cpp and look_entries.cpp share.
+// What a look (backup/night/look.h) makes of the listings and entries that the walk meets, and of those that it
+// closes before.
 
-#include "backup/night/look.h"
+#include "backup/walk/decide.h"
+#include "backup/walk/walk.h"
 
 namespace sheaf {
 
@@ -16,5 +18,23 @@ inline bool hasRow(Walk& walk, TableId table, ByteView key) {
 
 bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record);
 void copyUnlooked(Walk& walk, const KeyRange& range, Step& step);
+
+// Takes the entries out of a listing that are not this task's: see Node::Takes.
+void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step);
+// After a listing. Fails only if the run is closing.
+Outcome checkStillness(Walk& walk, const Handle& directory, Step& step);
+void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step);
+void noteRestless(const Walk& walk, Step& step);
+// The directory has left its path before the listing for what it is owed. A pass would take those files for saved.
+void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step);
+// The run has closed before a listing, or before the entries of one.
+void leaveListing(Walk& walk, const Node& directory, Step& step);
+void leaveEntries(Walk& walk, const BatchTask& batch, Step& step);
+// Or before the reading of a file that has a copy.
+void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, const ObjectRecord& saved, Step& step);
+// Gives the file its handle, by its path. False if there is nothing more to do for it tonight.
+bool locateFile(Walk& walk, FileTask& file, Step& step);
+// It has left its path. No later night of the look tries again, unless that meets it elsewhere.
+void loseInLook(Walk& walk, ObjectId id, Step& step);
 
 }  // namespace sheaf

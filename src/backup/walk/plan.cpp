@@ -1,7 +1,5 @@
 #include "backup/walk/plan.h"
 
-#include "backup/night/look.h"
-
 namespace sheaf {
 
 bool rescansById(const Planner& run) {
@@ -12,9 +10,8 @@ void mergeReusable(Planner& run) { planMerges(run.stage, {kReusableTable}, kSnap
 
 void planWalk(Planner& run) {
   if (run.state.logged && !run.state.base) run.state.rounds.pace = RoundsState::kLevelByLevel;
-  if (goesOn(run)) return planLookingOn(run);
   if (rescansById(run)) return planRescanById(run);
-  run.stage.tasks.push_back(makeTask(WalkTask::kRoot, RootTask{run.state.firstWalk() ? kFirstWalk : kRescan}));
+  run.stage.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{run.state.firstWalk() ? kFirstWalk : kRescan}));
 }
 
 }  // namespace sheaf

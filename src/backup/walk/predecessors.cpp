@@ -22,7 +22,7 @@ void copyChunks(Walk& walk, ChunkCopy task, Step& step) {
   for (Cursor rows = walk.last().objects.scan(task.range); rows.row(); rows.next()) {
     if (++count > kChunksPerTask) {
       task.range.from = rows.row()->key;
-      return step.spawn(makeTask(LastCopyTask::kCopyChunks, task));
+      return step.spawn(makeTask(BackupTask::kCopyChunks, task));
     }
     step.put(kObjectsTable, idKey(task.to).append(rows.row()->key.substr(kIdBytes)), rows.row()->value);
   }
@@ -78,6 +78,12 @@ void Predecessors::put(ObjectId id, ObjectId former, ObjectRecord copy, Step& st
   copyChunks(walk_, {id, {chunkKey(former, copy.attempt, 0), chunkKey(former, copy.attempt, UINT64_MAX)}}, step);
 }
 
-void addChunkCopyTasks(TaskKinds& kinds, Walk& walk) { kinds.add(LastCopyTask::kCopyChunks, walk, copyChunks); }
+void addChunkCopyTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kCopyChunks, walk, copyChunks); }
+
+void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step) {
+  if (!held || !isStandIn(held->id) || row.type != FileType::kRegular) return;
+  const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), row.id, walk.state.base_stamp);
+  if (skip && skip->isPending()) putNote(step, *skip);
+}
 
 }  // namespace sheaf

@@ -7,8 +7,6 @@
 
 namespace sheaf {
 
-enum class LastCopyTask : uint8_t { kFindFiles = kFirstSealKind + 24, kCopyChunks, kFindDirectories, kInherit };
-
 Table tonightsNotes(const Tables& tables, const BackupState& state);
 
 // Whether Predecessors::put() has made the record of this regular file.
@@ -38,6 +36,10 @@ class Predecessors {
   CatalogView& last_;
   std::map<ObjectId, ObjectId> directories_;
 };
+
+// For a name that goes from `held` to `row`. A stand-in's successor may stay unread with no further try, and only
+// tonight's notes lead to last copies.
+void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step);
 
 void addChunkCopyTasks(TaskKinds& kinds, Walk& walk);
 

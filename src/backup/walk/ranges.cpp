@@ -71,7 +71,7 @@ void spawnParts(Walk& walk, const RangeTask& task, uint64_t most, Step& step) {
   RangeTask part = task;
   for (uint64_t index = parts; index-- > 0; part.to = part.from) {
     part.from = task.from + chunks * index / parts * kChunkBytes;
-    step.spawn(makeTask(WalkTask::kRange, part, walk.weighBytes(kChunkBytes)));
+    step.spawn(makeTask(BackupTask::kRange, part, walk.weighBytes(kChunkBytes)));
   }
 }
 

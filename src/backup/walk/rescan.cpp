@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "backup/night/look.h"
 #include "backup/walk/absences.h"
+#include "backup/walk/look_entries.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
 
@@ -40,7 +40,7 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
     if (!before()) return;
     if (removes) {
       const NamesTask rest{task.directory, {Bytes(rows.row()->key), key.empty() ? task.range.to : key}};
-      step.spawn(makeTask(WalkTask::kRemoveNames, rest));
+      step.spawn(makeTask(BackupTask::kRemoveNames, rest));
     }
     if (!key.empty()) rows.seek(key);
   };
@@ -78,7 +78,7 @@ bool spawnNameRanges(Walk& walk, TableReader& table, AnyKind kind, const NamesTa
 void runCompare(Walk& walk, const NamesTask& task, Step& step) {
   // Its listing may have been cut short.
   if (task.directory.policy.only_compare && !walk.source.allows(ClosingSource::Calls::kAll)) return;
-  if (spawnNameRanges(walk, walk.table(inputOf(kSeenTable)), WalkTask::kCompare, task, kCompareEntries, step)) return;
+  if (spawnNameRanges(walk, walk.table(inputOf(kSeenTable)), BackupTask::kCompare, task, kCompareEntries, step)) return;
   const Budget::Lease memory = walk.large_listings.take();
   std::vector<DirectoryEntry> listed;
   for (Cursor rows = walk.table(inputOf(kSeenTable)).scan(task.range); rows.row(); rows.next()) {

@@ -20,7 +20,7 @@ constexpr int64_t kShortWalkSeconds = 30;
 constexpr uint64_t kTellingLevel = 1000;
 constexpr uint64_t kRowsPerTask = 64;
 
-Partitioning partitioning(size_t width) { return {WalkTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning partitioning(size_t width) { return {BackupTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
 
 bool changedSince(const ListTask& task, Time time) {
   return task.changed && *task.changed >= time.seconds - kRecentSeconds;

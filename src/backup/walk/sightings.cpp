@@ -74,7 +74,7 @@ void voidListing(const Node& directory, Step& step) {
 }
 
 void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step) {
-  step.spawn(makeTask(WalkTask::kRevisit, met, walk.weighRequests(2)));
+  step.spawn(makeTask(BackupTask::kRevisit, met, walk.weighRequests(2)));
 }
 
 void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step) {

@@ -1,8 +1,7 @@
 #include "backup/walk/unseen.h"
 
-#include "backup/night/closing.h"
-#include "backup/night/order.h"
 #include "backup/walk/plan.h"
+#include "backup/walk/postpone.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -10,15 +9,15 @@ namespace {
 
 constexpr uint64_t kRowsPerTask = 4096;
 
-Partitioning finding(size_t width) { return {WalkTask::kFindUnlisted, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning finding(size_t width) { return {BackupTask::kFindUnlisted, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
 
-Partitioning takingPassed(size_t width) { return {WalkTask::kTakePassed, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
-Partitioning marking(size_t width) { return {WalkTask::kMarkAll, 65536, 0, shareOf(width, 8)}; }
+Partitioning takingPassed(size_t width) { return {BackupTask::kTakePassed, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning marking(size_t width) { return {BackupTask::kMarkAll, 65536, 0, shareOf(width, 8)}; }
 
 void markUnseen(const Walk& walk, const Node& directory, Step& step) {
   step.put(kUnseenTable, idKey(directory.handle.id), {});
   const NamesTask all{directory, prefixRange(idKey(directory.handle.id))};
-  step.spawn(makeTask(WalkTask::kBelowUnlisted, all, walk.weighRequests(2)));
+  step.spawn(makeTask(BackupTask::kBelowUnlisted, all, walk.weighRequests(2)));
 }
 
 bool isMarkedElsewhere(Walk& walk, ObjectId directory) {
@@ -47,7 +46,7 @@ bool marksAllUnseen(Planner& run) { return run.state.closing.marks_all; }
 
 void planMarkingAll(Planner& run) {
   run.partition(kNamesTable, marking(run.width));
-  run.stage.tasks.push_back(makeTask(WalkTask::kMarkRoot, true));
+  run.stage.tasks.push_back(makeTask(BackupTask::kMarkRoot, true));
 }
 
 void runMarkRoot(Walk& walk, bool /*nothing*/, Step& step) {
@@ -66,8 +65,6 @@ void runMarkAll(Walk& walk, const KeyRange& range, Step& step) {
     if (row.type == FileType::kDirectory && !row.excluded) step.put(kUnseenTable, idKey(row.id), {});
   }
 }
-
-bool mayHavePassedUnseen(Planner& run) { return run.state.closing.look.marked && !isClosing(run); }
 
 void planTakingPassed(Planner& run) { run.partition(kUnseenTable, takingPassed(run.width)); }
 
@@ -99,7 +96,7 @@ void runFindUnlisted(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void runBelowUnlisted(Walk& walk, const NamesTask& task, Step& step) {
-  if (spawnNameRanges(walk, walk.catalog.names, WalkTask::kBelowUnlisted, task, kRowsPerTask, step)) return;
+  if (spawnNameRanges(walk, walk.catalog.names, BackupTask::kBelowUnlisted, task, kRowsPerTask, step)) return;
   for (Cursor rows = walk.catalog.names.scan(task.range); rows.row(); rows.next()) {
     const NameRow row = decodeName(rows.row()->value);
     if (row.excluded) continue;

@@ -25,7 +25,6 @@ void runMarkRoot(Walk& walk, bool nothing, Step& step);
 void runMarkAll(Walk& walk, const KeyRange& range, Step& step);
 
 // Before that look counts as ended, it takes any directory that a move has carried out of its way.
-bool mayHavePassedUnseen(Planner& run);
 void planTakingPassed(Planner& run);
 void runTakePassed(Walk& walk, const KeyRange& range, Step& step);
 // Whether that look has still to come to the object.

@@ -2,6 +2,7 @@
 
 // Carrying out the decisions of decide.h: rows, notes, and further tasks.
 
+#include "backup/run/orphans.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/walk.h"
 

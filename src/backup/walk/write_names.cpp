@@ -1,8 +1,8 @@
 // From a decision about an entry to the rows of its name.
 
-#include "backup/keep/last_copies.h"
-#include "backup/night/look.h"
-#include "backup/night/order.h"
+#include "backup/walk/look_entries.h"
+#include "backup/walk/postpone.h"
+#include "backup/walk/predecessors.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
@@ -48,7 +48,7 @@ void addSighting(const Place& place, const Facts& facts, const Decision& decisio
     return noteLaterPlace(facts.id, place, step);
   }
   putName(step, place, row);
-  markUnsettled(facts.id, facts.capture.attributes.links, step);
+  markContested(facts.id, facts.capture.attributes.links, step);
 }
 
 void writeName(Walk& walk, const Node& parent, const Facts& facts, const Decision& decision, Step& step) {
@@ -100,7 +100,7 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
   if (facts.recalled != facts.id) facts.previous.reset();
   if (parent.policy.only_compare) compareWithRecord(walk, facts, step);
   if (decision.below) file.node.policy = *decision.below;
-  const bool hinted = parent.policy == kLookAt && facts.type == FileType::kDirectory && !decision.below;
+  const bool hinted = parent.policy == kHintedEntry && facts.type == FileType::kDirectory && !decision.below;
   // A second try takes only its attributes.
   if (hinted && (facts.captured->ok() || facts.captured->code == Outcome::kFailed)) listAgainLater(file.node, step);
   const bool may_match = !facts.capture.contents || facts.capture.contents->bytes.size() >= kLeastBytesWithDigest;
@@ -185,7 +185,7 @@ void removeName(const Policy& policy, const Place& place, const NameRow& held, S
     return;
   }
   step.erase(kNamesTable, nameKey(place.parent, place.name));
-  markUnsettled(held.id, 0, step);
+  markContested(held.id, 0, step);
   if (held.type == FileType::kDirectory) noteParent(held.id, {}, step);
 }
 

@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
-#include "backup/keep/last_places.h"
-#include "backup/keep/tidy.h"
-#include "backup/night/look.h"
-#include "backup/night/order.h"
-#include "backup/night/reread.h"
 #include "backup/walk/chunks.h"
 #include "backup/walk/deferred.h"
+#include "backup/walk/look_entries.h"
+#include "backup/walk/postpone.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"

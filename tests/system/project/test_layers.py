@@ -1,9 +1,11 @@
-"""Each folder of src/ includes only itself and the folders before it."""
+"""Each folder of src/, and of src/backup/, includes only itself and the folders before it."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
+# The files at the top of src/backup/ come last.
+BACKUP_FOLDERS = ["run", "walk", "night", "keep", "relist", "catchup", "list", "rolling", "seal"]
 
 
 def includes_of(folder):
@@ -18,4 +20,12 @@ def test_each_folder_uses_only_those_before_it():
     assert {path.name for path in (ROOT / "src").iterdir()} <= set(order)
     wrong = [(str(path), included) for place, folder in enumerate(order) for path, included in includes_of(folder)
              if included.split("/")[0] not in order[:place + 1]]
+    assert wrong == []
+
+
+def test_each_folder_of_backup_uses_only_those_before_it():
+    order = [Path("backup", folder) for folder in BACKUP_FOLDERS]
+    assert {path.name for path in (ROOT / "src/backup").iterdir() if path.is_dir()} == set(BACKUP_FOLDERS)
+    wrong = [(str(path), included) for place, folder in enumerate(order) for path, included in includes_of(folder)
+             if included.startswith("backup/") and Path(included).parent not in order[:place + 1]]
     assert wrong == []

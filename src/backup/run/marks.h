@@ -8,45 +8,6 @@
 
 namespace sheaf {
 
-// Rows of kDirtyPlaces and kDirtyObjects, for the next run.
-constexpr TableId kCarriedPlaces = kFirstCarriedCatchUpTable;
-constexpr TableId kCarriedWriters = kFirstCarriedCatchUpTable + 1;
-
-enum : TableId {
-  // What the records up to the second cut say of each object. See ObjectChanges.
-  kDirtyObjects = kArrivals + 1,
-  // placeKey(), and then perhaps an id whose backlink claims the place: names to look up again.
-  kDirtyPlaces,
-  // What the records after the first cut say of each object. See LateMark. Once places are ranked, it holds only
-  // what has been logged since.
-  kLateMarks,
-  // idKey(): objects that left a listed directory, and were gone before they could be opened.
-  kDeadObjects,
-  // placeKey() of a choice, id -> MovedObject: objects that need a place. In this order their lookups and
-  // their ancestors share pages.
-  kUnsettledDirectories,
-  kUnsettledFiles,
-  // idKey() -> MovedObject, with its statuses.
-  kCheckedDirectories,
-  // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
-  kClaims,
-  // Rows for kOrphanTable, kept back because nothing is dropped before all is settled.
-  kUnnamed,
-  // idKey(): directories that got or lost a cache tag after the first cut.
-  kLateTags,
-  // idKey(): objects that changed in place after the first cut, if cache tags count.
-  kLateWrites,
-  // idKey() -> idKey(): the old and new ids of what migrated up to the second cut.
-  kMigrations,
-  // placeKey(), old or new id: what migrated after the first.
-  kLateMigrations,
-  // Rows for kDirtyPlaces, should the cuts be taken again: the names that are marked kDoubted.
-  kDoubtedPlaces,
-  // Where the log hides victims: the names that objects took and lost up to the first cut. See markEarlyName().
-  kEarlyNames,
-  kEndOfCatchUpTables,
-};
-
 // Sorts as nameKey() does, and is no prefix of another place's key.
 Bytes placeKey(const Place& place);
 // The place that a key starts with, and the id that it ends in, or zero.

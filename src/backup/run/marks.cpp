@@ -1,4 +1,4 @@
-#include "backup/catchup/marks.h"
+#include "backup/run/marks.h"
 
 namespace sheaf {
 namespace {

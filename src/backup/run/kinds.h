@@ -1,0 +1,148 @@
+#pragma once
+
+// Every kind of task of a backup, but for the audit's (catalog/reach.h), which start at 56. Open runs store these
+// numbers, so a new kind goes at the end of its group. A worker refuses to start with two kinds of one number.
+
+#include <cstdint>
+
+namespace sheaf {
+
+enum class BackupTask : uint8_t {
+  // walk/
+  kRoot = 0,
+  kList,
+  kBatch,
+  kFile,
+  kRange,
+  kDeferred,
+  kCompare,
+  kRemoveNames,
+  kRevisit,
+  kById,
+  kRound,
+  kFindUnlisted,
+  kBelowUnlisted,
+  kInstant,
+  kMarkRoot,
+  kMarkAll,
+  kTakePassed,
+
+  // relist/passes
+  kPassRoot = 32,
+  kPassById,
+  kDescend,
+  kOldNames,
+  kOwedFiles,
+  kJudgeLosses,
+  kReportLosses,
+  kFindStrays,
+  kTakeStrays,
+  kSettle,
+  kNameClaims,
+
+  // keep/tidy and seal/damage
+  kTidy = 48,
+  kDrop,
+  kMendBacklinks,
+  kStoreAgain,
+  kSalvageNames,
+  kSuspects,
+  kFindSharers,
+
+  // catchup/. Where a table is named, the task's state is a Slice of it.
+  kReadLog = 64,         // a LogRead
+  kJoinObjects,          // kDirtyObjects
+  kJoinNames,            // kDirtyPlaces
+  kCapture,              // some DirtyObjects
+  kLookUp,               // some DirtyPlaces
+  kFollow,               // kLateMarks
+  kFindMoved,            // kMovedDirectories
+  kApplyRules,           // kNamesTable, within one directory
+  kRankPlaces,           // kLateMarks
+  kCheckPlaces,          // kUnsettledDirectories
+  kSettleDirectories,    // kCheckedDirectories, all of it
+  kSettleFiles,          // kUnsettledFiles
+  kJoinMigrations,       // kMigrations
+  kMarkOldEntries,       // a Migration
+  kOfferOldContents,     // a Migration
+  kCountLateMigrations,  // kLateMigrations
+  kGiveFirstPlaces,      // kUnsettledDirectories
+  kCountStranded,        // kLateMarks
+
+  // seal/
+  kSweepNotes = 128,
+  kCheckPacks,
+  kCheckObjects,
+  kFindLostFiles,
+  kWeighHidden = 134,
+  kListOlderPacks,
+  kCheckOlderPacks,
+
+  // keep/last_copies and keep/last_entries
+  kFindLastCopies = 152,
+  kCopyChunks,
+  kFindHeirs,
+  kInherit,
+
+  // rolling/
+  kFindShare = 160,
+  kReview,
+  kJudgeShare,
+
+  // list/
+  kCarryHints = 176,
+  kResolveHints,
+  kHintedNames,
+  kHintedDirectories,
+  kHintBelow,
+  kAskForUnsaved,
+  kFindPartlySaved,
+  kFindLostLinks,
+
+  // keep/kept and keep/survivors
+  kKeepDropped = 184,
+  kKeepLost,
+  kKeepEntries,
+  kKeepChunks,
+  kFindHidingError,
+  kFindSurvivors,
+
+  // night/reread
+  kVerifyBase = 192,
+  kFindRereads,
+
+  // The rest of night/
+  kMarkTree = 200,
+  kFirst,
+  kPostponed,
+  kQueue,
+  kTurn,
+  kLookOn,
+  kFindOwed,
+  kCopyUnlooked,
+  kTakeDirectory,
+  kMarkLook,
+  kOweDamaged,
+  kFindSlipped,
+  kLoseOwed,
+  kAskForKept,
+
+  // relist/proof
+  kRest = 224,
+  kOutlastCache,
+  kPin,
+  kSweepRoot,
+  kSweep,
+  kTakeIn,
+  kCheckPinned,
+  kCheckLosses,
+  kSurveyRoot,
+  kSurvey,
+  kFindWays,
+  kCheckLevel,
+  kCheckWays,
+  kListRestless,
+  kListRoot,
+};
+
+}  // namespace sheaf

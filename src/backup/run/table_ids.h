@@ -1,0 +1,169 @@
+#pragma once
+
+// Every table that a backup keeps beside the catalog's three. They are numbered by their order, so no two can share an
+// id. A new one takes a free place, or follows the catch-up's.
+
+#include "catalog/reach.h"
+#include "engine/stage_table.h"
+#include "repository/bundles.h"
+
+namespace sheaf {
+
+enum : TableId {
+  // Carried tables go into the manifest, so their ids never change. They start empty: a run finds the last ones in its
+  // base.
+
+  // id -> encode(FileType): objects that the next run must visit whatever the log says. They are files
+  // that were unsettled or skipped, and directories that could not be read. Some may be gone.
+  kRevisitTable = kNotesTable + 1,
+  // id -> (empty): directories whose entries have not been seen since the log began to cover them (walk/unseen.h).
+  kUnseenTable,
+  // The hints of a list that may be younger than the view that was read (list/following.h).
+  kLateHintsTable,
+  kFreeTable6,
+  // id -> encode(Pending): objects that a run closed before it had read or listed them.
+  kPendingTable,
+  // Rows of kDirtyPlaces and kDirtyObjects, for the next run.
+  kCarriedPlaces,
+  kCarriedWriters,
+  kFreeTable10,
+  kFreeTable11,
+  // nameKey() -> (empty): the names that a look without a lasting log has seen gone, and that objects have kept
+  // (keep/last_places.h).
+  kKeptNamesTable,
+  // What such a look has left (night/look.h): the id of a directory, for all below it, or the nameKey() of any other
+  // entry. The values are empty.
+  kUnlookedTable,
+  // id -> encode(uint32_t): directories that are kept though no listing showed them, and for how many nights so far.
+  kKeptTable,
+  // An object's key -> encode(its size): where the snapshot's packs were found (seal/needed_objects.h).
+  kNeededTable,
+
+  // Scratch tables last for one run. To renumber one takes a new revision of backup runs (engine/run.cpp).
+
+  // Work that a stage puts off, by id (walk/deferred.h).
+  kDeferredTable,
+  // The packs that this run's rows refer to (seal/stored_objects.h).
+  kPackUsesTable,
+  // The listings of huge directories, by name, for a rescan to compare.
+  kSeenTable,
+  // id -> what the audit found wrong with it.
+  kDefectsTable,
+  // Objects that may have lost their last name, or hold chunks that nothing refers to (run/orphans.h).
+  kOrphanTable,
+  kFreeTable21,
+  // An earlier objects table, whose contents serve for files that the catalog does not know.
+  kReusableTable,
+  kFreeTable23,
+  // id -> (empty): files whose stored contents `sheaf check` or the seal found damaged.
+  kDamagedTable,
+  kFreeTable25,
+  // id -> encode(Node): directories for the next round (walk/rounds.h).
+  kNextRoundTable,
+  kFreeTable27,
+  // id -> (empty): directories that the rounds so far have listed.
+  kEnteredTable,
+  // These two are the audit's (catalog/reach.h).
+  kTakenByParents,
+  kTakenByParentsInput,
+  // A directory's path, NUL, a name -> (empty): hints that may not lead to a saved name (list/unsaved_links.h).
+  kUnsavedPathsTable,
+  // id -> encode(ObjectSummary) (run/summaries.h).
+  kSummaryTable,
+  // id -> (empty): directories whose listing failed.
+  kUnlistedTable,
+  // Where there is no log: the directories that have been listed, what left its path, and the objects whose names are
+  // contested (walk/sightings.h).
+  kVisitsTable,
+  kLossesTable,
+  kUnsettledTable,
+  // What the last stages of the passes hand on (relist/strays.cpp, relist/settle.cpp).
+  kStraysTable,
+  kNameClaimsTable,
+  // With kFormerObjectsTable, the catalog of BackupState::former.
+  kFormerNamesTable,
+  // What the rolling rescan has found to differ from the catalog (NameDifference).
+  kDifferencesTable,
+  // A list of changes, on its way from paths to tasks (list/following.cpp).
+  kCarriedHintsTable,
+  kHintsTable,
+  kHintedNamesTable,
+  kHintedDirectoriesTable,
+  // id -> (empty): directories that a rescan has entered.
+  kWalkedTable,
+  // Rows for kDirtyPlaces: the new names of a directory that has got many (night/order.h).
+  kNewNamesTable,
+  // encode(ContentRef) -> (empty): all that the files of kDamagedTable have referred to (seal/damage.h).
+  kSuspectContentsTable,
+  kFormerObjectsTable,
+  // The ways to the directories that the search for an instant has asked (relist/ways.cpp).
+  kWaysTable,
+  // The last snapshot's, in a run that goes on with its look. So is kLastUnlookedTable.
+  kLastNotesTable,
+  kLastKeptNamesTable,
+  // The search for one instant at which every directory's entries are known (relist/proof.h).
+  kRestlessTable,
+  kRestedTable,
+  kInstantTable,
+  kSweptTable,
+  // What a run with a deadline sets aside (night/order.h), and the last snapshot's kPendingTable.
+  kNewDirectoriesTable,
+  kOwedTable,
+  kLargeFilesTable,
+  kTurnsTable,
+  kLastPendingTable,
+  kLastUnlookedTable,
+  // A run, an object's key -> (empty): those of kNeededTable that the store no longer has.
+  kGoneTable,
+  // The repository's (repository/bundles.h).
+  kTakenByPackPlaces,
+
+  // The catch-up's tables end with it. run/marks.h has their rows.
+
+  // id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
+  kMovedDirectories,
+  // id -> Arrival: objects that took a name. It saves lookups in the catalog.
+  kArrivals,
+  // What the records up to the second cut say of each object. See ObjectChanges.
+  kDirtyObjects,
+  // placeKey(), and then perhaps an id whose backlink claims the place: names to look up again.
+  kDirtyPlaces,
+  // What the records after the first cut say of each object. See LateMark. Once places are ranked, it holds only
+  // what has been logged since.
+  kLateMarks,
+  // idKey(): objects that left a listed directory, and were gone before they could be opened.
+  kDeadObjects,
+  // placeKey() of a choice, id -> MovedObject: objects that need a place. In this order their lookups and
+  // their ancestors share pages.
+  kUnsettledDirectories,
+  kUnsettledFiles,
+  // idKey() -> MovedObject, with its statuses.
+  kCheckedDirectories,
+  // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
+  kClaims,
+  // Rows for kOrphanTable, kept back because nothing is dropped before all is settled.
+  kUnnamed,
+  // idKey(): directories that got or lost a cache tag after the first cut.
+  kLateTags,
+  // idKey(): objects that changed in place after the first cut, if cache tags count.
+  kLateWrites,
+  // idKey() -> idKey(): the old and new ids of what migrated up to the second cut.
+  kMigrations,
+  // placeKey(), old or new id: what migrated after the first.
+  kLateMigrations,
+  // Rows for kDirtyPlaces, should the cuts be taken again: the names that are marked kDoubted.
+  kDoubtedPlaces,
+  // Where the log hides victims: the names that objects took and lost up to the first cut. See markEarlyName().
+  kEarlyNames,
+  kEndOfCatchUpTables,
+};
+
+constexpr TableId kFirstCarriedTable = kRevisitTable;
+constexpr TableId kFirstCatchUpTable = kMovedDirectories;
+
+static_assert(kDeferredTable == kFirstScratchTable);
+static_assert(kTakenByParents == kParentsTable && kTakenByParentsInput == kParentsInput);
+static_assert(kTakenByPackPlaces == kPackPlacesTable);
+static_assert(kEndOfCatchUpTables <= kFirstInputTable);
+
+}  // namespace sheaf

@@ -1,0 +1,38 @@
+#pragma once
+
+// Ways for a task to go through its range of a table, and to leave what is too much to further tasks.
+
+#include "backup/run/planner.h"
+#include "backup/walk/walk.h"
+
+namespace sheaf {
+
+// The lookups or calls that one task has in flight.
+constexpr size_t kRelistConcurrency = 8;
+
+// How a kind of task divides the table that it reads.
+Partitioning partitioningOf(AnyKind kind, size_t width);
+
+struct OwnedRow {
+  Bytes key;
+  Bytes value;
+};
+
+// Calls `body` for each run of rows that share an id, several at a time, unless the range must be divided first.
+void forEachId(Walk& walk, TableReader& table, AnyKind kind, const KeyRange& range, Step& step,
+               const std::function<void(ObjectId, std::span<const OwnedRow>)>& body);
+
+// Calls `take` for the first rows of the range, until it has taken as many as one task should, and spawns the rest.
+// `state` gives that of a task for a part of the range.
+void takeSomeNames(Walk& walk, TableReader& table, const KeyRange& range, AnyKind kind,
+                   const std::function<Bytes(const KeyRange&)>& state, Step& step,
+                   const std::function<bool(const Row&)>& take);
+// The same where that state is a NamesTask.
+void takeSomeNames(Walk& walk, TableReader& table, const NamesTask& task, AnyKind kind, Step& step,
+                   const std::function<bool(const Row&)>& take);
+
+// The directories of the last snapshot that the run has dropped, unless the range must be divided first.
+std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step);
+void planOverChangedObjects(Planner& run, AnyKind kind);
+
+}  // namespace sheaf
