@@ -52,7 +52,7 @@ void prepareNewWalk(Planner& run, const std::string& reason) {
   state.list = {};
   state.relist = {};
   beginLook(run);
-  state.rolling.due = state.rolling.looking = {};
+  state.rolling.due = state.rolling.reviewing = {};
   state.repairs = 0;
   state.gave_up_contents = false;
   ++state.restarts;
@@ -133,7 +133,7 @@ void openBackupRun(Planner& run) {
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   if (state.mode != BackupMode::kLog && !state.closing.goes_on) beginLook(run);
   startFromBase(run);
-  openRolling(run, resume.turns);
+  openRolling(run, resume.rota);
   openRereading(run, full);
   // An older release may have claimed rights that only a part of its snapshot was read with.
   const bool had_all_rights = base.facts.trust.all_xattrs && base.facts.revision >= kNamesRevision;

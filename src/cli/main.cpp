@@ -86,9 +86,9 @@ Exit worseOf(Exit one, Exit other) {
 
 // One source's failure holds up no other. An interrupt ends them all, and --stop-at those of its shift.
 Exit runForEach(Session& session, const std::vector<std::string>& arguments, const Configuration& configuration,
-                const std::vector<Shift>& shifts, bool has_last_turn) {
+                const std::vector<Shift>& shifts, bool has_last_slot) {
   Exit worst = Exit::kComplete;
-  const auto takeTurn = [&](const ConfiguredSource* source) {
+  const auto runSlot = [&](const ConfiguredSource* source) {
     CommandLine command_line(session);
     const Exit exit = guarded(session, command_line.app(), [&] {
       command_line.parse(arguments);
@@ -96,40 +96,40 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     });
     if (!session.gave_way) worst = worseOf(worst, exit);
   };
-  session.turn = Session::Turn::kOneOfSeveral;
+  session.slot = Session::Slot::kOneOfSeveral;
   // One that gives way has a second turn, after all the others.
-  std::vector<std::pair<const Shift*, const ConfiguredSource*>> turns;
+  std::vector<std::pair<const Shift*, const ConfiguredSource*>> slots;
   for (const Shift& shift : shifts) {
-    for (const ConfiguredSource* source : shift.sources) turns.emplace_back(&shift, source);
+    for (const ConfiguredSource* source : shift.sources) slots.emplace_back(&shift, source);
   }
-  const size_t first_turns = turns.size();
-  for (size_t turn = 0; turn < turns.size(); ++turn) {
-    const auto [shift, source] = turns[turn];
-    if (turn == 0 || shift != turns[turn - 1].first) {
+  const size_t first_slots = slots.size();
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    const auto [shift, source] = slots[slot];
+    if (slot == 0 || shift != slots[slot - 1].first) {
       if (shift->hasTime() && !Interruption::hasCome()) session.stop_requested = false;
-      if (turn < first_turns || shift->hasTime()) HangGuard::stopAt(shift->stop_at);
+      if (slot < first_slots || shift->hasTime()) HangGuard::stopAt(shift->stop_at);
     }
     // A call to a mount that still hangs would now end the command.
-    if (session.stop_requested || (turn >= first_turns && !shift->hasTime())) {
+    if (session.stop_requested || (slot >= first_slots && !shift->hasTime())) {
       warn(fmt::format("{} was not reached", source->name));
       worst = worseOf(worst, Exit::kIncomplete);
       continue;
     }
     if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
-    session.others_wait = turn < first_turns && turn + 1 < turns.size();
-    timeTurn(session, *shift, *source, [&] { takeTurn(source); });
-    if (std::exchange(session.gave_way, false)) turns.emplace_back(shift, source);
+    session.others_wait = slot < first_slots && slot + 1 < slots.size();
+    timeSlot(session, *shift, *source, [&] { runSlot(source); });
+    if (std::exchange(session.gave_way, false)) slots.emplace_back(shift, source);
   }
   // If that came too late, the night still ends with a snapshot.
   session.others_wait = false;
-  for (const auto& [shift, source] : turns | std::views::drop(first_turns)) {
+  for (const auto& [shift, source] : slots | std::views::drop(first_slots)) {
     const Shift overtime = overtimeAfter(shifts.back());
     if (shift->hasTime() || !overtime.hasTime() || Interruption::hasCome()) continue;
     session.only_publish_by = overtime.stop_at;
-    takeTurn(source);
+    runSlot(source);
   }
-  session.turn = Session::Turn::kAfterAll;
-  if (has_last_turn && !session.stop_requested) takeTurn(nullptr);
+  session.slot = Session::Slot::kAfterAll;
+  if (has_last_slot && !session.stop_requested) runSlot(nullptr);
   return worst;
 }
 
@@ -148,7 +148,7 @@ Exit runCommand(const std::vector<std::string>& arguments) {
     Exit exit = Exit::kFailed;
     runFibers([&] {
       const HangGuard guard;
-      const std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
+      const std::vector<const ConfiguredSource*> sources = command_line.slots(configuration);
       std::vector<Shift> shifts{{"", sources}};
       if (sources.size() > 1 && app.got_subcommand("backup")) {
         command_line.configure(configuration, sources.front());

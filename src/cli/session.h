@@ -26,7 +26,7 @@ class Session : public Caller {
   size_t configured_sources = 0;                        // its [[source]] tables
   std::map<std::string, std::string> configured_paths;  // of those, by their names
   // `forget` is run for each source of the configuration, and then once more for what concerns them all.
-  enum class Turn : uint8_t { kOnly, kOneOfSeveral, kAfterAll } turn = Turn::kOnly;
+  enum class Slot : uint8_t { kOnly, kOneOfSeveral, kAfterAll } slot = Slot::kOnly;
   // Set once the time of a source that gave way has passed: `backup` then only publishes what its run has saved. It
   // holds the time to stop that, as for --stop-at, or is empty.
   std::optional<std::string> only_publish_by;

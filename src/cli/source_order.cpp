@@ -12,9 +12,9 @@ namespace sheaf {
 namespace {
 
 // In the ledger: the names of the sources that have gone first, the last one last.
-const std::string kFirstTurns = "first-turns";
+const std::string kFirstSlots = "first-turns";
 // Likewise, those whose last turn has not ended, or has left no time for another.
-const std::string kLongTurns = "long-turns";
+const std::string kLongSlots = "long-turns";
 
 std::vector<std::string> namesIn(Repository& repository, const std::string& key, const Ledger::Value& value) {
   std::vector<std::string> names;
@@ -38,8 +38,8 @@ void changeNames(Repository& repository, const std::string& key,
   }
 }
 
-void takeTurns(Repository& repository, std::vector<const ConfiguredSource*>& sources) {
-  changeNames(repository, kFirstTurns, [&](std::vector<std::string>& names) {
+void orderSlots(Repository& repository, std::vector<const ConfiguredSource*>& sources) {
+  changeNames(repository, kFirstSlots, [&](std::vector<std::string>& names) {
     // Their addresses are in the order of the file.
     std::ranges::sort(sources, {}, [&](const ConfiguredSource* source) {
       const auto found = std::ranges::find(names, source->name);
@@ -85,7 +85,7 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
   std::vector<const ConfiguredSource*> slow;
   Repository& repository = session.repository();
   std::vector<std::string> took_long;
-  changeNames(repository, kLongTurns, [&](const std::vector<std::string>& names) { took_long = names; });
+  changeNames(repository, kLongSlots, [&](const std::vector<std::string>& names) { took_long = names; });
   for (const ConfiguredSource* source : sources) {
     std::optional<SnapshotInfo> head;
     try {
@@ -98,12 +98,12 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
         head && head->verdict != Verdict::kIncomplete && std::ranges::count(took_long, source->name) == 0;
     (is_quick ? quick : slow).push_back(source);
   }
-  if (slow.size() > 1) takeTurns(repository, slow);
+  if (slow.size() > 1) orderSlots(repository, slow);
   quick.insert(quick.end(), slow.begin(), slow.end());
   return quick;
 }
 
-void timeTurn(Session& session, const Shift& shift, const ConfiguredSource& source, const std::function<void()>& turn) {
+void timeSlot(Session& session, const Shift& shift, const ConfiguredSource& source, const std::function<void()>& turn) {
   if (!shift.is_ordered || shift.sources.size() < 2) return turn();
   const auto note = [&](const std::string& key, bool listed) {
     changeNames(session.repository(), key, [&](std::vector<std::string>& names) {
@@ -112,12 +112,12 @@ void timeTurn(Session& session, const Shift& shift, const ConfiguredSource& sour
     });
   };
   // If it proves slow, it has had its first turn.
-  if (!shift.stop_at.empty() && timeUntil(shift.stop_at) > lengthOfNight(shift.stop_at) / 2) note(kFirstTurns, true);
+  if (!shift.stop_at.empty() && timeUntil(shift.stop_at) > lengthOfNight(shift.stop_at) / 2) note(kFirstSlots, true);
   // A little more than a run leaves that works until its closing.
   const Duration margin = shift.stop_at.empty() ? 0s : std::max<Duration>(timeUntil(shift.stop_at) / 8, 3s);
-  note(kLongTurns, true);
+  note(kLongSlots, true);
   turn();
-  if (shift.stop_at.empty() || timeUntil(shift.stop_at) > margin) note(kLongTurns, false);
+  if (shift.stop_at.empty() || timeUntil(shift.stop_at) > margin) note(kLongSlots, false);
 }
 
 }  // namespace sheaf

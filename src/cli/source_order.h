@@ -27,6 +27,6 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
                                                     const std::vector<const ConfiguredSource*>& sources);
 
 // Calls `turn`, and notes for the next night's order whether it has taken all the time that was left.
-void timeTurn(Session& session, const Shift& shift, const ConfiguredSource& source, const std::function<void()>& turn);
+void timeSlot(Session& session, const Shift& shift, const ConfiguredSource& source, const std::function<void()>& turn);
 
 }  // namespace sheaf

@@ -98,7 +98,7 @@ struct Schema<RunFacts> {
     visit(optional(5), &RunFacts::list_token);
     visit(optional(6), &RunFacts::bytes_added);
     visit(optional(7), &RunFacts::rolling_cursor);
-    visit(optional(8), &RunFacts::oldest_look);
+    visit(optional(8), &RunFacts::oldest_review);
     visit(optional(9), &RunFacts::parents);
     visit(optional(10), &RunFacts::configuration);
     visit(optional(11), &RunFacts::missed_changes);

@@ -80,8 +80,8 @@ struct RunFacts {
   std::string list_token;     // where the next list of changes must start
   uint64_t bytes_added = 0;   // to the store
   uint64_t rolling_cursor = 0;
-  std::optional<Time> oldest_look;  // no entry has gone without a look for longer
-  std::vector<Attributes> parents;  // of the directories above the source's root, the nearest first
+  std::optional<Time> oldest_review;  // no entry has gone without a review for longer
+  std::vector<Attributes> parents;    // of the directories above the source's root, the nearest first
   std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
   uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
   bool late_token = false;      // it may lack changes from before `list_token` that only a rescan will find

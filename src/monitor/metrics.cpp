@@ -102,13 +102,13 @@ void describeDrill(Gauges& gauges, const std::string& source, const DrillRecord&
   gauges.set("last_drill_failures", "The files that failed in it", labels, drill.failures);
 }
 
-void describeLooks(Gauges& gauges, const std::string& source, const RunFacts& facts) {
+void describeReviews(Gauges& gauges, const std::string& source, const RunFacts& facts) {
   const Labels labels{{"source", source}};
   gauges.set("last_snapshot_missed_changes", "Changes that its rolling rescan found, and the log had not shown", labels,
              facts.missed_changes);
-  if (!facts.oldest_look) return;
+  if (!facts.oldest_review) return;
   gauges.set("oldest_look_age_seconds", "No entry has gone without a look for longer", labels,
-             wallClock().seconds - facts.oldest_look->seconds);
+             wallClock().seconds - facts.oldest_review->seconds);
 }
 
 void describeLogs(Gauges& gauges, const std::string& source, const std::vector<LogLag>& logs) {
@@ -199,7 +199,7 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
   for (const auto& [source, snapshots] : sources) {
     describeSource(gauges, source, snapshots);
     attempt("log", source, [&] {
-      describeLooks(gauges, source, repository.load(snapshots.back()).facts);
+      describeReviews(gauges, source, repository.load(snapshots.back()).facts);
       describeLogs(gauges, source, logLag(repository, access.id, snapshots.back()));
     });
   }

@@ -19,15 +19,15 @@ namespace {
 // How this user namespace shows owners, or groups.
 struct IdMap {
   explicit IdMap(const char* kind) {
-    std::ifstream(fmt::format("/proc/sys/kernel/overflow{}", kind)) >> stand_in;
+    std::ifstream(fmt::format("/proc/sys/kernel/overflow{}", kind)) >> overflow_id;
     std::ifstream map(fmt::format("/proc/self/{}_map", kind));
     uint64_t mapped = 0;
     for (uint64_t inside = 0, outside = 0, count = 0; map >> inside >> outside >> count;) mapped += count;
     whole = !map.is_open() || mapped >= UINT32_MAX;
   }
-  bool hides(uint32_t id, const Mount& mount) const { return id == stand_in && (!whole || mount.maps_owners); }
+  bool hides(uint32_t id, const Mount& mount) const { return id == overflow_id && (!whole || mount.maps_owners); }
 
-  uint32_t stand_in = 65534;
+  uint32_t overflow_id = 65534;
   bool whole = true;
 };
 

@@ -41,7 +41,7 @@ PackCopy PackFinder::findOutsideBundles(const PackId& pack) {
   return {key, PackHeader(sealer_, pack, header)};
 }
 
-PackCopy PackFinder::find(const PackId& pack, Look look) {
+PackCopy PackFinder::find(const PackId& pack, Probe look) {
   std::optional<PackPlace> place;
   try {
     place = tables_.find(pack);
@@ -52,16 +52,16 @@ PackCopy PackFinder::find(const PackId& pack, Look look) {
       throw;
     return std::move(moved).value();
   }
-  if (place && (look == Look::kFirst || tolerate(Fault::kNotFound, [&] { store_.size(place->bundle); }))) {
+  if (place && (look == Probe::kFirst || tolerate(Fault::kNotFound, [&] { store_.size(place->bundle); }))) {
     return {place->bundle, PackHeader(*place), place->offset, place->bundle_size};
   }
-  if (!place && look == Look::kAgain) tables_.forget(pack);
+  if (!place && look == Probe::kAgain) tables_.forget(pack);
   return findOutsideBundles(pack);
 }
 
 void PackFinder::reading(const PackId& pack, const std::function<void(const PackCopy&)>& read) {
   const std::string name = packKey(pack);
-  Look look = Look::kFirst;
+  Probe look = Probe::kFirst;
   std::string tried = name;
   const auto attempt = [&] {
     const auto copy = copies_.get(name, [&] { return std::make_shared<const PackCopy>(find(pack, look)); });
@@ -72,7 +72,7 @@ void PackFinder::reading(const PackId& pack, const std::function<void(const Pack
     for (int lookups = 0; lookups < kMostLookups; ++lookups) {
       if (tolerate(Fault::kNotFound, attempt)) return true;
       copies_.erase(name);
-      look = Look::kAgain;
+      look = Probe::kAgain;
     }
     return false;
   };

@@ -33,10 +33,10 @@ class PackFinder {
   std::string latestKey(const PackId& pack);
 
  private:
-  enum class Look : uint8_t { kFirst, kAgain };
+  enum class Probe : uint8_t { kFirst, kAgain };
 
   // Throws Error(kNotFound) if there is none, or it has just been replaced.
-  PackCopy find(const PackId& pack, Look look);
+  PackCopy find(const PackId& pack, Probe look);
   PackCopy findOutsideBundles(const PackId& pack);
   // The latest first.
   std::vector<std::string> movedCopies(const PackId& pack);

@@ -135,8 +135,8 @@ void checkDirectories(Context& context, const RangeTask& task, Step& step) {
   remarkOnGaps(context, directories, step);
 }
 
-void lookAtPlaced(Context& context, const RangeTask& task, Step& step) {
-  const std::vector<Batch::Entry> rows = takeBatch(context.table(kPlaced), TaskKind::kLook, task, step);
+void inspectPlaced(Context& context, const RangeTask& task, Step& step) {
+  const std::vector<Batch::Entry> rows = takeBatch(context.table(kPlaced), TaskKind::kInspect, task, step);
   const size_t lanes = std::min(context.callsAtOnce(), rows.size());
   parallelFor(lanes, context.callsAtOnce(), [&](size_t lane) {
     OpenDirectory directory(context, Area::kLinks);

@@ -160,12 +160,12 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     if (auto earlier = fromEarlierPass(context, task.id, *directory); earlier && directory->mayBeOwn()) return earlier;
     DirectoryFacts facts = factsOf(*directory, found, task.target.origin, selected, parameters);
     if (!isOwn(task.target.origin)) settleWhoseItIs(context.staging, *directory, found, facts);
-    const StandIn stand_in = facts.on_record ? StandIn::kNone : standInFor(context.snapshot, task.id);
-    if (stand_in == StandIn::kEmpty) {
+    const Substitute substitute = facts.on_record ? Substitute::kNone : substituteFor(context.snapshot, task.id);
+    if (substitute == Substitute::kEmpty) {
       step.count("directories");
       return std::nullopt;
     }
-    entered.unseen |= stand_in == StandIn::kEarlier && directory->liesApartFrom(parent.object());
+    entered.unseen |= substitute == Substitute::kEarlier && directory->liesApartFrom(parent.object());
     const Entering entering = decideOnDirectory(ruleIn(entered, parameters), saved, found, facts);
     if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
       context.staging.requireUncleared(context.moment.area(Area::kFiles));

@@ -49,12 +49,12 @@ bool isEmpty(TargetObject& directory) {
   return empty;
 }
 
-StandIn standInFor(SnapshotReader& snapshot, ObjectId directory) {
+Substitute substituteFor(SnapshotReader& snapshot, ObjectId directory) {
   const auto has = [&](Note::Reason reason) {
     return snapshot.notes().get(noteKey({.reason = reason, .id = directory})).has_value();
   };
-  if (has(Note::kHidden) && !isEmptiedCache(snapshot, directory)) return StandIn::kEarlier;
-  return has(Note::kMountPoint) ? StandIn::kEmpty : StandIn::kNone;
+  if (has(Note::kHidden) && !isEmptiedCache(snapshot, directory)) return Substitute::kEarlier;
+  return has(Note::kMountPoint) ? Substitute::kEmpty : Substitute::kNone;
 }
 
 bool isInPlace(const RestoreParameters& parameters) {
@@ -68,7 +68,7 @@ bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters) 
   ObjectId directory = snapshot.root();
   return std::ranges::any_of(splitPath(top), [&](ByteView name) {
     directory = snapshot.lookUp(directory, name).value_or(NameRow{}).id;
-    return standInFor(snapshot, directory) == StandIn::kEarlier;
+    return substituteFor(snapshot, directory) == Substitute::kEarlier;
   });
 }
 

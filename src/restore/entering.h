@@ -13,12 +13,12 @@ Attributes unfinishedDirectory(const Layout& layout, const StagingNames& names);
 bool isEmpty(TargetObject& directory);
 
 // What the snapshot has in place of a directory that its run did not see.
-enum class StandIn : uint8_t {
+enum class Substitute : uint8_t {
   kNone,
   kEmpty,    // for a mount that was not crossed. Even its attributes are not that mount's.
   kEarlier,  // what an earlier run saw there, before a mount or a lock hid it
 };
-StandIn standInFor(SnapshotReader& snapshot, ObjectId directory);
+Substitute substituteFor(SnapshotReader& snapshot, ObjectId directory);
 // Whether the target is where the snapshot had its top.
 bool isInPlace(const RestoreParameters& parameters);
 // Whether this is a restore in place, and its top is such an earlier directory or lies below one.

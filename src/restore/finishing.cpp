@@ -32,7 +32,7 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
   }
   if (made.record.empty()) return;
   if (task.depth == 0 && task.target.origin == Origin::kForeign &&
-      standInFor(context.snapshot, task.id) == StandIn::kEmpty)
+      substituteFor(context.snapshot, task.id) == Substitute::kEmpty)
     return;
   const Attributes saved = context.wanted(made.record).attributes;
   const auto give_attributes = [&] {

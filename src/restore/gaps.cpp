@@ -42,7 +42,7 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
     if (directory.whole) remarkIfAltered(note, directory.place, step);
     // One that was deleted under the run has made-up attributes.
     if (directory.whole && note.reason == Note::kVanished && !stale) stale = {RestoreRemark::kOld, directory.place};
-    if (note.reason == Note::kHidden && standInFor(context.snapshot, directory.id) != StandIn::kEarlier) return;
+    if (note.reason == Note::kHidden && substituteFor(context.snapshot, directory.id) != Substitute::kEarlier) return;
     if (!leavesTreeStale(note) || (stale && stale->kind == RestoreRemark::kPending)) return;
     stale = staleTree(note, directory.place, "what is in this directory");
   });

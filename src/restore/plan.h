@@ -55,7 +55,7 @@ enum class TaskKind : uint8_t {
   kClose,            // RangeTask
   kTakeTurns,        // TurnTask
   kClearAllButRecord,
-  kLook,  // RangeTask
+  kInspect,  // RangeTask
 };
 
 // What the lead keeps between stages.
@@ -91,11 +91,11 @@ constexpr uint32_t kSortedLevels = 24;
 
 // The names that a selected path has led through so far.
 struct FollowedPath {
-  struct Turn {
+  struct Part {
     Bytes name;
     NameRow row;
   };
-  std::vector<Turn> turns;
+  std::vector<Part> parts;
 };
 
 // `whole` comes first, so that a selected directory beats the same one on the way to another path.

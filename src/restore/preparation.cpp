@@ -25,7 +25,7 @@ SavedRoot savedRoot(Repository& repository, const RestoreParameters& parameters)
     SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
     const Scope scope(parameters.wishes, parameters.places, parameters.target.layouts);
     saved.attributes = scope.wanted(snapshot.requireRecord(parameters.places.top).attributes);
-    saved.stands_in = standInFor(snapshot, parameters.places.top) == StandIn::kEmpty;
+    saved.stands_in = substituteFor(snapshot, parameters.places.top) == Substitute::kEmpty;
     saved.unseen = isTopUnseen(snapshot, parameters);
   });
   return saved;
@@ -80,7 +80,7 @@ bool hasAnythingFor(Repository& repository, const RestoreParameters& parameters,
     SegmentCache cache(repository.store(), repository.sealer());
     SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
     const std::optional<SnapshotEntry> entry = snapshot.find(joinPath(parameters.wishes.top, path));
-    has = entry && restoring::standInFor(snapshot, entry->id) != restoring::StandIn::kEmpty;
+    has = entry && restoring::substituteFor(snapshot, entry->id) != restoring::Substitute::kEmpty;
   });
   return has;
 }

@@ -141,9 +141,9 @@ class Preview {
       const std::unique_ptr<TargetObject> directory = openObject(*target_, *parent.handle, FileType::kDirectory);
       const std::unique_ptr<TargetObject> occupant = directory->lookUp(other.empty() ? listed.name : other);
       if (occupant && finding.below && occupant->type() == FileType::kDirectory) {
-        const StandIn stand_in = standInFor(snapshot_, listed.row.id);
-        if (stand_in == StandIn::kEmpty) finding = {{PlannedAction::kNothing, finding.action.path, saved.type}};
-        if (stand_in == StandIn::kEarlier && occupant->liesApartFrom(*directory))
+        const Substitute substitute = substituteFor(snapshot_, listed.row.id);
+        if (substitute == Substitute::kEmpty) finding = {{PlannedAction::kNothing, finding.action.path, saved.type}};
+        if (substitute == Substitute::kEarlier && occupant->liesApartFrom(*directory))
           finding.below->rule = Overwrite::kNever;
       }
       if (occupant && finding.below) judgeDirectory(*occupant, saved, parent.origin, whole, finding);

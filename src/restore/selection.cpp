@@ -44,7 +44,7 @@ struct Selected {
 
   Place asked() const {
     Bytes path;
-    for (const FollowedPath::Turn& turn : followed.turns) path.append(turn.name).push_back('/');
+    for (const FollowedPath::Part& part : followed.parts) path.append(part.name).push_back('/');
     std::ranges::replace_copy(rest, std::back_inserter(path), '\0', '/');
     return {{}, path};
   }
@@ -52,9 +52,9 @@ struct Selected {
 
 // Only a path that is there to its end has the directories on its way made.
 void choose(ObjectId parent, const FollowedPath& followed, Step& step) {
-  for (const FollowedPath::Turn& turn : followed.turns) {
-    step.put(kChosen, nameKey(parent, turn.name), encode(ChosenName{&turn == &followed.turns.back(), turn.row}));
-    parent = turn.row.id;
+  for (const FollowedPath::Part& part : followed.parts) {
+    step.put(kChosen, nameKey(parent, part.name), encode(ChosenName{&part == &followed.parts.back(), part.row}));
+    parent = part.row.id;
   }
 }
 
@@ -73,7 +73,7 @@ void followOneName(Context& context, std::vector<Selected>& paths, Step& step) {
       path.ended = true;
       continue;
     }
-    path.followed.turns.push_back({Bytes(path.nextName()), *found});
+    path.followed.parts.push_back({Bytes(path.nextName()), *found});
     path.parent = found->id;
     path.rest.remove_prefix(std::min(path.rest.size(), path.nextName().size() + 1));
     path.ended = path.rest.empty();

@@ -216,7 +216,7 @@ const std::vector<StageRow<Planner>> kStages{
      .plan =
          [](Planner& run) {
            run.progress.looker = run.lead;
-           run.cover(kPlaced, TaskKind::kLook);
+           run.cover(kPlaced, TaskKind::kInspect);
          },
      .jumps = {{[](Planner& run) { return run.progress.looker != run.lead; }, "look"}}},
     {.id = "hand over", .finish = handOver, .jumps = {{[](Planner& run) { return run.isLastWave(); }, "end"}}},

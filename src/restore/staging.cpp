@@ -230,7 +230,7 @@ void Staging::requireLatelyUncleared(Area area) {
 Staging::Slot Staging::take(Area area, const Destination& destination, Tenure tenure) {
   OpenArea& open = open_[area];
   if (!open.directory) {
-    const Budget::Lease turn = opening_.take();
+    const Budget::Lease permit = opening_.take();
     if (!open.directory) open.directory = requireOwn(find(area));
   }
   if (target_.habits().shared_directory_stripes > 0) {

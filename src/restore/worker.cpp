@@ -50,8 +50,8 @@ class RestoreWorker final : public Worker {
         return linkNames(context_, range(), step);
       case TaskKind::kCheck:
         return checkDirectories(context_, range(), step);
-      case TaskKind::kLook:
-        return lookAtPlaced(context_, range(), step);
+      case TaskKind::kInspect:
+        return inspectPlaced(context_, range(), step);
       case TaskKind::kCheckNames:
         return checkNames(context_, decode<ListTask>(task.state), step);
       case TaskKind::kClear:
@@ -73,8 +73,9 @@ class RestoreWorker final : public Worker {
 
  private:
   static bool onlyReads(TaskKind kind) {
-    constexpr TaskKind kReaders[] = {TaskKind::kSelectOne, TaskKind::kSelect, TaskKind::kSelectAll,  TaskKind::kPlan,
-                                     TaskKind::kSeparate,  TaskKind::kCheck,  TaskKind::kCheckNames, TaskKind::kLook};
+    constexpr TaskKind kReaders[] = {TaskKind::kSelectOne,  TaskKind::kSelect,   TaskKind::kSelectAll,
+                                     TaskKind::kPlan,       TaskKind::kSeparate, TaskKind::kCheck,
+                                     TaskKind::kCheckNames, TaskKind::kInspect};
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 

@@ -184,7 +184,7 @@ void remarkOnNotes(JoinCursor& notes, ObjectId file, const Place& place, Step& s
 void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step);
 
 void checkDirectories(Context& context, const RangeTask& task, Step& step);
-void lookAtPlaced(Context& context, const RangeTask& task, Step& step);
+void inspectPlaced(Context& context, const RangeTask& task, Step& step);
 void checkNames(Context& context, const ListTask& task, Step& step);
 // Remarks on the names that these directories, in id order, have lost since they were checked.
 void checkAgain(Context& context, const std::vector<DirectoryTask>& directories, Step& step);

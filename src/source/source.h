@@ -94,7 +94,7 @@ struct Capture {
   // With `needs_second_read`: for so long the file must stand still between the two readings.
   Duration pause{};
   // It was written while the view was made, so the view may show no state that it ever had.
-  bool restless = false;
+  bool written_in_view = false;
   // Its id stands for its path. That can be so on one of the mounts that are crossed, whatever the source's Trust says.
   bool by_path = false;
   // Statuses and listings there come from a cache that may be this old, and that no call gets past.

@@ -34,8 +34,8 @@ class LoadingCache {
       loading->ended.wait();
       if (loading->value) return loading->value;
     }
-    const Turn turn{*this, key, loading_[key] = std::make_shared<Loading>()};
-    Pointer value = turn.loading->value = load();
+    const Gate gate{*this, key, loading_[key] = std::make_shared<Loading>()};
+    Pointer value = gate.loading->value = load();
     insert(key, value);
     return value;
   }
@@ -61,8 +61,8 @@ class LoadingCache {
     Signal ended;
     Pointer value;
   };
-  struct Turn {
-    ~Turn() {
+  struct Gate {
+    ~Gate() {
       cache.loading_.erase(key);
       loading->ended.notifyAll();
     }

@@ -9,34 +9,34 @@ constexpr int64_t kHour = 3600;
 constexpr Duration kWeek = 168h;
 
 // Such is the state from which a summary is printed if the run has published, and its record was not seen closed.
-TEST(Turns, AStateThatWasRebuiltFromItsSnapshotKnowsOfNoLook) {
+TEST(Rota, AStateThatWasRebuiltFromItsSnapshotKnowsOfNoLook) {
   for (const BackupMode mode : {BackupMode::kLog, BackupMode::kList}) {
-    EXPECT_EQ(turnsAfter(BackupState{.mode = mode}).oldestLook(), std::nullopt);
+    EXPECT_EQ(rotaAfter(BackupState{.mode = mode}).oldestReview(), std::nullopt);
   }
 }
 
-TEST(Turns, NoLookGrowsOlderThanThePeriod) {
+TEST(Rota, NoLookGrowsOlderThanThePeriod) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);
     Time now{1000 * kHour};
-    Turns turns = Turns::allAt(now);
+    Rota rota = Rota::allAt(now);
     for (int night = 0; night < 40; ++night) {
       now.seconds += (20 + random() % 9) * kHour;
-      const Arc arc = turns.due(kWeek, now);
+      const Arc arc = rota.due(kWeek, now);
       EXPECT_LT(arc.length, kCircle / 4);
-      turns.advance(arc, now);
-      EXPECT_LE(now.seconds + 28 * kHour - turns.oldestLook()->seconds, 168 * kHour) << seed << ", night " << night;
+      rota.advance(arc, now);
+      EXPECT_LE(now.seconds + 28 * kHour - rota.oldestReview()->seconds, 168 * kHour) << seed << ", night " << night;
     }
   }
 }
 
-TEST(Turns, AShareIsBoundedAtBothEnds) {
-  const Turns turns = Turns::allAt({kHour});
-  EXPECT_EQ(turns.due(kWeek, {kHour + 60}).length, 0);
-  EXPECT_EQ(turns.due(kWeek, {1000 * kHour}).length, turns.due(kWeek, {73 * kHour}).length);
-  EXPECT_EQ(turns.due(24h, {24 * kHour}).length, kCircle);
-  EXPECT_EQ(turns.due(0s, {1000 * kHour}).length, 0);
-  EXPECT_GT(turns.due(kWeek, {0}).length, 0);
+TEST(Rota, AShareIsBoundedAtBothEnds) {
+  const Rota rota = Rota::allAt({kHour});
+  EXPECT_EQ(rota.due(kWeek, {kHour + 60}).length, 0);
+  EXPECT_EQ(rota.due(kWeek, {1000 * kHour}).length, rota.due(kWeek, {73 * kHour}).length);
+  EXPECT_EQ(rota.due(24h, {24 * kHour}).length, kCircle);
+  EXPECT_EQ(rota.due(0s, {1000 * kHour}).length, 0);
+  EXPECT_GT(rota.due(kWeek, {0}).length, 0);
 }
 
 // Does it behind the back of the logs.
@@ -72,7 +72,7 @@ TEST(Rolling, FindsAndCountsWhatTheLogLeftOutWithinThePeriod) {
     }
     EXPECT_EQ(night.broken, "");
     EXPECT_EQ(missed, files.size());
-    EXPECT_EQ(wallClock().seconds - site.repository.load(night.info).facts.oldest_look->seconds, 5 * 24 * kHour);
+    EXPECT_EQ(wallClock().seconds - site.repository.load(night.info).facts.oldest_review->seconds, 5 * 24 * kHour);
   });
 }
 

@@ -15,7 +15,7 @@ TEST(ShortNights, TheRollingRescanGoesOnAndMakesNothingPending) {
   onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     for (int directory = 0; directory < 200; ++directory) makeFiles(filesystem, {kRoot, std::to_string(directory)}, 3);
     site.parameters.rescan_seconds = 7 * 86400;
-    const Time first_look = *site.repository.load(backUp(site).info).facts.oldest_look;
+    const Time first_look = *site.repository.load(backUp(site).info).facts.oldest_review;
     sleepFor(72h);
     SnapshotInfo info;
     for (int night = 0; night < 14; ++night) {
@@ -23,16 +23,16 @@ TEST(ShortNights, TheRollingRescanGoesOnAndMakesNothingPending) {
       info = Night(site, {.begin = 300}).run([] {});
       EXPECT_EQ(info.verdict, Verdict::kComplete);
     }
-    EXPECT_GT(site.repository.load(info).facts.oldest_look, first_look);
+    EXPECT_GT(site.repository.load(info).facts.oldest_review, first_look);
   });
 }
 
 TEST(ShortNights, ARescanThatIsCutShortIsNoLook) {
   onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     makeFiles(filesystem, {kRoot, "d"}, 30);
-    const std::optional<Time> look = site.repository.load(backUp(site).info).facts.oldest_look;
+    const std::optional<Time> look = site.repository.load(backUp(site).info).facts.oldest_review;
     sleepFor(24h);
-    EXPECT_EQ(site.repository.load(Night(site, {.begin = 5}).run([] {})).facts.oldest_look, look);
+    EXPECT_EQ(site.repository.load(Night(site, {.begin = 5}).run([] {})).facts.oldest_review, look);
   });
 }
 

@@ -23,7 +23,7 @@ uint64_t settledByOneTask(bool nested) {
   uint64_t settled_at_once = 0;
   play([&](Scene& scene, MemoryFilesystem&) {
     std::vector<Place> places;
-    for (size_t top = 0; places.size() < kMostSettledAtOnce * 5 / 4; ++top) {
+    for (size_t top = 0; places.size() < kMostArbitratedAtOnce * 5 / 4; ++top) {
       ObjectId parent = scene.mkdir(kRoot, std::to_string(top));
       for (int below = 0; below < (nested ? 10 : 100); ++below) {
         const ObjectId made = scene.mkdir(parent, places.emplace_back(Place{parent, std::to_string(below)}).name);
@@ -46,7 +46,7 @@ TEST(ManyMoves, NoOneTaskSettlesAllDirectories) { EXPECT_EQ(settledByOneTask(/*n
 // A known issue, so this is expected to fail.
 TEST(ManyMoves, NoOneTaskSettlesAllNestedDirectories) {
   const uint64_t settled = settledByOneTask(/*nested=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(settled, kMostSettledAtOnce), "kMostSettledAtOnce");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(settled, kMostArbitratedAtOnce), "kMostArbitratedAtOnce");
 }
 
 TEST(ManyMoves, AFileKeepsAllOfItsLinks) {

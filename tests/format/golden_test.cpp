@@ -84,7 +84,7 @@ TEST(Golden, Snapshot) {
                     .list_token = "t",
                     .bytes_added = 4,
                     .rolling_cursor = 5,
-                    .oldest_look = Time{6, 7},
+                    .oldest_review = Time{6, 7},
                     .parents = {{.type = FileType::kDirectory, .mode = 0750}},
                     .configuration = {{"exclude", {"a", "b"}}}};
   expectBytes(snapshot,

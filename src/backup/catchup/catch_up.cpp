@@ -247,22 +247,24 @@ void endRanking(Planner& run) { run.stage.tables.erase(kLateMarks); }
 
 bool lookedUpNoLinks(Planner& run) { return run.added(kLinksCounter) == 0; }
 
-bool hasManyUnsettledDirectories(Planner& run) {
-  const uint64_t rows = rowCount(tableOf(run.stage.tables, kUnsettledDirectories));
+bool hasManyContestedDirectories(Planner& run) {
+  const uint64_t rows = rowCount(tableOf(run.stage.tables, kContestedDirectories));
   // Each round goes one level down, which is too slow for a long chain.
-  return rows > kMostSettledAtOnce && rows + kMostSettledAtOnce / 4 < run.state.catch_up.unsettled;
+  return rows > kMostArbitratedAtOnce && rows + kMostArbitratedAtOnce / 4 < run.state.catch_up.contested;
 }
 
 void planGivingFirstPlaces(Planner& run) {
-  run.state.catch_up.unsettled = rowCount(run.stage.tables[inputOf(kUnsettledDirectories)]);
+  run.state.catch_up.contested = rowCount(run.stage.tables[inputOf(kContestedDirectories)]);
   planJoin(run, BackupTask::kGiveFirstPlaces);
 }
 
-void planSettlingDirectories(Planner& run) { run.stage.tasks = {makeTask(BackupTask::kSettleDirectories, Slice{})}; }
+void planArbitratingDirectories(Planner& run) {
+  run.stage.tasks = {makeTask(BackupTask::kArbitrateDirectories, Slice{})};
+}
 
-void planSettlingFiles(Planner& run) {
+void planArbitratingFiles(Planner& run) {
   ++run.state.catch_up.claim_rounds;
-  planJoin(run, BackupTask::kSettleFiles);
+  planJoin(run, BackupTask::kArbitrateFiles);
 }
 
 void endCatchUp(Planner& run) {

@@ -45,11 +45,11 @@ void planNewCuts(Planner& run);
 void endExcluding(Planner& run);
 void endRanking(Planner& run);
 bool lookedUpNoLinks(Planner& run);
-// One task settles the directories. While they are too many for it, rounds place those whose first choice is free.
-bool hasManyUnsettledDirectories(Planner& run);
+// One task arbitrates the directories. While they are too many for it, rounds place those whose first choice is free.
+bool hasManyContestedDirectories(Planner& run);
 void planGivingFirstPlaces(Planner& run);
-void planSettlingDirectories(Planner& run);
-void planSettlingFiles(Planner& run);
+void planArbitratingDirectories(Planner& run);
+void planArbitratingFiles(Planner& run);
 // The catalog is a tree, once the orphans have been dropped.
 void endCatchUp(Planner& run);
 

@@ -88,10 +88,10 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
   }
 }
 
-// Whether it is only kept as an earlier night had it, and has no place left but those that settling may give it.
-bool isKeptAdrift(CatchUpTools& tools, ObjectId id, const ObjectRecord& record) {
+// Whether it is unseen, and has no place left but those that arbitration may give it.
+bool isUnseenAdrift(CatchUpTools& tools, ObjectId id, const ObjectRecord& record) {
   const bool directory = record.attributes.type == FileType::kDirectory;
-  if (!(directory ? tools.walk.hasUnseenEntries(id) : record.old && tools.walk.mayBeKept(id))) return false;
+  if (!(directory ? tools.walk.hasUnseenEntries(id) : record.old && tools.walk.mayBeUnseen(id))) return false;
   return std::ranges::none_of(tools.catalog.places(id, SIZE_MAX),
                               [&](const Place& place) { return tools.ancestry.reached(place.parent); });
 }
@@ -123,9 +123,9 @@ std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step
       if (known) {
         markLate(step, departure.id, {LateMark::kKnown});
         noteSummary(step, departure.id, readSummary(*objects, *record));
-        // Its row may no longer lie below the moved ancestor that it will be settled under.
+        // Its row may no longer lie below the moved ancestor that it will be placed under.
         tools.notePathChanged(departure.id, record->attributes.type, step);
-        if (isUnlooked(tools.walk, departure.id) || isKeptAdrift(tools, departure.id, *record))
+        if (isUnlooked(tools.walk, departure.id) || isUnseenAdrift(tools, departure.id, *record))
           unlooked.emplace_back(departure, *record);
       }
     }

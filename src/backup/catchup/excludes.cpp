@@ -28,7 +28,7 @@ bool writtenLate(CatchUpTools& tools, ObjectId tag, const Attributes& live) {
   return (recent || mentions(kCarriedWriters)) && tools.table(kLateMarks).scan({}).row() != nullptr;
 }
 
-void lookAgain(const CatchUpTools& tools, const Place& place, const NameRow& row, Step& step) {
+void askAgain(const CatchUpTools& tools, const Place& place, const NameRow& row, Step& step) {
   if (tools.state.rule_rounds < kMostRuleRounds) return step.put(kDirtyPlaces, placeKey(place), {});
   carryPlace(step, place);
   if (row.excluded) putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = EAGAIN});
@@ -72,10 +72,10 @@ void applyRules(CatchUpTools& tools, Rows rows, Step& step) {
     const Place place = parseNameKey(entry.key);
     const NameRow row = decodeName(entry.value);
     if (tools.excluded(place, row.id, row.type, step) != row.excluded) {
-      lookAgain(tools, place, row, step);
+      askAgain(tools, place, row, step);
     } else if (!row.excluded && row.type == FileType::kDirectory && tools.catalog.placeOf(row.id) == place &&
                !tools.table(kMovedDirectories).get(idKey(row.id))) {
-      // Until all is settled a directory may have two names, even one below itself. One of them counts.
+      // Until all is arbitrated a directory may have two names, even one below itself. One of them counts.
       descend(tools, row.id, step);
     }
   }

@@ -6,7 +6,7 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kLookInterval = 10s;
+constexpr Duration kCheckInterval = 10s;
 
 bool findsEntries(const Task& task) {
   const auto kind = static_cast<BackupTask>(task.kind);
@@ -18,12 +18,12 @@ bool findsEntries(const Task& task) {
 LogWatch::LogWatch(BackupContext& context, const BackupState& state)
     : logs_(context, state.catch_up),
       watching_(state.logged && !state.catch_up.persistent && state.in("walk")),
-      next_look_(now()) {}
+      next_check_(now()) {}
 
 bool LogWatch::drops(const Task& task, Step& step) {
   if (!watching_ || !findsEntries(task)) return false;
-  if (!lost_ && now() >= next_look_) {
-    next_look_ = now() + kLookInterval;
+  if (!lost_ && now() >= next_check_) {
+    next_check_ = now() + kCheckInterval;
     if (!logs_.cut()) lost_ = true;
   }
   if (!lost_) return false;

@@ -17,7 +17,7 @@ class LogWatch {
   Logs logs_;
   bool watching_;
   bool lost_ = false;
-  Instant next_look_;
+  Instant next_check_;
 };
 
 // Whether any task was dropped since the walk began.

@@ -175,7 +175,7 @@ void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved
   if (moved.looked_up) step.count(kLinksCounter);
 }
 
-void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
+void contest(CatchUpTools& tools, const LateObject& object, Step& step) {
   const Moves& moves = object.moves;
   MovedObject moved{object.type, moves.newborn, object.empty()};
   const bool doubt_all = object.directory() && tools.context.obeys(ChurnRule::kDoubtMovedDirectories);
@@ -190,12 +190,12 @@ void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
   }
   moved.choices = rankChoices(object, std::move(taken_back));
   for (const Place& place : moved.choices) carryPlace(step, place);
-  // Settling may piece together a path that never existed, so the rules have their say before.
+  // Arbitration may piece together a path that never existed, so the rules have their say before.
   std::erase_if(moved.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type, step); });
   if (object.linked()) chooseLinks(tools, object, moved, step);
   markUnnamed(step, object.id);
   if (moved.choices.empty() || (object.directory() && moved.newborn)) return;
-  step.put(object.directory() ? kUnsettledDirectories : kUnsettledFiles, placeKey(moved.choices[0]) + idKey(object.id),
+  step.put(object.directory() ? kContestedDirectories : kContestedFiles, placeKey(moved.choices[0]) + idKey(object.id),
            encode(moved));
 }
 
@@ -204,7 +204,7 @@ void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
 void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
   Summaries::Scan summaries(tools.summaries, idSpan(rows));
   std::optional<Cursor> objects;
-  std::vector<LateObject> unsettled;
+  std::vector<LateObject> contested;
   for (const Rows group : groupById(rows)) {
     const ObjectId id = keyId(group[0].key);
     std::optional<ObjectSummary> summary = summaries.seek(id);
@@ -222,10 +222,10 @@ void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     if (const Place* place = standingPlace(object)) {
       keepPlace(tools, object, *place, step);
     } else {
-      unsettled.push_back(std::move(object));
+      contested.push_back(std::move(object));
     }
   }
-  tools.fanOut(unsettled.size(), [&](size_t i) { unsettle(tools, unsettled[i], step); });
+  tools.fanOut(contested.size(), [&](size_t i) { contest(tools, contested[i], step); });
 }
 
 }  // namespace sheaf

@@ -32,7 +32,7 @@ bool seemsDeleted(const ObjectRecord& record, uint8_t flags) {
 // is older than that. It has not if a rescan has yet to come to the file, or if this run is one and may have been cut.
 bool hasTrueCount(const CatchUpTools& tools, const DirtyObject& file) {
   const BackupState& state = tools.walk.state;
-  if (state.mode != BackupMode::kLog || state.closing.look.marked || tools.walk.mayBeKept(file.id)) return false;
+  if (state.mode != BackupMode::kLog || state.closing.look.marked || tools.walk.mayBeUnseen(file.id)) return false;
   return !file.record->old && file.record->attributes.ctime.seconds < tools.walk.known_until;
 }
 
@@ -138,7 +138,7 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
 
 void captureAgain(CatchUpTools& tools, const std::vector<DirtyObject>& objects, Step& step) {
   tools.fanOut(objects.size(), [&](size_t i) {
-    if (objects[i].record && !tools.walk.isKept(objects[i].id)) return captureKnown(tools, objects[i], step);
+    if (objects[i].record && !tools.walk.isUnseen(objects[i].id)) return captureKnown(tools, objects[i], step);
     if (objects[i].changes.writers.open() == 0) return;
     // It is new, or may come into the tree while it is open. Its close may never be logged if it dies.
     if (tools.probe(objects[i].id)) carryWriters(step, objects[i].id, objects[i].changes.writers.open());

@@ -53,7 +53,7 @@ constexpr std::string_view kLinksCounter = "links_looked_up";
 // After so many rounds, what is still unread is reported as an error.
 constexpr uint32_t kMostFollowRounds = 100;
 // Directories, at about 1 KiB each.
-constexpr uint64_t kMostSettledAtOnce = 16384;
+constexpr uint64_t kMostArbitratedAtOnce = 16384;
 // After so many, a migration that goes on is reported as an error.
 constexpr uint32_t kMostRetakes = 12;
 // After so many, a newborn directory that an older object needs is listed.

@@ -21,7 +21,7 @@ constexpr size_t kLeastPieceRows = 512;
 // Following also captures, though seldom.
 constexpr size_t kFollowRows = 8192;
 constexpr size_t kRankRows = 2048;
-constexpr size_t kSettleRows = 256;
+constexpr size_t kArbitrationRows = 256;
 constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
 // must leave most of a small stage for others to steal.
@@ -49,12 +49,12 @@ const std::map<BackupTask, SliceKind> kSliceKinds = {
     {BackupTask::kApplyRules, {kNamesTable, 0, applyRules}},
     {BackupTask::kCountStranded, {kLateMarks, kIdBytes, countStranded, countStranded, nullptr, kRankRows}},
     {BackupTask::kRankPlaces, {kLateMarks, kIdBytes, rankPlaces, rankPlaces, nullptr, kRankRows}},
-    {BackupTask::kSettleFiles,
-     {inputOf(kUnsettledFiles), 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows}},
+    {BackupTask::kArbitrateFiles,
+     {inputOf(kContestedFiles), 0, arbitrateFiles, arbitrateFiles, &CatalogView::names, kArbitrationRows}},
     {BackupTask::kGiveFirstPlaces,
-     {inputOf(kUnsettledDirectories), 0, giveFirstPlaces, giveFirstPlaces, &CatalogView::names, kSettleRows}},
+     {inputOf(kContestedDirectories), 0, giveFirstPlaces, giveFirstPlaces, &CatalogView::names, kArbitrationRows}},
     {BackupTask::kCheckPlaces,
-     {inputOf(kUnsettledDirectories), 0, checkPlaces, checkPlaces, &CatalogView::names, kSettleRows}},
+     {inputOf(kContestedDirectories), 0, checkPlaces, checkPlaces, &CatalogView::names, kArbitrationRows}},
 };
 
 // Cuts a range by how much of the catalog it spans, unless it has too few rows to be worth that.
@@ -123,7 +123,8 @@ void addCatchUpTasks(TaskKinds& kinds, CatchUpTools& tools) {
   kinds.add(BackupTask::kReadLog, tools, readLog);
   kinds.add(BackupTask::kCapture, tools, captureAgain, takeApart<BackupTask::kCapture, DirtyObject>);
   kinds.add(BackupTask::kLookUp, tools, lookUpAgain, takeApart<BackupTask::kLookUp, DirtyPlace>);
-  kinds.add(BackupTask::kSettleDirectories, [&tools](const Task&, Step& step) { settleDirectories(tools, step); });
+  kinds.add(BackupTask::kArbitrateDirectories,
+            [&tools](const Task&, Step& step) { arbitrateDirectories(tools, step); });
   kinds.add(BackupTask::kMarkOldEntries, tools, markOldEntries);
   kinds.add(BackupTask::kOfferOldContents, tools, offerOldContents);
   for (const auto& [kind, how] : kSliceKinds) {

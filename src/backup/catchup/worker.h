@@ -125,10 +125,10 @@ void countStranded(CatchUpTools& tools, Rows rows, Step& step);
 // rank.cpp
 void rankPlaces(CatchUpTools& tools, Rows rows, Step& step);
 
-// settle.cpp
+// arbitrate.cpp
 void giveFirstPlaces(CatchUpTools& tools, Rows rows, Step& step);
 void checkPlaces(CatchUpTools& tools, Rows rows, Step& step);
-void settleDirectories(CatchUpTools& tools, Step& step);
-void settleFiles(CatchUpTools& tools, Rows rows, Step& step);
+void arbitrateDirectories(CatchUpTools& tools, Step& step);
+void arbitrateFiles(CatchUpTools& tools, Rows rows, Step& step);
 
 }  // namespace sheaf

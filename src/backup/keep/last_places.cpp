@@ -89,7 +89,7 @@ void LastPlaces::undoMove(ObjectId directory, Step& step) {
 void LastPlaces::keepAsPending(ObjectId directory, Step& step) {
   const ObjectRecord record{.attributes = walk_.base().record(directory)->attributes, .settled = false};
   const std::optional<ObjectRecord> now = walk_.catalog.record(directory);
-  // Its own turn in this stage may close it too.
+  // Its own task in this stage may close it too.
   if (now && mayLive(directory, *now) && mayHoldNews(directory, *now)) {
     close(directory, record, step);
   } else {
@@ -106,7 +106,7 @@ void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
   list(place, step);
   if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place.parent, place.name), {});
   // It may have changed before the log began, and the look may not come to it under this name.
-  if (walk_.state.closing.look.marked) step.put(kUnseenTable, keptKey(row.id), {});
+  if (walk_.state.closing.look.marked) step.put(kUnseenTable, unseenObjectKey(row.id), {});
   // Nor has a rescan by paths, and a night from the log would take it as it is once it turns up.
   const BackupState& state = walk_.state;
   if (state.logged && state.mode != BackupMode::kLog && !canRescanById(walk_.source.info(), walk_.filter))

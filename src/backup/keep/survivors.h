@@ -10,7 +10,7 @@
 
 namespace sheaf {
 
-// A row in the table of stages, once all names are settled.
+// A row in the table of stages, once all names are arbitrated.
 bool mayHaveSurvivors(Planner& run);
 void planSurvivors(Planner& run);
 

@@ -57,7 +57,7 @@ void runCarry(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectId id = keyId(rows.row()->key);
     // Any of its names may be gone by now.
     std::vector<Place> places = walk.catalog.places(id, SIZE_MAX);
-    Hint hint = failed ? Hint::kBelow : Hint::kLook;
+    Hint hint = failed ? Hint::kBelow : Hint::kEntry;
     if (rows.row()->key.size() > kIdBytes) {
       const auto note = decode<Note>(rows.row()->value);
       places.push_back(note.place);
@@ -85,7 +85,7 @@ bool isCovered(TableReader& hints, ByteView directory) {
 
 void hintRoot(Walk& walk, Hint hint, Step& step) {
   step.spawn(makeTask(BackupTask::kRoot, RootTask{hint == Hint::kBelow ? kRescan : kAddUnknown}));
-  if (hint == Hint::kLook) listAgainLater(PathFinder(walk).directory(), step);
+  if (hint == Hint::kEntry) listAgainLater(PathFinder(walk).directory(), step);
 }
 
 // `directory` has the path's last name. It may be a saved one that has moved to where the rules leave it out.
@@ -124,7 +124,7 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
   for (Cursor rows = hints.scan(range); rows.row(); rows.next()) {
     ByteView path = rows.row()->key.substr(0, rows.row()->key.size() - 2);
     auto hint = static_cast<Hint>(rows.row()->key.back());
-    if (walk.filter.excludesCaches() && hint == Hint::kLook) hintTagsLinkedTo(walk, finder, path, step);
+    if (walk.filter.excludesCaches() && hint == Hint::kEntry) hintTagsLinkedTo(walk, finder, path, step);
     // A tag decides about everything beside it.
     if (walk.filter.excludesCaches() && splitOffName(path).second == kCacheTagName) {
       path = splitOffName(path).first;
@@ -180,7 +180,7 @@ void runNames(Walk& walk, const KeyRange& range, Step& step) {
     if (held.row() && held.row()->key == rows.row()->key) entry.held = decodeName(held.row()->value);
     BatchTask& batch = batches[{directory.handle.id, below}];
     batch.directory = std::move(directory);
-    batch.directory.policy = below ? kRescan : kLookAt;
+    batch.directory.policy = below ? kRescan : kHintedEntry;
     batch.entries.push_back(std::move(entry));
   }
   for (const auto& [key, batch] : batches) spawnBatch(walk, batch, step);
@@ -328,7 +328,7 @@ void endHints(Planner& run) {
   list.followed = !isClosing(run);
   // The look's names are then not those of its beginning.
   if (list.in_look && !newerThan(run.stage.tables[kNamesTable], list.stamp).empty())
-    run.state.closing.look.restless = true;
+    run.state.closing.look.disturbed = true;
 }
 
 void addListTasks(TaskKinds& kinds, Walk& walk) {

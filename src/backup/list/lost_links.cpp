@@ -17,7 +17,7 @@ constexpr size_t kFilesAtOnce = 8;
 Partitioning partitioning(size_t width) { return {BackupTask::kFindLostLinks, 2048, kIdBytes, shareOf(width, 8)}; }
 Partitioning scanning(size_t width) { return {BackupTask::kFindPartlySaved, 32768, kIdBytes, shareOf(width, 8)}; }
 
-void lookAgain(Walk& walk, ObjectId id, Step& step) {
+void askAgain(Walk& walk, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
   if (!record || record->attributes.type == FileType::kDirectory || record->attributes.links < 2) return;
   FileTask file{{{id}, kAddUnknown}, record->attributes.type};
@@ -45,7 +45,7 @@ void runFind(Walk& walk, const KeyRange& range, Step& step) {
   }
   std::vector<ObjectId> files;
   std::ranges::set_difference(unlinked, written, std::back_inserter(files));
-  parallelFor(files.size(), kFilesAtOnce, [&](size_t i) { lookAgain(walk, files[i], step); });
+  parallelFor(files.size(), kFilesAtOnce, [&](size_t i) { askAgain(walk, files[i], step); });
 }
 
 void runFindPartlySaved(Walk& walk, const KeyRange& range, Step& step) {
@@ -62,7 +62,7 @@ void runFindPartlySaved(Walk& walk, const KeyRange& range, Step& step) {
     if (file.type != FileType::kDirectory && !file.places.empty() && file.places.size() < file.links)
       files.push_back(key.id);
   }
-  parallelFor(files.size(), kFilesAtOnce, [&](size_t i) { lookAgain(walk, files[i], step); });
+  parallelFor(files.size(), kFilesAtOnce, [&](size_t i) { askAgain(walk, files[i], step); });
 }
 
 }  // namespace

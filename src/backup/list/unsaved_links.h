@@ -1,7 +1,7 @@
 #pragma once
 
 // A list may name a changed file only by a link that the rules leave out. That path is looked up, to learn the file.
-// It may have been another file's until lately, so each file with links that are not saved gets a look too
+// It may have been another file's until lately, so each file with links that are not saved is captured too
 // (lost_links.h). If it cannot be looked up, it may be a new link of any file, and the whole tree is rescanned.
 
 #include "backup/walk/plan.h"

@@ -122,7 +122,7 @@ void findSlipped(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(notes, range, findingSlipped(walk.source.info().width), step)) return;
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
     if (decode<Note>(rows.row()->value).reason != Note::kSlipped) continue;
-    noteRestless(walk, step);
+    noteDisturbed(walk, step);
     return markLook(walk, true, step);
   }
 }
@@ -146,8 +146,8 @@ bool hasFollowedChanges(const Planner& run) {
   return false;
 }
 
-bool isRestless(const Planner& run) {
-  return run.state.closing.look.restless || counter(run.stage.counters, kRestlessLookCounter) > 0;
+bool isDisturbed(const Planner& run) {
+  return run.state.closing.look.disturbed || counter(run.stage.counters, kDisturbedLookCounter) > 0;
 }
 
 }  // namespace
@@ -239,21 +239,21 @@ bool mayHavePassedUnseen(Planner& run) { return run.state.closing.look.marked &&
 void endWalking(Planner& run) { run.state.closing.walk_stamp = run.stage.stamp - 1; }
 
 void endFollowingChanges(Planner& run) {
-  run.state.closing.look.restless |= keepsPlace(run.state) && hasFollowedChanges(run);
+  run.state.closing.look.disturbed |= keepsPlace(run.state) && hasFollowedChanges(run);
 }
 
 bool closesAfterStillLook(Planner& run) {
-  return keepsPlace(run.state) && isClosing(run) && !isRestless(run) && !hasFollowedChanges(run);
+  return keepsPlace(run.state) && isClosing(run) && !isDisturbed(run) && !hasFollowedChanges(run);
 }
 
-bool goesOnRestless(Planner& run) { return goesOn(run) && isRestless(run); }
+bool goesOnDisturbed(Planner& run) { return goesOn(run) && isDisturbed(run); }
 
 bool mayLeaveLookUnproved(Planner& run) {
-  return goesOn(run) && !leftTreeUnproved(run) && (isRestless(run) || run.state.repairs > 0);
+  return goesOn(run) && !leftTreeUnproved(run) && (isDisturbed(run) || run.state.repairs > 0);
 }
 
 void planMarkingLook(Planner& run) {
-  if (isRestless(run)) return run.stage.tasks.push_back(makeTask(BackupTask::kMarkLook, true));
+  if (isDisturbed(run)) return run.stage.tasks.push_back(makeTask(BackupTask::kMarkLook, true));
   planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), findingSlipped(run.width), run.stage.tasks);
 }
 
@@ -283,7 +283,7 @@ void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& 
   look = closing.look;
   resume.rescan_cut_short |= look.marked;
   if (!keepsPlace(run.state)) return;
-  look.restless = isRestless(run);
+  look.disturbed = isDisturbed(run);
   look.lost_reader |= closing.blind;
   look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
   const bool looked_at_all = !run.has(kUnlookedTable);

@@ -42,7 +42,7 @@ void endFollowingChanges(Planner& run);
 // Whether the run has no time for a proof, and needs none of removals: no directory had changed before its listing.
 bool closesAfterStillLook(Planner& run);
 // A directory that it has dropped may have moved behind it.
-bool goesOnRestless(Planner& run);
+bool goesOnDisturbed(Planner& run);
 bool mayLeaveLookUnproved(Planner& run);
 void planMarkingLook(Planner& run);
 void addLookTasks(TaskKinds& kinds, Walk& walk);

@@ -35,7 +35,7 @@ void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
   const bool saved = !previous->record.old && previous->record.data != ObjectRecord::kMissing;
   if (walk.state.closing.goes_on && saved && !previous->damaged) return;
   // The look comes to it.
-  if (walk.state.closing.look.marked && walk.isKept(id)) return;
+  if (walk.state.closing.look.marked && walk.isUnseen(id)) return;
   // Its note still stands.
   if (!walk.source.allows(ClosingSource::Calls::kAll)) {
     if (last.type == FileType::kDirectory) step.count(kPendingNamesCounter);

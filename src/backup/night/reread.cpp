@@ -42,7 +42,7 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectRecord record = decodeRecord(rows.row()->value);
     const bool owed =
         isOwed(record, rows.row()->stamp, walk.state.reread) || (!record.old && walk.hasOldHoles(key.id, record));
-    if (!owed || walk.isKept(key.id)) continue;
+    if (!owed || walk.isUnseen(key.id)) continue;
     const std::vector<Place> places = walk.catalog.places(key.id, 1);
     // To find all paths before any file is read could take the night. What is spawned first runs last.
     if (!walk.source.info().trust.opensById() && !places.empty() &&

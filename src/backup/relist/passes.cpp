@@ -67,7 +67,7 @@ bool tookStrays(Planner& run) { return run.added(kStraysCounter) > 0; }
 
 void planReport(Planner& run) { plan(run, BackupTask::kReportLosses, kLossesTable); }
 
-void planSettling(Planner& run) { plan(run, BackupTask::kSettle, inputOf(kUnsettledTable)); }
+void planArbitration(Planner& run) { plan(run, BackupTask::kArbitrate, inputOf(kContestedTable)); }
 
 void planClaims(Planner& run) { plan(run, BackupTask::kNameClaims, inputOf(kNameClaimsTable)); }
 
@@ -82,7 +82,7 @@ void addRelistTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kReportLosses, walk, runReport);
   kinds.add(BackupTask::kFindStrays, walk, runFindStrays);
   kinds.add(BackupTask::kTakeStrays, walk, runTakeStrays);
-  kinds.add(BackupTask::kSettle, walk, runSettle);
+  kinds.add(BackupTask::kArbitrate, walk, runArbitration);
   kinds.add(BackupTask::kNameClaims, walk, runClaims);
   addProofTasks(kinds, walk);
   addKeepingTasks(kinds, walk);

@@ -13,7 +13,7 @@
 // 4. Where ids can be opened, a pass opens directories by id. After the last, those of the last snapshot that were not
 //    met are looked for (strays.cpp).
 // 5. In a directory that is listed again, the last snapshot's names are looked up too (revisit.cpp).
-// 6. Passes only add, and settling looks for nothing new (settle.cpp).
+// 6. Passes only add, and arbitration looks for nothing new (arbitrate.cpp).
 // 7. With no ids, everything below a changed directory is looked at again (revisit.cpp).
 
 #include "backup/walk/plan.h"
@@ -34,7 +34,7 @@ void planFindingStrays(Planner& run);
 void planTakingStrays(Planner& run);
 bool tookStrays(Planner& run);
 void planReport(Planner& run);
-void planSettling(Planner& run);
+void planArbitration(Planner& run);
 void planClaims(Planner& run);
 
 void addRelistTasks(TaskKinds& kinds, Walk& walk);

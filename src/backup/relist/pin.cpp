@@ -60,7 +60,7 @@ class Pin {
       const bool whole = round.empty();
       if (whole) round = select([](const Watched&) { return true; });
       const size_t before = changes_;
-      parallelFor(round.size(), walk_.weighRequests(kBatchConcurrency), [&](size_t i) { look(*round[i]); });
+      parallelFor(round.size(), walk_.weighRequests(kBatchConcurrency), [&](size_t i) { probe(*round[i]); });
       if (whole && changes_ == before) return !failed_;
       if (changes_ > before) {
         last_change = now();
@@ -104,7 +104,7 @@ class Pin {
     return outcome.ok();
   }
 
-  void look(Watched& each) {
+  void probe(Watched& each) {
     const Instant asked = now();
     DirectoryVisit met;
     const Outcome outcome = meet(walk_, each.node, met);

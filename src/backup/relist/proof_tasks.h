@@ -33,7 +33,7 @@ bool isHeld(Walk& walk, const std::optional<NameRow>& held, const PinnedEntry& e
 // stamp that has stood for long enough is settled by any clock.
 class Settling {
  public:
-  // For each look, with the time before it. True if the stamp is another than at the last.
+  // For each capture, with the time before it. True if the stamp is another than at the last.
   bool observe(const DirectoryVisit& met, Instant asked);
   bool settled() const { return settled_; }
 
@@ -43,7 +43,7 @@ class Settling {
   bool settled_ = false;
 };
 
-// The pause between two looks at what is not settled, after waiting so long.
+// The pause between two captures of what is not settled, after waiting so long.
 Duration pauseAfter(Duration waited);
 
 // rest.cpp

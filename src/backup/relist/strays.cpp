@@ -58,7 +58,7 @@ void takeStray(Walk& walk, const Node& parent, ObjectId id, Step& step) {
   if (!name.empty() && walk.filter.match(parent, name, FileType::kDirectory, id)) return;
   putName(step, placeWithIdSuffix(walk.catalog, {parent.handle.id, name}, id), {id, FileType::kDirectory});
   putNote(step, {.reason = Note::kRenamed, .id = id});
-  markUnsettled(id, 0, step);
+  markContested(id, 0, step);
   step.count(kStraysCounter);
   const Node node{capture.handle, kPass, walk.filter.rules().descend(parent.rules, name)};
   takeObject(walk, {node, FileType::kDirectory}, outcome, capture, std::nullopt, step);

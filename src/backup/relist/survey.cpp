@@ -35,7 +35,7 @@ void survey(Walk& walk, Node node, const Bytes& path, Step& step, const std::fun
                              .inherited = true};
   step.put(kVisitsTable, visitKey(visit), encode(visit));
   if (!met || !provesListing({&visit, 1}, visitOf(node, capture)))
-    step.put(kHintsTable, hintKey(path, Hint::kLook), {});
+    step.put(kHintsTable, hintKey(path, Hint::kEntry), {});
   // Where paths lead to directories, a pass lists in full what it comes to and has no visit of.
   if (met || walk.source.info().trust.opensById()) spawnSurvey(walk, node, path, step);
 }
@@ -44,7 +44,7 @@ void survey(Walk& walk, Node node, const Bytes& path, Step& step, const std::fun
 
 void runSurveyRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
   const Handle& root = walk.source.info().root;
-  survey(walk, {root, kLookAt}, {}, step, [&](Capture& capture) {
+  survey(walk, {root, kHintedEntry}, {}, step, [&](Capture& capture) {
     return walk.source.capture(root, FileType::kDirectory, {.status_only = true}, capture);
   });
 }
@@ -65,7 +65,7 @@ void runSurvey(Walk& walk, const SurveyTask& task, Step& step) {
   const Outcome opened = openDirectoryById(walk, parent.handle, directory);
   parallelFor(below.size(), kRelistConcurrency, [&](size_t i) {
     const auto& [place, id] = below[i];
-    const Node node{{id}, kLookAt, walk.filter.rules().descend(parent.rules, place.name)};
+    const Node node{{id}, kHintedEntry, walk.filter.rules().descend(parent.rules, place.name)};
     survey(walk, node, task.path + (task.path.empty() ? "" : "/") + place.name, step, [&](Capture& capture) {
       const DirectoryEntry entry{place.name, FileType::kDirectory, walk.source.info().lists_ids ? id : ObjectId{}};
       return opened.ok() ? directory->capture(entry, {.status_only = true}, capture) : opened;

@@ -47,8 +47,8 @@ void runReport(Walk& walk, const KeyRange& range, Step& step);
 void runFindStrays(Walk& walk, const KeyRange& range, Step& step);
 void runTakeStrays(Walk& walk, const KeyRange& range, Step& step);
 
-// settle.cpp
-void runSettle(Walk& walk, const KeyRange& range, Step& step);
+// arbitrate.cpp
+void runArbitration(Walk& walk, const KeyRange& range, Step& step);
 void runClaims(Walk& walk, const KeyRange& range, Step& step);
 
 }  // namespace sheaf

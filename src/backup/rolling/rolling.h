@@ -1,7 +1,7 @@
 #pragma once
 
 // The rolling rescan. Logs and lists leave things out, so each run that follows one also looks at a share of the tree
-// (turns.h). It is the walk under kRollingLook: changed objects are stored, and names are only compared, since the
+// (rota.h). It is the walk under kRollingReview: changed objects are stored, and names are only compared, since the
 // other end of a rename may lie outside the share. A name that differs with no record to explain it is a gap.
 
 #include "backup/walk/plan.h"
@@ -12,15 +12,15 @@ namespace sheaf {
 constexpr std::string_view kMissedChangesCounter = "missed_changes";
 
 // When the run is opened.
-void openRolling(Planner& run, const std::optional<Turns>& turns);
-// The rows in the table of stages. A log must be read to its end between the look and its judging.
+void openRolling(Planner& run, const std::optional<Rota>& rota);
+// The rows in the table of stages. A log must be read to its end between the review and its judging.
 bool hasShare(Planner& run);
 void planShare(Planner& run);
 void endShare(Planner& run);
 void planJudgingShare(Planner& run);
 bool missedAName(Planner& run);
 // For the new snapshot.
-Turns turnsAfter(const BackupState& state);
+Rota rotaAfter(const BackupState& state);
 
 void addRollingTasks(TaskKinds& kinds, Walk& walk);
 

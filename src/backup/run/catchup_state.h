@@ -27,7 +27,7 @@ struct CatchUpState {
   uint64_t followed = 0;  // objects, in the last round
   uint32_t rule_rounds = 0;
   uint32_t claim_rounds = 0;
-  uint64_t unsettled = UINT64_MAX;  // directories, before the last round of giving first places
+  uint64_t contested = UINT64_MAX;  // directories, before the last round of giving first places
   uint32_t retakes = 0;             // of the cuts, since objects migrated after them
   bool arrivals_stale = false;      // the catalog may have gained some since kArrivals was written
   std::vector<uint64_t> lives;      // ChangeLog::life() of each log, before the run looked at anything

@@ -65,7 +65,7 @@ class ListReader {
     if (word != "look" && word != "below") return "is not `look PATH`, `below PATH` or `end TOKEN`";
     const std::optional<Bytes> path = parsePath(rest);
     if (!path) return "has no path from the source's root, with % written as %25";
-    rows_.add({hintKey(*path, word == "look" ? Hint::kLook : Hint::kBelow), {}, 1});
+    rows_.add({hintKey(*path, word == "look" ? Hint::kEntry : Hint::kBelow), {}, 1});
     if (rows_.memoryBytes() > kSegmentBytes) flush();
     return {};
   }

@@ -12,7 +12,7 @@
 namespace sheaf {
 
 // What follows a path and a NUL in a key of the hints. The root's path is empty.
-enum class Hint : char { kLook = 'a', kBelow = 'b' };
+enum class Hint : char { kEntry = 'a', kBelow = 'b' };
 Bytes hintKey(ByteView path, Hint hint);
 // The path of its directory, and its last name.
 std::pair<ByteView, ByteView> splitOffName(ByteView path);

@@ -98,8 +98,8 @@ Outcome ClosingSource::capture(const Handle& handle, FileType type, const Captur
     return outcome;
   }
   // An object's names hold its type, so one that turns up by its id alone cannot wait without it.
-  const Outcome look = real_->capture(handle, type, {}, capture);
-  return look.ok() ? kPostponed : look;
+  const Outcome typed = real_->capture(handle, type, {}, capture);
+  return typed.ok() ? kPostponed : typed;
 }
 
 Outcome ClosingSource::read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,

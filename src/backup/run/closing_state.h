@@ -13,12 +13,12 @@ constexpr uint32_t kMostGaps = 2;
 // A rescan that may take several nights (backup/night/look.h). Snapshots store it, so fields may only be appended.
 struct Look {
   Time began;
-  Time date;              // of its snapshots
-  uint64_t stamp = 0;     // rows up to this are older
-  bool open = false;      // the next night goes on with it, without a log
-  bool marked = false;    // or from the log: kUnseenTable has what is left
-  bool restless = false;  // some directory had changed between its beginning and its turn
-  bool was_cut = false;   // a night has ended before all that was saved had been looked at
+  Time date;               // of its snapshots
+  uint64_t stamp = 0;      // rows up to this are older
+  bool open = false;       // the next night goes on with it, without a log
+  bool marked = false;     // or from the log: kUnseenTable has what is left
+  bool disturbed = false;  // some directory had changed between its beginning and its listing
+  bool was_cut = false;    // a night has ended before all that was saved had been looked at
   bool found_changes = false;
   bool undated = false;        // it began on a view that may be older than `began`
   int64_t spent_ms = 0;        // on that

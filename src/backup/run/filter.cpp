@@ -52,7 +52,7 @@ std::optional<bool> Filter::isCache(Source& source, const Handle& handle, Direct
   capture.handle = std::move(found);
   if (!outcome.ok() && !outcome.gone()) return std::nullopt;
   if (!capture.contents || !isCacheTag(capture.contents->bytes)) return false;
-  // An owner that cannot be seen is shown as a stand-in, which equals every other.
+  // An owner that cannot be seen is shown as the overflow id, which equals every other.
   if (capture.lacks == EOVERFLOW) return false;
   if (capture.attributes.uid == 0) return true;
   Capture own;

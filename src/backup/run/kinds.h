@@ -37,7 +37,7 @@ enum class BackupTask : uint8_t {
   kReportLosses,
   kFindStrays,
   kTakeStrays,
-  kSettle,
+  kArbitrate,
   kNameClaims,
 
   // keep/tidy and seal/damage
@@ -50,27 +50,27 @@ enum class BackupTask : uint8_t {
   kFindSharers,
 
   // catchup/. Where a table is named, the task's state is a Slice of it.
-  kReadLog = 64,         // a LogRead
-  kJoinObjects,          // kDirtyObjects
-  kJoinNames,            // kDirtyPlaces
-  kCapture,              // some DirtyObjects
-  kLookUp,               // some DirtyPlaces
-  kFollow,               // kLateMarks
-  kFindMoved,            // kMovedDirectories
-  kApplyRules,           // kNamesTable, within one directory
-  kRankPlaces,           // kLateMarks
-  kCheckPlaces,          // kUnsettledDirectories
-  kSettleDirectories,    // kCheckedDirectories, all of it
-  kSettleFiles,          // kUnsettledFiles
-  kJoinMigrations,       // kMigrations
-  kMarkOldEntries,       // a Migration
-  kOfferOldContents,     // a Migration
-  kCountLateMigrations,  // kLateMigrations
-  kGiveFirstPlaces,      // kUnsettledDirectories
-  kCountStranded,        // kLateMarks
+  kReadLog = 64,          // a LogRead
+  kJoinObjects,           // kDirtyObjects
+  kJoinNames,             // kDirtyPlaces
+  kCapture,               // some DirtyObjects
+  kLookUp,                // some DirtyPlaces
+  kFollow,                // kLateMarks
+  kFindMoved,             // kMovedDirectories
+  kApplyRules,            // kNamesTable, within one directory
+  kRankPlaces,            // kLateMarks
+  kCheckPlaces,           // kContestedDirectories
+  kArbitrateDirectories,  // kCheckedDirectories, all of it
+  kArbitrateFiles,        // kContestedFiles
+  kJoinMigrations,        // kMigrations
+  kMarkOldEntries,        // a Migration
+  kOfferOldContents,      // a Migration
+  kCountLateMigrations,   // kLateMigrations
+  kGiveFirstPlaces,       // kContestedDirectories
+  kCountStranded,         // kLateMarks
 
   // seal/
-  kSweepNotes = 128,
+  kSiftNotes = 128,
   kCheckPacks,
   kCheckObjects,
   kFindLostFiles,

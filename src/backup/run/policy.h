@@ -11,7 +11,7 @@ struct Policy {
   bool visit_known = false;     // an object that the catalog has is captured again, and not only given its name
   bool enter_known = false;     // a directory that the catalog has is listed again once it has been captured
   bool remove_missing = false;  // a name that a whole listing lacks is removed
-  bool replace_names = true;    // if not, an object that loses a name keeps its claim to it (relist/settle.cpp)
+  bool replace_names = true;    // if not, an object that loses a name keeps its claim to it (relist/arbitrate.cpp)
   bool skip_held = false;     // an entry that the listing shows to be what the catalog has under its name costs no call
   bool rescan_moved = false;  // a directory that is new, or has a new name, is rescanned with all below it
   bool only_compare = false;  // names that differ are reported and not mended, and so are objects that had changed
@@ -39,9 +39,9 @@ constexpr Policy kPass{.enter_known = true, .remove_missing = true, .replace_nam
 constexpr Policy kPassVisitingAll{
     .visit_known = true, .enter_known = true, .remove_missing = true, .replace_names = false};
 // The names of a list of changes, and then the directories among them.
-constexpr Policy kLookAt{.visit_known = true, .remove_missing = true, .rescan_moved = true};
+constexpr Policy kHintedEntry{.visit_known = true, .remove_missing = true, .rescan_moved = true};
 constexpr Policy kListAgain{.visit_known = true, .remove_missing = true, .skip_held = true, .rescan_moved = true};
 // The rolling rescan. Without `remove_missing` it ignores names.
-constexpr Policy kRollingLook{.visit_known = true, .remove_missing = true, .only_compare = true};
+constexpr Policy kRollingReview{.visit_known = true, .remove_missing = true, .only_compare = true};
 
 }  // namespace sheaf

@@ -7,7 +7,7 @@
 #include "backup/run/closing_state.h"
 #include "backup/run/list_state.h"
 #include "backup/run/relist_state.h"
-#include "backup/run/rolling_turns.h"
+#include "backup/run/rota.h"
 #include "backup/run/walk_state.h"
 #include "catalog/byte_sum.h"
 #include "engine/stage_table.h"
@@ -61,7 +61,7 @@ struct BackupResume {
   Bytes rules;                   // the parameters that decide what is left out (backup/saved_rules.h)
   Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
   std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
-  std::optional<Turns> turns;
+  std::optional<Rota> rota;
   bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
   bool full_goes_on = false;      // the run was a --full one, and has left work for the next
 };

@@ -76,8 +76,8 @@ enum : TableId {
   // contested (walk/sightings.h).
   kVisitsTable,
   kLossesTable,
-  kUnsettledTable,
-  // What the last stages of the passes hand on (relist/strays.cpp, relist/settle.cpp).
+  kContestedTable,
+  // What the last stages of the passes hand on (relist/strays.cpp, relist/arbitrate.cpp).
   kStraysTable,
   kNameClaimsTable,
   // With kFormerObjectsTable, the catalog of BackupState::former.
@@ -135,13 +135,13 @@ enum : TableId {
   kDeadObjects,
   // placeKey() of a choice, id -> MovedObject: objects that need a place. In this order their lookups and
   // their ancestors share pages.
-  kUnsettledDirectories,
-  kUnsettledFiles,
+  kContestedDirectories,
+  kContestedFiles,
   // idKey() -> MovedObject, with its statuses.
   kCheckedDirectories,
   // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
   kClaims,
-  // Rows for kOrphanTable, kept back because nothing is dropped before all is settled.
+  // Rows for kOrphanTable, kept back because nothing is dropped before all is arbitrated.
   kUnnamed,
   // idKey(): directories that got or lost a cache tag after the first cut.
   kLateTags,

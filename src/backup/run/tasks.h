@@ -43,7 +43,7 @@ struct Previous {
   bool listed = false;           // a directory that is known to be fully listed
   bool reread = false;           // its contents are to be read though the version is equal (backup/night/reread.h)
   bool superseded = false;       // they are to be stored again too
-  bool kept = false;             // unseen, so it must be read wherever it turns up (backup/walk/unseen.h)
+  bool unseen = false;           // unseen, so it must be read wherever it turns up (backup/walk/unseen.h)
 
   bool mayShareContents() const { return !damaged && !superseded; }
 };

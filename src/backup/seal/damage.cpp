@@ -12,7 +12,7 @@ constexpr uint64_t kNightsOfACheck = 32;
 
 Partitioning partitioning(size_t width) { return {BackupTask::kStoreAgain, 512, 0, shareOf(width, 8)}; }
 
-Partitioning findingHeirs(size_t width) { return {BackupTask::kFindSharers, 16384, kIdBytes, shareOf(width, 8)}; }
+Partitioning findingSharers(size_t width) { return {BackupTask::kFindSharers, 16384, kIdBytes, shareOf(width, 8)}; }
 
 struct SuspectsTask {
   Table objects;  // of a snapshot
@@ -35,8 +35,8 @@ void runSuspects(Walk& walk, const SuspectsTask& task, Step& step) {
   });
 }
 
-void runFindHeirs(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.catalog.objects, range, findingHeirs(walk.source.info().width), step)) return;
+void runFindSharers(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.catalog.objects, range, findingSharers(walk.source.info().width), step)) return;
   TableReader& suspects = walk.table(inputOf(kSuspectContentsTable));
   forEachContent(walk.catalog.objects, range, [&](ByteView key, const ContentRef& content, bool) {
     if (suspects.get(encode(content)) && !walk.isDamaged(keyId(key))) step.put(kDamagedTable, idKey(keyId(key)), {});
@@ -74,12 +74,12 @@ void planSuspectContents(Planner& run) {
   }
 }
 
-void planFindingHeirs(Planner& run) { run.partition(kObjectsTable, findingHeirs(run.width)); }
+void planFindingSharers(Planner& run) { run.partition(kObjectsTable, findingSharers(run.width)); }
 
 void addDamageTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kStoreAgain, walk, runStoreAgain);
   kinds.add(BackupTask::kSuspects, walk, runSuspects);
-  kinds.add(BackupTask::kFindSharers, walk, runFindHeirs);
+  kinds.add(BackupTask::kFindSharers, walk, runFindSharers);
 }
 
 }  // namespace sheaf

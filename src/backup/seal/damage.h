@@ -12,7 +12,7 @@ void planStoreAgain(Planner& run);
 // each file is added that refers to anything which a reported one has referred to lately.
 bool hasDamageAndBase(Planner& run);
 void planSuspectContents(Planner& run);
-void planFindingHeirs(Planner& run);
+void planFindingSharers(Planner& run);
 
 void addDamageTasks(TaskKinds& kinds, Walk& walk);
 

@@ -30,7 +30,7 @@ constexpr size_t kNotesAtOnce = 16;
 uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.info().width, 3); }
 
 // The notes without an object all share one id, so no cut respects ids.
-Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 256, 0, weightIn(context)}; }
+Partitioning sifting(const BackupContext& context) { return {BackupTask::kSiftNotes, 256, 0, weightIn(context)}; }
 
 void countSkippedBytes(const ObjectRecord& record, Step& step) {
   const ByteSum size = ByteSum::of(record.attributes.size);
@@ -92,7 +92,7 @@ void planAudit(Planner& run) {
   run.stage.tables.erase(kPackUsesTable);
   run.state.before_audit = run.stage.counters;
   run.stage.tasks = makeAuditor(run.context, run.stage, run.state).tasks();
-  run.partition(inputOf(kNotesTable), sweeping(run.context));
+  run.partition(inputOf(kNotesTable), sifting(run.context));
 }
 
 void endAudit(Planner& run) {
@@ -109,7 +109,7 @@ void endAudit(Planner& run) {
 }
 
 bool needsRepair(Planner& run) {
-  return !totalsOf(run).names_match || run.has(kOrphanTable) || run.has(kUnsettledTable);
+  return !totalsOf(run).names_match || run.has(kOrphanTable) || run.has(kContestedTable);
 }
 
 void planRepair(Planner& run) {
@@ -177,11 +177,11 @@ void stageSnapshot(Planner& run) {
                     .configuration = parameters.configuration};
   snapshot.info.bytes_added = snapshot.facts.bytes_added;
   state.rolling.rescan_was_cut = state.base && cutRescanShort(run);
-  const Turns turns = turnsAfter(state);
+  const Rota rota = rotaAfter(state);
   snapshot.facts.birth = state.closing.source.birth;
   snapshot.facts.server = state.closing.source.server;
-  snapshot.facts.rolling_cursor = turns.cursor;
-  snapshot.facts.oldest_look = turns.oldestLook();
+  snapshot.facts.rolling_cursor = rota.cursor;
+  snapshot.facts.oldest_review = rota.oldestReview();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
   snapshot.facts.revision = kHolesRevision;
   snapshot.facts.lists_objects = true;
@@ -194,7 +194,7 @@ void stageSnapshot(Planner& run) {
   // Only a rescan finds all that was lost with what has been salvaged.
   const bool salvaged = counter(stage.counters, kSalvagedCounter) > 0;
   const Bytes logs = salvaged ? Bytes() : resumeLogs(state);
-  BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
+  BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, rota};
   describePending(run, snapshot, resume);
   if (!salvaged) describeList(run, snapshot);
   if (!resume.logs.empty()) snapshot.facts.log_seen = seenInLogs(state);
@@ -231,7 +231,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       packs_(context, stage, state, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
-  kinds.add(BackupTask::kSweepNotes, *this, &Sealing::sweepNotes);
+  kinds.add(BackupTask::kSiftNotes, *this, &Sealing::siftNotes);
   kinds.add(BackupTask::kWeighHidden, catalog_, &weighHidden);
   packs_.addTasks(kinds);
   for (const AuditTask kind : {AuditTask::kNames, AuditTask::kObjects})
@@ -242,7 +242,7 @@ void Sealing::addTasks(TaskKinds& kinds) {
 
 void Sealing::audit(const Task& task, Step& step) {
   const auto defect = [&](const Defect& found) {
-    if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
+    if (found.surplus_names && !state_.logged) return markContested(found.id, 0, step);
     // A directory is met twice if it is mounted twice, or if its parent had two ids.
     const bool met_twice = context_.parameters.cross_mounts || state_.catch_up.retakes == kMostRetakes;
     if (found.surplus_names && (met_twice || left_unproved_ || judge_.mayHaveLeft(found.id)))
@@ -261,7 +261,7 @@ void Sealing::audit(const Task& task, Step& step) {
     step.put(kDamagedTable, idKey(found.id), {});
   };
   const auto doubtful = [&](ObjectId id) {
-    if (!state_.logged) return markUnsettled(id, 0, step);
+    if (!state_.logged) return markContested(id, 0, step);
     if (!judge_.unseen(id).empty()) dropSurplusNames(step, id);
   };
   const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
@@ -291,8 +291,8 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
   return !if_free || !catalog_.name(note.place);
 }
 
-void Sealing::sweepNotes(const KeyRange& range, Step& step) {
-  if (spawnPartitions(notes_, range, sweeping(context_), step)) return;
+void Sealing::siftNotes(const KeyRange& range, Step& step) {
+  if (spawnPartitions(notes_, range, sifting(context_), step)) return;
   std::vector<std::pair<Note, uint64_t>> stamped;
   for (Cursor rows = notes_.scan(range); rows.row(); rows.next()) {
     stamped.emplace_back(decode<Note>(rows.row()->value), rows.row()->stamp);

@@ -32,7 +32,7 @@ class Sealing {
 
  private:
   void audit(const Task& task, Step& step);
-  void sweepNotes(const KeyRange& range, Step& step);
+  void siftNotes(const KeyRange& range, Step& step);
   bool holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record);
 
   BackupContext& context_;

@@ -181,7 +181,7 @@ void passInstant(Walk& walk, Attempt attempt, Step& step) {
         step);
 }
 
-void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step) {
+void takeUpFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step) {
   const auto spoiled = [&open](const auto& attempt) { return open.findings[attempt.first].spoiled.has_value(); };
   if (open.attempts.size() > 1 || std::ranges::any_of(open.attempts, spoiled)) dropUnusedChunks(step, id);
   if (const auto sound = std::ranges::find_if_not(open.attempts, spoiled); sound != open.attempts.end()) {

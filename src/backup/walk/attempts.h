@@ -64,6 +64,6 @@ void adoptDetachedChunks(Walk& walk, const FileTask& file, ObjectRecord record, 
 // Goes on with an attempt whose first and last chunks are proved for an instant.
 void passInstant(Walk& walk, Attempt attempt, Step& step);
 // Writes the file's record, reads on, reads it again, or gives it up.
-void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step);
+void takeUpFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step);
 
 }  // namespace sheaf

@@ -161,7 +161,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   std::unique_ptr<Directory> directory;
   const Outcome outcome = openDirectoryById(walk, batch.directory.handle, directory);
   if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
-  if (isCutLook(batch.directory.policy, outcome)) return;
+  if (isCutReview(batch.directory.policy, outcome)) return;
   const ObjectId id = batch.directory.handle.id;
   if (outcome.code == Outcome::kHidden) {
     hideEntries(id, outcome, step);
@@ -169,7 +169,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   }
   if (isPostponed(outcome)) leaveEntries(walk, batch, step);
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
-  noteRestless(walk, step);
+  noteDisturbed(walk, step);
   loseListing(walk, batch.directory, outcome, step);
   const Policy& policy = batch.directory.policy;
   for (const Entry& entry : batch.entries) {

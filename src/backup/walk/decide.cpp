@@ -17,7 +17,7 @@ bool isCatalogued(const Facts& facts) {
 }
 
 // What the catalog has of it is tonight's, or the log covers it.
-bool isCurrent(const Facts& facts) { return isCatalogued(facts) && !facts.previous->kept; }
+bool isCurrent(const Facts& facts) { return isCatalogued(facts) && !facts.previous->unseen; }
 
 bool mayBeDirectory(FileType type) { return type == FileType::kDirectory || type == FileType::kUnknown; }
 
@@ -80,7 +80,7 @@ bool isOtherThanHeld(const Facts& facts) {
 Next afterCapture(const Policy& policy, const Facts& facts) {
   const Outcome outcome = *facts.captured;
   const Entry& entry = *facts.entry;
-  if (isCutLook(policy, outcome)) return Decision{};
+  if (isCutReview(policy, outcome)) return Decision{};
   if (policy.only_compare) {
     // A mount comes with no record, and is no gap.
     if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return Decision{};
@@ -164,7 +164,7 @@ bool mayRetry(const FileTask& file, Outcome outcome) {
          (outcome.code == Outcome::kFailed && !isPostponed(outcome) && file.tries < kFailedTries);
 }
 
-bool isCutLook(const Policy& policy, Outcome outcome) { return policy.only_compare && isPostponed(outcome); }
+bool isCutReview(const Policy& policy, Outcome outcome) { return policy.only_compare && isPostponed(outcome); }
 
 std::optional<Policy> policyBelow(const Policy& policy, const std::optional<Previous>& previous) {
   if (policy.enter_known || !previous || previous->detached) return policy;

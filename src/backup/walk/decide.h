@@ -97,8 +97,8 @@ ObjectAction decideObject(const FileTask& file, Outcome outcome, const Capture& 
 bool hasSameContents(const Capture& capture, const std::optional<Previous>& previous);
 // Whether the failure that `file.tries` has just counted leaves another try.
 bool mayRetry(const FileTask& file, Outcome outcome);
-// The rolling rescan owes nothing where a run has closed before it: its turn comes again.
-bool isCutLook(const Policy& policy, Outcome outcome);
+// The rolling rescan owes nothing where a run has closed before it: its review stays due.
+bool isCutReview(const Policy& policy, Outcome outcome);
 // How a directory that was met under `policy` is listed, if at all. `previous->listed` must be right.
 std::optional<Policy> policyBelow(const Policy& policy, const std::optional<Previous>& previous);
 // What `sheaf skipped` says of an object or a name with this outcome.

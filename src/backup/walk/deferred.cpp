@@ -22,7 +22,7 @@ void defer(ObjectId id, Deferred kind, uint64_t attempt, const Value& value, Ste
   step.put(kDeferredTable, key, encode(value));
 }
 
-void settleObject(Walk& walk, Cursor& rows, Step& step) {
+void takeUpObject(Walk& walk, Cursor& rows, Step& step) {
   const ObjectId id = keyId(rows.row()->key);
   DeferredFile open;
   for (; rows.row() && keyId(rows.row()->key) == id; rows.next()) {
@@ -47,7 +47,7 @@ void settleObject(Walk& walk, Cursor& rows, Step& step) {
       step.spawn(makeTask(BackupTask::kCompare, all));
     }
   }
-  settleFile(walk, id, open, step);
+  takeUpFile(walk, id, open, step);
 }
 
 }  // namespace
@@ -84,7 +84,7 @@ void runDeferred(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(walk.table(inputOf(kDeferredTable)), range, partitioning(shareOf(walk.source.info().width, 8)),
                       step))
     return;
-  for (Cursor rows = walk.table(inputOf(kDeferredTable)).scan(range); rows.row();) settleObject(walk, rows, step);
+  for (Cursor rows = walk.table(inputOf(kDeferredTable)).scan(range); rows.row();) takeUpObject(walk, rows, step);
 }
 
 }  // namespace sheaf

@@ -35,7 +35,7 @@ class Ends {
 
   // False if they changed between their readings.
   bool prove() {
-    Capture now = look();
+    Capture now = status();
     if (now.attributes.size - tail_start_ > kMostTailBytes) {
       if (attempt_.laps < kMostLaps) return leaveToRanges(now);
       attempt_.prefix = true;
@@ -56,7 +56,7 @@ class Ends {
  private:
   uint64_t size() const { return attempt_.record.attributes.size; }
 
-  Capture look() {
+  Capture status() {
     Capture now;
     const Outcome outcome = walk_.source.capture(attempt_.file.node.handle, FileType::kRegular, {}, now);
     if (!outcome.ok()) throw Spoiled{outcome};
@@ -93,13 +93,13 @@ class Ends {
     return true;
   }
 
-  // The last look is the instant.
+  // The last status is the instant.
   void catchUp(Capture now) {
     for (uint32_t lap = 1;; ++lap) {
       adopt(now);
       readTail();
       readHead();
-      now = look();
+      now = status();
       attempt_.prefix = now.attributes.size != size() || now.version != attempt_.record.version;
       if (!attempt_.prefix || lap == kMostLaps || now.attributes.size - tail_start_ > kMostTailBytes) return;
     }

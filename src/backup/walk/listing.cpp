@@ -51,7 +51,7 @@ class Listing {
     Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
     if (outcome.ok()) outcome = read();
     if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, step_);
-    if (left_alone_ || isCutLook(policy(), failure_.value_or(outcome))) return;
+    if (left_alone_ || isCutReview(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
       if (policy().catalog_empty) task_.directory.policy = policy() == kFirstWalk ? kRescan : kAddUnknown;
@@ -64,7 +64,7 @@ class Listing {
       entries_.clear();
       // A pass has the names from a listing that was better than this one.
       shows_all_ = policy().replace_names && !policy().only_compare && task_.directory.takes == Node::kAll;
-      noteRestless(walk_, step_);
+      noteDisturbed(walk_, step_);
     } else if (outcome.code == Outcome::kHidden) {
       hideEntries(id_, outcome, step_);
       shows_all_ = false;

@@ -150,7 +150,7 @@ Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
     const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
     still = rows.row()->stamp <= look.stamp ? still || (same && (last.settled || frozen)) : still && same;
   }
-  if (!still) noteRestless(walk, step);
+  if (!still) noteDisturbed(walk, step);
   return {};
 }
 
@@ -167,11 +167,11 @@ void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) 
   const uint64_t number = facts.captured->ok() ? walk.source.numberOf(facts.id) : 0;
   const bool replaced = number != 0 && entry.listed.number != 0 && number != entry.listed.number && facts.id &&
                         facts.type != FileType::kDirectory;
-  if (facts.captured->gone() || replaced) noteRestless(walk, step);
+  if (facts.captured->gone() || replaced) noteDisturbed(walk, step);
 }
 
-void noteRestless(const Walk& walk, Step& step) {
-  if (keepsPlace(walk.state)) step.count(kRestlessLookCounter);
+void noteDisturbed(const Walk& walk, Step& step) {
+  if (keepsPlace(walk.state)) step.count(kDisturbedLookCounter);
 }
 
 void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step) {
@@ -234,7 +234,7 @@ bool locateFile(Walk& walk, FileTask& file, Step& step) {
 
 void loseInLook(Walk& walk, ObjectId id, Step& step) {
   putNote(step, {.reason = Note::kVanished, .id = id});
-  noteRestless(walk, step);
+  noteDisturbed(walk, step);
 }
 
 }  // namespace sheaf

@@ -8,7 +8,7 @@
 
 namespace sheaf {
 
-constexpr std::string_view kRestlessLookCounter = "look_restless";
+constexpr std::string_view kDisturbedLookCounter = "look_restless";
 constexpr std::string_view kLookChangedCounter = "look_changed";
 constexpr size_t kMostPlacesOfOwed = 16;
 
@@ -24,7 +24,7 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
 // After a listing. Fails only if the run is closing.
 Outcome checkStillness(Walk& walk, const Handle& directory, Step& step);
 void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step);
-void noteRestless(const Walk& walk, Step& step);
+void noteDisturbed(const Walk& walk, Step& step);
 // The directory has left its path before the listing for what it is owed. A pass would take those files for saved.
 void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step);
 // The run has closed before a listing, or before the entries of one.

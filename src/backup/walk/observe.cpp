@@ -200,7 +200,7 @@ void observe(Need need, Walk& walk, Directory& directory, const Node& parent, co
     case Need::kLookUp:
       return lookUp(walk, directory, parent, facts);
     case Need::kArrival: {
-      const std::optional<FileType> type = walk.mayBeKept(facts.id) ? std::nullopt : walk.surelyKnown(facts.id);
+      const std::optional<FileType> type = walk.mayBeUnseen(facts.id) ? std::nullopt : walk.surelyKnown(facts.id);
       facts.arrived_known = type.has_value();
       if (type) identify(walk.filter, parent, facts.id, *type, facts);
       return;

@@ -23,7 +23,7 @@ Outcome PathFinder::lookUp(ByteView name, std::optional<Handle>& child) {
   const auto found = memory_ == kRemembering
                          ? walk_.found_directories.at({parent.id, Bytes(name)}, parent.hint.size() + name.size())
                          : nullptr;
-  const Budget::Lease turn = found ? found->asking.take() : Budget::Lease();
+  const Budget::Lease permit = found ? found->asking.take() : Budget::Lease();
   if (found) child = found->handle;
   if (child) return {};
   Handle handle;

@@ -14,9 +14,9 @@ constexpr uint64_t kFanOut = 16;
 // A part that starts in a hole wastes a read, so in a sparse file each is to hold about this many extents.
 constexpr uint64_t kExtentsPerPart = 8;
 constexpr uint64_t kChunksPerCopy = 8192;
-constexpr size_t kChunksPerLook = 1024;
+constexpr size_t kChunksPerCheck = 1024;
 constexpr size_t kChunksPerReadBack = 16;
-constexpr size_t kLooksAtOnce = 32;
+constexpr size_t kChecksAtOnce = 32;
 
 // The first chunk of a task's range.
 struct Reading {
@@ -111,7 +111,7 @@ void goOn(Walk& walk, const RangeTask& task, Step& step) {
   const bool damaged = walk.isDamaged(task.chunks.id);
   std::vector<std::pair<uint64_t, Chunk>> rows;
   Cursor stored = task.chunks.scan(walk, task.from, task.to);
-  for (size_t met = 0; stored.row() && met < (damaged ? kChunksPerReadBack : kChunksPerLook); stored.next(), ++met) {
+  for (size_t met = 0; stored.row() && met < (damaged ? kChunksPerReadBack : kChunksPerCheck); stored.next(), ++met) {
     auto chunk = decode<Chunk>(stored.row()->value);
     if (chunk.content.size < chunk.size && stored.row()->stamp <= walk.state.reread.holes_until) {
       step.erase(kObjectsTable, stored.row()->key);
@@ -120,7 +120,7 @@ void goOn(Walk& walk, const RangeTask& task, Step& step) {
     }
   }
   std::vector<char> sound(rows.size());
-  parallelFor(rows.size(), damaged ? 1 : kLooksAtOnce,
+  parallelFor(rows.size(), damaged ? 1 : kChecksAtOnce,
               [&](size_t i) { sound[i] = isStored(walk, rows[i].second.content, damaged); });
   RangeTask gap = task;
   gap.action = RangeTask::kRead;

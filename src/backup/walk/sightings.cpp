@@ -7,7 +7,7 @@ void putLoss(ObjectId directory, uint32_t pass, Step& step) {
   step.put(kLossesTable, lossKey(directory, LossRow::kLost) + encode(pass), {});
 }
 
-Bytes unsettledKey(ObjectId id, UnsettledRow row) { return idKey(id) + static_cast<char>(row); }
+Bytes contestedKey(ObjectId id, ContestedRow row) { return idKey(id) + static_cast<char>(row); }
 
 // For a directory that is listed anew with all that lies below it.
 void forgetVisits(Walk& walk, ObjectId id, Step& step) {
@@ -114,14 +114,14 @@ void noteParent(ObjectId directory, ObjectId parent, Step& step) {
   step.put(kLossesTable, lossKey(directory, LossRow::kParent), parent ? idKey(parent) : Bytes());
 }
 
-void markUnsettled(ObjectId id, uint32_t links, Step& step) {
-  step.put(kUnsettledTable, unsettledKey(id, UnsettledRow::kLinks) + encode(links), {});
+void markContested(ObjectId id, uint32_t links, Step& step) {
+  step.put(kContestedTable, contestedKey(id, ContestedRow::kLinks) + encode(links), {});
 }
 
 void noteLaterPlace(ObjectId directory, const Place& place, Step& step) {
   const Bytes key = nameKey(place.parent, place.name);
   step.put(kNamesTable, key, encodeName({directory, FileType::kDirectory}));
-  step.put(kUnsettledTable, unsettledKey(directory, UnsettledRow::kLaterPlace) + key, {});
+  step.put(kContestedTable, contestedKey(directory, ContestedRow::kLaterPlace) + key, {});
 }
 
 }  // namespace sheaf

@@ -54,8 +54,8 @@ struct Uncaught {
   uint32_t pass = 0;
 };
 
-// What follows the id in a key of kUnsettledTable.
-enum class UnsettledRow : char {
+// What follows the id in a key of kContestedTable.
+enum class ContestedRow : char {
   kLinks,       // then as many as it was seen to have
   kLaterPlace,  // then the key of a row of the names table that has no backlink
 };
@@ -83,8 +83,8 @@ void noteCaught(Walk& walk, ObjectId directory, Step& step);
 // `parent` is zero for a directory that has left its place.
 void noteParent(ObjectId directory, ObjectId parent, Step& step);
 
-// The object's names must be settled once the passes are over.
-void markUnsettled(ObjectId id, uint32_t links, Step& step);
+// The object's names must be arbitrated once the passes are over.
+void markContested(ObjectId id, uint32_t links, Step& step);
 // A directory stays where it was first met, so this name is only a way for the passes to reach it.
 void noteLaterPlace(ObjectId directory, const Place& place, Step& step);
 

@@ -28,9 +28,9 @@ bool isMarkedElsewhere(Walk& walk, ObjectId directory) {
 
 }  // namespace
 
-void forgetKept(Walk& walk, ObjectId id, Step& step) {
-  if (hasRows(walk.tables, kUnseenTable) && walk.table(kUnseenTable).get(keptKey(id)))
-    step.erase(kUnseenTable, keptKey(id));
+void forgetUnseenObject(Walk& walk, ObjectId id, Step& step) {
+  if (hasRows(walk.tables, kUnseenTable) && walk.table(kUnseenTable).get(unseenObjectKey(id)))
+    step.erase(kUnseenTable, unseenObjectKey(id));
 }
 
 void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& step) {
@@ -39,7 +39,7 @@ void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& st
 }
 
 bool isUnlooked(Walk& walk, ObjectId id) {
-  return walk.state.closing.look.marked && (walk.hasUnseenEntries(id) || walk.mayBeKept(id));
+  return walk.state.closing.look.marked && (walk.hasUnseenEntries(id) || walk.mayBeUnseen(id));
 }
 
 bool marksAllUnseen(Planner& run) { return run.state.closing.marks_all; }
@@ -72,7 +72,7 @@ void runTakePassed(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(walk.table(kUnseenTable), range, takingPassed(walk.source.info().width), step)) return;
   for (Cursor rows = walk.table(kUnseenTable).scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
-    if (rows.row()->key != idKey(id) || walk.mayBeKept(id) || walk.table(kUnlistedTable).get(idKey(id))) continue;
+    if (rows.row()->key != idKey(id) || walk.mayBeUnseen(id) || walk.table(kUnlistedTable).get(idKey(id))) continue;
     // One that is hidden or cannot be read is listed as such.
     const std::optional<ObjectRecord> record = walk.catalog.record(id);
     const std::optional<Bytes> path = record && !record->old ? walk.catalog.path(id) : std::nullopt;

@@ -4,17 +4,17 @@
 // left the source, so nothing of it is read by its id. It keeps its last version, as far as the rules let it in.
 //
 // The log says nothing of what happened to it before. So kUnseenTable marks those directories, until each is listed. An
-// object whose names all lie in them is *kept*: records about it are passed over, and it is read once it turns up.
+// object whose names all lie in them is *unseen*: records about it are passed over, and it is read once it turns up.
 
 #include "backup/run/planner.h"
 #include "backup/walk/walk.h"
 
 namespace sheaf {
 
-// The key of kUnseenTable for an object that counts as kept wherever its name is, until it is read.
-inline Bytes keptKey(ObjectId id) { return idKey(id) + 'k'; }
+// The key of kUnseenTable for an object that counts as unseen wherever its name is, until it is read.
+inline Bytes unseenObjectKey(ObjectId id) { return idKey(id) + 'k'; }
 // For an object that has been read, or dropped.
-void forgetKept(Walk& walk, ObjectId id, Step& step);
+void forgetUnseenObject(Walk& walk, ObjectId id, Step& step);
 // For a directory whose whole listing is taken under `policy`, or that is dropped.
 void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& step);
 

@@ -8,7 +8,7 @@ namespace sheaf {
 
 std::optional<FileType> visitObject(Walk& walk, const Visit& visit, Step& step) {
   const Budget::Lease memory = walk.entry_memory.take(walk.entry_bytes);
-  const Budget::Lease turn = walk.requests.take();
+  const Budget::Lease permit = walk.requests.take();
   std::optional<Previous> previous =
       visit.known ? walk.asPrevious(visit.id, *visit.known) : walk.detachedRecord(visit.id);
   FileTask file{{{visit.id, visit.hint}, kAddUnknown}, visit.known ? visit.known->attributes.type : visit.type};

@@ -94,12 +94,12 @@ std::optional<FileType> Walk::surelyKnown(ObjectId id) { return arrivedKnown(tab
 
 bool Walk::hasUnseenEntries(ObjectId directory) { return has_unseen_ && table(kUnseenTable).get(idKey(directory)); }
 
-bool Walk::isKept(ObjectId id) { return mayBeKept(id) && !catalog.places(id, 1).empty(); }
+bool Walk::isUnseen(ObjectId id) { return mayBeUnseen(id) && !catalog.places(id, 1).empty(); }
 
-bool Walk::mayBeKept(ObjectId id) {
+bool Walk::mayBeUnseen(ObjectId id) {
   const auto unseen = [this](const Place& place) { return hasUnseenEntries(place.parent); };
   if (!has_unseen_ || id == catalog.root) return false;
-  return table(kUnseenTable).get(keptKey(id)) || std::ranges::all_of(catalog.places(id, SIZE_MAX), unseen);
+  return table(kUnseenTable).get(unseenObjectKey(id)) || std::ranges::all_of(catalog.places(id, SIZE_MAX), unseen);
 }
 
 bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
@@ -150,7 +150,7 @@ Previous Walk::asPrevious(ObjectId id, ObjectRecord record) {
           .attributes_valid = !state.has_more_rights && state.mode != BackupMode::kFull,
           .reread = reread,
           .superseded = has_contents && state.reread.stores && (was_cut || predatesRereading(id)),
-          .kept = mayBeKept(id)};
+          .unseen = mayBeUnseen(id)};
 }
 
 std::optional<Previous> Walk::detachedRecord(ObjectId id) { return has_reusable_ ? reusableRecord(id) : std::nullopt; }

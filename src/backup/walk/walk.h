@@ -46,9 +46,9 @@ class Walk {
   std::optional<Previous> detachedRecord(ObjectId id);
   // See backup/walk/unseen.h.
   bool hasUnseenEntries(ObjectId directory);
-  bool isKept(ObjectId id);
+  bool isUnseen(ObjectId id);
   // The same, or it has lost such names.
-  bool mayBeKept(ObjectId id);
+  bool mayBeUnseen(ObjectId id);
   // Whether a change at this time may have come after tonight's list of changes was made.
   bool mayBeInNextList(Time time) const;
 

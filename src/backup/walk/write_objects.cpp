@@ -256,11 +256,11 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
   revisitNextRun(id, file.type, step);
-  if (outcome.gone()) noteRestless(walk, step);
+  if (outcome.gone()) noteDisturbed(walk, step);
   if (!directory) {
     if (walk.relists && outcome.code == Outcome::kAbsent) oweFile(id, step);
     // It has moved, and the audit does not count the names of a skipped file.
-    if (walk.relists && outcome.gone()) markUnsettled(id, file.links, step);
+    if (walk.relists && outcome.gone()) markContested(id, file.links, step);
   } else if (outcome.code != Outcome::kHidden) {
     // Its entries may be readable where its attributes are not.
     enterDirectory(walk, file.node, nullptr, previous, step);
@@ -276,13 +276,13 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   const ObjectId id = file.node.handle.id;
   Attributes& attributes = capture.attributes;
   // In a new directory nobody asks for its record.
-  if (!previous || previous->kept) forgetKept(walk, id, step);
+  if (!previous || previous->unseen) forgetUnseenObject(walk, id, step);
   // The look has passed it, so the next night would only find the same.
   if (file.reading == FileTask::kSpare && walk.state.closing.goes_on && outcome.ok() &&
       !hasSameContents(capture, previous))
     file.reading = FileTask::kAgain;
   if (file.reading == FileTask::kSpare && (outcome.code != Outcome::kFailed || isPostponed(outcome))) {
-    // The names are settled, so a file that has changed is left to the next night.
+    // The names are final, so a file that has changed is left to the next night.
     if (!outcome.ok() || !hasSameContents(capture, previous)) {
       leaveRereading(id, outcome, previous, {}, step);
       return 0;
@@ -308,7 +308,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     keepHiddenXattrs(previous->record, attributes);
   listIfLacking(id, file.type, capture, step);
   if (capture.watched && walk.state.logged) revisitNextRun(id, file.type, step);
-  if (capture.restless) putNote(step, {.reason = Note::kWrittenInView, .id = id});
+  if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   const ObjectAction action = decideObject(file, outcome, capture, previous);
   return carryOut(action, walk, std::move(file), outcome, capture, previous, step);

@@ -198,7 +198,7 @@ std::string CommandLine::given(const char* option) const {
   return found != nullptr && found->count() > 0 ? found->results().front() : "";
 }
 
-std::vector<const ConfiguredSource*> CommandLine::turns(const Configuration& configuration) {
+std::vector<const ConfiguredSource*> CommandLine::slots(const Configuration& configuration) {
   std::vector<Setting> of_every_command = configuration.settings;
   std::erase_if(of_every_command, [](const Setting& setting) { return !setting.command.empty(); });
   apply(of_every_command);
@@ -206,7 +206,7 @@ std::vector<const ConfiguredSource*> CommandLine::turns(const Configuration& con
   for (const ConfiguredSource& source : sources) session_.configured_paths[source.name] = source.path;
 
   const std::string& command = command_->get_name();
-  if (command == "forget") return turnsOfForget(sources);
+  if (command == "forget") return slotsOfForget(sources);
   if (command != "backup" && command != "release") return {sources.size() == 1 ? sources.data() : nullptr};
   const std::string name = given("--name");
   const std::string wanted = name.empty() ? given("SOURCE") : name;
@@ -221,7 +221,7 @@ std::vector<const ConfiguredSource*> CommandLine::turns(const Configuration& con
 }
 
 // This sees only what was typed, since the configuration must not supply the name that confirms a removal.
-std::vector<const ConfiguredSource*> CommandLine::turnsOfForget(const std::vector<ConfiguredSource>& sources) {
+std::vector<const ConfiguredSource*> CommandLine::slotsOfForget(const std::vector<ConfiguredSource>& sources) {
   const std::string typed = given("--source");
   if (isInForce(command_->get_option("--all")) && typed.empty()) fail(Fault::kUsage, "--all needs --source");
   if (sources.empty() || (typed.empty() && !given("snapshots").empty())) return {nullptr};

@@ -16,14 +16,14 @@ class CommandLine {
   void parse(std::vector<std::string> arguments);
   // The sources that the command must be run for, one after another. A null one is no source of the file's.
   // It applies the options of every command, and may open the repository, so call it on a fiber.
-  std::vector<const ConfiguredSource*> turns(const Configuration& configuration);
+  std::vector<const ConfiguredSource*> slots(const Configuration& configuration);
   // Where the arguments and the environment are silent, the source's settings speak, and then the file's. Lists add up.
   const Action& configure(const Configuration& configuration, const ConfiguredSource* source);
 
  private:
   void checkValue(const std::string& value) const;
   std::string given(const char* option) const;
-  std::vector<const ConfiguredSource*> turnsOfForget(const std::vector<ConfiguredSource>& sources);
+  std::vector<const ConfiguredSource*> slotsOfForget(const std::vector<ConfiguredSource>& sources);
   void apply(const std::vector<Setting>& settings);
 
   Session& session_;

@@ -127,8 +127,8 @@ Exit forgetChosen(Session& session, const Options& options) {
 }
 
 Exit run(Session& session, const Options& options) {
-  const Exit forgot = session.turn == Session::Turn::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
-  const bool prunes = options.prune && !options.forget.dry_run && session.turn != Session::Turn::kOneOfSeveral;
+  const Exit forgot = session.slot == Session::Slot::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
+  const bool prunes = options.prune && !options.forget.dry_run && session.slot != Session::Slot::kOneOfSeveral;
   const Exit pruned = prunes ? runPrune(session, options.pruning) : Exit::kComplete;
   return forgot == Exit::kComplete ? pruned : forgot;
 }

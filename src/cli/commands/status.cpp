@@ -47,10 +47,10 @@ void describe(Workspace& workspace, Status& status) {
 }
 
 // Each path of a restore in order, and at last the rest, which has none.
-void forEachTurn(const Status& status, const std::function<void(ByteView path, const char* state)>& visit) {
-  for (size_t turn = 0; !status.order.empty() && turn <= status.order.size(); ++turn) {
-    visit(turn < status.order.size() ? status.order[turn] : Bytes(),
-          turn < status.under_way ? "done" : (turn == status.under_way ? "under way" : "waiting"));
+void forEachSlot(const Status& status, const std::function<void(ByteView path, const char* state)>& visit) {
+  for (size_t slot = 0; !status.order.empty() && slot <= status.order.size(); ++slot) {
+    visit(slot < status.order.size() ? status.order[slot] : Bytes(),
+          slot < status.under_way ? "done" : (slot == status.under_way ? "under way" : "waiting"));
   }
 }
 
@@ -86,10 +86,10 @@ void printAsJson(const Status& status) {
   if (!status.rescan_reason.empty()) line["rescan_reason"] = status.rescan_reason;
   line.update(outlookJson(status.outlook));
   printJson(line);
-  forEachTurn(status, [&](ByteView path, const char* state) {
-    Json turn{{"type", "turn"}, {"run", status.run.id}, {"state", state}};
-    setBytes(turn, "path", path);
-    printJson(turn);
+  forEachSlot(status, [&](ByteView path, const char* state) {
+    Json slot{{"type", "turn"}, {"run", status.run.id}, {"state", state}};
+    setBytes(slot, "path", path);
+    printJson(slot);
   });
   for (const ShardState& shard : survey.open) {
     printJson({{"type", "shard"},
@@ -132,7 +132,7 @@ void printAsText(const Status& status) {
              formatBytes(counter(survey.counters, "bytes_read")), outlookText(status.outlook));
   if (!status.rescan_reason.empty()) fmt::print("  It looks at every entry, since {}.\n", status.rescan_reason);
   if (const std::string options = optionsText(status); !options.empty()) fmt::print("  Options: {}\n", options);
-  forEachTurn(status, [](ByteView path, const char* state) {
+  forEachSlot(status, [](ByteView path, const char* state) {
     fmt::print("  {:<9}  {}\n", state, path.empty() ? "(the rest)" : sheaf::quoted(path));
   });
   if (!status.running) fmt::print("  The same command resumes it, and `sheaf abort {}` gives it up.\n", run.name);

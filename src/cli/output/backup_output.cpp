@@ -102,7 +102,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
                            : report.failure);
   }
   const uint64_t missed = counter(report.run.counters, kMissedChangesCounter);
-  const std::optional<Time> oldest_look = finished ? turnsAfter(state).oldestLook() : std::nullopt;
+  const std::optional<Time> oldest_review = finished ? rotaAfter(state).oldestReview() : std::nullopt;
   if (session.json) {
     Json line{{"type", "summary"},
               {"verdict", finished ? verdictName(info.verdict) : "incomplete"},
@@ -124,7 +124,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     }
     if (!state.rescan_reason.empty()) line["rescan_reason"] = state.rescan_reason;
     line["missed_changes"] = missed;
-    line["oldest_look"] = oldest_look ? Json(formatTime(*oldest_look, /*exact=*/true)) : Json();
+    line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
     line["seconds"] = report.seconds;
     printJson(line);
@@ -134,8 +134,8 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
   if (!session.json && !session.quiet && !report.run.id.empty()) {
     if (!state.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", state.rescan_reason);
     if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
-    if (oldest_look && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
-      fmt::print("every entry has been looked at since {}\n", formatTime(*oldest_look));
+    if (oldest_review && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
+      fmt::print("every entry has been looked at since {}\n", formatTime(*oldest_review));
     }
     printTrust(trust);
   }

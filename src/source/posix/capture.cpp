@@ -130,7 +130,7 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
     version.second_read = true;
   }
   capture.settled = version.settled;
-  capture.restless = version.restless && size > 0;
+  capture.written_in_view = version.written_in_view && size > 0;
   if (request.read_limit == 0 || size > request.read_limit) {
     capture.needs_second_read = version.second_read;
     capture.lasting_bits = version.lasting_bits;

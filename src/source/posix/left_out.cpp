@@ -5,11 +5,11 @@ namespace sheaf::posix {
 LeftOut::LeftOut(const Node& view_root, const View& view) : subvolumes_(view.subvolumes), snapshots_(view.snapshots) {
   for (const Bytes& path : view.mounts) {
     // The view may have a mount of its own there.
-    const Node stand_in = view_root.openBeneath(path, O_PATH);
-    if (!stand_in || stand_in.mountId() != view_root.mountId()) continue;
-    const Status status = stand_in.status(AT_STATX_DONT_SYNC);
+    const Node placeholder = view_root.openBeneath(path, O_PATH);
+    if (!placeholder || placeholder.mountId() != view_root.mountId()) continue;
+    const Status status = placeholder.status(AT_STATX_DONT_SYNC);
     paths_.insert(path);
-    stand_ins_.insert({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+    placeholders_.insert({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
   }
   if (!paths_.empty()) live_ = Node(::open(view.live.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH);
 }

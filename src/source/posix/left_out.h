@@ -20,8 +20,8 @@ class LeftOut {
   // Whether the path leads to one, or into it.
   bool holds(ByteView path) const;
   // Whether this is the object that the view shows for one. A file may have other links.
-  bool isStandIn(const Status& status) const {
-    return stand_ins_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+  bool isPlaceholder(const Status& status) const {
+    return placeholders_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
   }
   // Whether the path leads to a subvolume that has entries.
   bool hasFilledSubvolume(const Bytes& path) const { return subvolumes_.contains(path) && subvolumes_.at(path); }
@@ -31,7 +31,7 @@ class LeftOut {
 
  private:
   std::set<Bytes, std::less<>> paths_;
-  std::set<std::tuple<uint32_t, uint32_t, uint64_t>> stand_ins_;
+  std::set<std::tuple<uint32_t, uint32_t, uint64_t>> placeholders_;
   std::map<Bytes, bool> subvolumes_;
   std::vector<Bytes> snapshots_;
   Node live_;

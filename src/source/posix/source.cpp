@@ -131,7 +131,7 @@ class PosixDirectory : public Directory {
 
   Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
     source_.outlastCache(found_.parts->traits());
-    const Budget::Lease turn = listing_turn_.take();
+    const Budget::Lease permit = listing_permit_.take();
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
       listing_.list(cookie, most, page);
       // The key may have been taken away since the directory was opened.
@@ -199,7 +199,7 @@ class PosixDirectory : public Directory {
       };
       // The server of something that is mounted there may not answer.
       if (!ask(AT_STATX_DONT_SYNC) || status.stx_mnt_id != found_.status.stx_mnt_id) return;
-      if (tree_->leftOut().isStandIn(status)) return;
+      if (tree_->leftOut().isPlaceholder(status)) return;
       const bool fresh = parts.traits().local || parts.traits().fresh_lookups || ask(AT_STATX_FORCE_SYNC);
       same = fresh && parts.versions->compare(status, version) == Versions::kSame;
     });
@@ -237,7 +237,7 @@ class PosixDirectory : public Directory {
   Found found_;
   Listing listing_;
   Spelling spelling_{found_};
-  Budget listing_turn_{1};
+  Budget listing_permit_{1};
   PosixSource::Pace pace_ = PosixSource::Pace::kCapped;
 };
 

@@ -323,7 +323,7 @@ const Parts* Tree::partsOf(Found& found, bool by_name) const {
     found.status = {.stx_nlink = 1, .stx_mode = S_IFDIR | S_IRWXU};
     return nullptr;
   }
-  if (left_out_->isStandIn(found.status)) {
+  if (left_out_->isPlaceholder(found.status)) {
     const bool linked = !S_ISDIR(found.status.stx_mode) && found.status.stx_nlink > 1;
     if (!linked || (by_name && left_out_->has(crossings_->pathOf(pointOf(found.node))))) return nullptr;
   }

@@ -97,14 +97,14 @@ bool isBoundToItself(const Mount& mount, const std::vector<Mount>& mounts) {
 
 // Whether the view has what the mount shows, and not only what it covers, such as a stray file.
 bool holdsMount(const Node& view, ByteView path, const Mount& mount, const std::vector<Mount>& mounts) {
-  const Node stand_in = view.openBeneath(path, O_PATH);
-  if (!stand_in || stand_in.mountId() != view.mountId()) return false;
-  const Status status = stand_in.status(AT_STATX_DONT_SYNC);
+  const Node placeholder = view.openBeneath(path, O_PATH);
+  if (!placeholder || placeholder.mountId() != view.mountId()) return false;
+  const Status status = placeholder.status(AT_STATX_DONT_SYNC);
   // A snapshot of it may have been put there.
   const bool subvolume = status.stx_ino == kBtrfsRootInode && mountOf(status).type == "btrfs";
   if (!subvolume && !isBoundToItself(mount, mounts)) return false;
   bool empty = status.stx_size == 0;
-  return (S_ISDIR(status.stx_mode) && !Dispatcher::guarded([&] { empty = isEmpty(stand_in); }).ok()) || !empty;
+  return (S_ISDIR(status.stx_mode) && !Dispatcher::guarded([&] { empty = isEmpty(placeholder); }).ok()) || !empty;
 }
 
 // Views do not count, since a subvolume may serve only to hold them.

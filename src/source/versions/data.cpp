@@ -68,7 +68,7 @@ class DataVersions : public TimeVersions {
   bool holds(const Node& file, uint64_t number, Span /*range*/) const override {
     const std::optional<uint64_t> data = dataVersion(file);
     const bool has_own = data && !generationIfMirrored(file);
-    return joinHalves(number, has_own ? *data : standIn(file, file.status(AT_STATX_FORCE_SYNC))) == number;
+    return joinHalves(number, has_own ? *data : fallback(file, file.status(AT_STATX_FORCE_SYNC))) == number;
   }
 
  private:
@@ -78,7 +78,7 @@ class DataVersions : public TimeVersions {
   }
 
   // For a data version. Each mirror also has a ctime of its own.
-  uint64_t standIn(const Node& file, const Status& status) const {
+  uint64_t fallback(const Node& file, const Status& status) const {
     const std::optional<uint32_t> generation = generationIfMirrored(file);
     return generation ? hashOfSizeAndMtime(status) + *generation : versionOf(status);
   }
@@ -86,7 +86,7 @@ class DataVersions : public TimeVersions {
   // The next run believes an equal number here even if it was not settled, so such a number must not come again.
   Version byTimes(const Node& file, Status& status, Moment moment) const {
     Version version = TimeVersions::of(file, status, moment, std::nullopt);
-    version.number = joinHalves(version.settled ? hashOfSizeAndMtime(status) : randomNumber(), standIn(file, status));
+    version.number = joinHalves(version.settled ? hashOfSizeAndMtime(status) : randomNumber(), fallback(file, status));
     version.settled &= ageOf(timeOf(status.stx_ctime), moment.wall) > kMayBeOpen;
     return version;
   }

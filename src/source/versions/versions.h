@@ -19,14 +19,14 @@ struct Moment {
 
 struct Version {
   uint64_t number = 0;
-  bool settled = true;       // every later change will give another number
-  bool restless = false;     // it was written while its view was made, so the view may show no state that it had
-  bool second_read = false;  // a copy counts only if a second reading matches it
-  bool by_contents = false;  // the number to keep with a copy of the whole file is numberWith()'s
-  bool watched = false;      // as Capture::watched
-  Duration stand_still{};    // the `pause` that its age alone asks for, should it be read
-  Duration pause{};          // for which the file must stand still, between the copy and the last look
-  Duration wait{};           // after which a new look would find it settled, unless it has changed
+  bool settled = true;           // every later change will give another number
+  bool written_in_view = false;  // it was written while its view was made, so the view may show no state that it had
+  bool second_read = false;      // a copy counts only if a second reading matches it
+  bool by_contents = false;      // the number to keep with a copy of the whole file is numberWith()'s
+  bool watched = false;          // as Capture::watched
+  Duration stand_still{};        // the `pause` that its age alone asks for, should it be read
+  Duration pause{};              // for which the file must stand still, between the copy and the last look
+  Duration wait{};               // after which a new look would find it settled, unless it has changed
   uint64_t lasting_bits = UINT64_MAX;  // as Capture::lasting_bits
   bool unhashed = false;               // as Capture::unhashed
 };

@@ -18,7 +18,7 @@ class ViewAges {
     if (S_ISREG(status.stx_mode)) margin += making_.watched ? kLongestLocalWrite : kLongestRemoteWrite;
     version.settled &= age > margin;
     // btrfs writes a file out page by page while its writers go on.
-    version.restless = making_.watched && age < tickOf(ctime);
+    version.written_in_view = making_.watched && age < tickOf(ctime);
     if (making_.ended || age >= kWorstClockError) return;
     // The command may only have picked an older snapshot, and the clock may be a server's. That clock had at least
     // reached the latest ctime in the snapshot.

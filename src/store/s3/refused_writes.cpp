@@ -10,7 +10,7 @@ constexpr Duration kFullOrAwayAfter = 90s;
 constexpr int kSlowerWithoutAnyWrite = 10;
 // A write may have spent most of its time in a queue, so one refusal is never enough.
 constexpr Duration kMostForOneRefusal = 60s;
-constexpr Duration kLookLasts = 2s;
+constexpr Duration kProbeLasts = 2s;
 
 bool says(const Error& error, std::string_view code) {
   return std::string_view(error.what()).find(code) != std::string_view::npos;
@@ -53,11 +53,11 @@ HttpResponse RefusedWrites::watch(const std::string& key, const HttpRequest& wri
 // Writes that are refused together share one look.
 bool RefusedWrites::isAnswered(Witness witness) {
   const Budget::Lease turn = looking_.take();
-  if (!looks_.contains(witness) || now() - looks_.at(witness).time >= kLookLasts) {
+  if (!probes_.contains(witness) || now() - probes_.at(witness).time >= kProbeLasts) {
     const bool answered = answers_(witness);
-    looks_[witness] = {now(), answered};
+    probes_[witness] = {now(), answered};
   }
-  return looks_.at(witness).answered;
+  return probes_.at(witness).answered;
 }
 
 }  // namespace sheaf

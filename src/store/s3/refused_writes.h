@@ -32,7 +32,7 @@ class RefusedWrites {
     std::optional<Instant> counted_until;  // unset while the witness fails too, which is an outage
     uint64_t weight = 0;
   };
-  struct Look {
+  struct Probe {
     Instant time;
     bool answered = false;
   };
@@ -41,7 +41,7 @@ class RefusedWrites {
 
   Answers answers_;
   std::map<std::string, Streak> streaks_;  // by folder and step
-  std::map<Witness, Look> looks_;
+  std::map<Witness, Probe> probes_;
   Budget looking_{1};
 };
 

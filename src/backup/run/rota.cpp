@@ -1,4 +1,4 @@
-#include "backup/run/rolling_turns.h"
+#include "backup/run/rota.h"
 
 #include <xxhash.h>
 
@@ -28,13 +28,13 @@ bool Arc::holds(ObjectId directory) const {
   return (XXH3_64bits(key.data(), key.size()) - start) % kCircle < length;
 }
 
-Arc Turns::due(Duration period, Time now) const {
+Arc Rota::due(Duration period, Time now) const {
   if (period <= 0s) return {cursor};
   // After a clock that was ahead, a night's share is as good a guess as any.
   const double elapsed = now < moved ? kNight : secondsBetween(moved, now);
   double longest = elapsed;
-  for (size_t i = 1; i < looks.size(); ++i)
-    longest = std::max(longest, secondsBetween(looks[i - 1].time, looks[i].time));
+  for (size_t i = 1; i < reviews.size(); ++i)
+    longest = std::max(longest, secondsBetween(reviews[i - 1].time, reviews[i].time));
   const double lap = std::chrono::duration<double>(period).count() - kLateness * std::min(longest, kNight);
   const double owed = std::min(elapsed, kMostNights * kNight);
   if (owed >= lap) return {cursor, kCircle};
@@ -42,15 +42,15 @@ Arc Turns::due(Duration period, Time now) const {
   return {cursor, length < kShortestArc ? 0 : length};
 }
 
-void Turns::advance(const Arc& arc, Time now) {
+void Rota::advance(const Arc& arc, Time now) {
   if (arc.length == 0) return;
-  for (uint64_t left = arc.length; left > 0 && !looks.empty();) {
-    const uint64_t taken = std::min(left, looks.front().length);
+  for (uint64_t left = arc.length; left > 0 && !reviews.empty();) {
+    const uint64_t taken = std::min(left, reviews.front().length);
     left -= taken;
-    looks.front().length -= taken;
-    if (looks.front().length == 0) looks.erase(looks.begin());
+    reviews.front().length -= taken;
+    if (reviews.front().length == 0) reviews.erase(reviews.begin());
   }
-  looks.push_back({arc.length, now});
+  reviews.push_back({arc.length, now});
   cursor = (arc.start + arc.length) % kCircle;
   moved = now;
 }

@@ -1,5 +1,5 @@
 // After the passes, the names table holds each directory's last listing, and an object's backlinks are the places where
-// it has been seen. Settling makes the two agree again. It looks for nothing new, so it ends.
+// it has been seen. Arbitration makes the two agree again. It looks for nothing new, so it ends.
 //
 // A directory stays where it was first met. A file keeps as many names as it has links: those that it still has, the
 // oldest first, and then its latest. First each object chooses, and claims those of its places that the names table has
@@ -65,7 +65,7 @@ void giveUp(ObjectId id, const Sighting& sighting, Step& step) {
   if (sighting.current) step.erase(kNamesTable, nameKey(sighting.place.parent, sighting.place.name));
 }
 
-void settleDirectory(Walk& walk, NameJudge& judge, ObjectId id, std::span<const OwnedRow> marks, Step& step) {
+void arbitrateDirectory(Walk& walk, NameJudge& judge, ObjectId id, std::span<const OwnedRow> marks, Step& step) {
   std::vector<Sighting> sightings = sightingsOf(walk, id);
   std::map<std::pair<NameJudge::Cost, bool>, Sighting> ranked;
   for (const auto& [cost, place] : judge.rank(id)) {
@@ -74,7 +74,7 @@ void settleDirectory(Walk& walk, NameJudge& judge, ObjectId id, std::span<const 
   }
   const Sighting* home = ranked.empty() || id == walk.catalog.root ? nullptr : &ranked.begin()->second;
   for (const OwnedRow& mark : marks) {
-    if (static_cast<UnsettledRow>(mark.key[kIdBytes]) != UnsettledRow::kLaterPlace) continue;
+    if (static_cast<ContestedRow>(mark.key[kIdBytes]) != ContestedRow::kLaterPlace) continue;
     const Place place = parseNameKey(ByteView(mark.key).substr(kIdBytes + 1));
     sightings.push_back({place, 0, hasName(walk, place, id)});
   }
@@ -130,8 +130,8 @@ void giveUpLostNames(Walk& walk, ObjectId id, std::vector<Sighting>& sightings, 
   if (in_doubt && sightings.size() > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
 }
 
-void settleFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks,
-                Step& step) {
+void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks,
+                   Step& step) {
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
@@ -231,14 +231,16 @@ void lose(Walk& walk, const Claim& claim, Step& step) {
 
 }  // namespace
 
-void runSettle(Walk& walk, const KeyRange& range, Step& step) {
+void runArbitration(Walk& walk, const KeyRange& range, Step& step) {
   NameJudge judge(walk.cache, walk.tables, walk.catalog, walk.state.base_stamp);
-  forEachId(walk, walk.table(inputOf(kUnsettledTable)), BackupTask::kSettle, range, step, [&](ObjectId id, auto marks) {
-    std::optional<ObjectRecord> record = walk.catalog.record(id);
-    if (!record || dropIfLeftItsPath(walk, id, step)) return;
-    if (record->attributes.type == FileType::kDirectory) return settleDirectory(walk, judge, id, marks, step);
-    settleFile(walk, judge, id, std::move(*record), marks, step);
-  });
+  forEachId(walk, walk.table(inputOf(kContestedTable)), BackupTask::kArbitrate, range, step,
+            [&](ObjectId id, auto marks) {
+              std::optional<ObjectRecord> record = walk.catalog.record(id);
+              if (!record || dropIfLeftItsPath(walk, id, step)) return;
+              if (record->attributes.type == FileType::kDirectory)
+                return arbitrateDirectory(walk, judge, id, marks, step);
+              arbitrateFile(walk, judge, id, std::move(*record), marks, step);
+            });
 }
 
 void runClaims(Walk& walk, const KeyRange& range, Step& step) {

@@ -83,7 +83,7 @@ void renameRest(CatchUpTools& tools, ObjectId id, MovedObject& moved, Step& step
   }
 }
 
-void settleFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& step) {
+void arbitrateFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& step) {
   if (moved.next == 0 && moved.links > 1) {
     const bool moved_since = moved.looked_up && tools.table(kLateMarks).scan(prefixRange(idKey(id))).row() != nullptr;
     moved.unsure |= moved_since;
@@ -106,7 +106,7 @@ void settleFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& step)
     moved.claimed.push_back(moved.next);
   }
   if (!moved.claimed.empty()) {
-    step.put(kUnsettledFiles, placeKey(moved.choices[moved.claimed[0]]) + idKey(id), encode(moved));
+    step.put(kContestedFiles, placeKey(moved.choices[moved.claimed[0]]) + idKey(id), encode(moved));
     return;
   }
   if (!moved.newborn) renameRest(tools, id, moved, step);
@@ -115,15 +115,15 @@ void settleFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& step)
 
 }  // namespace
 
-// These are the choices that settleDirectories() would grant first.
+// These are the choices that arbitrateDirectories() would grant first.
 void giveFirstPlaces(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
     const auto [place, id] = parsePlaceKey(rows[i].key);
     const bool first =
-        tools.table(inputOf(kUnsettledDirectories)).scan(prefixRange(placeKey(place))).row()->key == rows[i].key;
+        tools.table(inputOf(kContestedDirectories)).scan(prefixRange(placeKey(place))).row()->key == rows[i].key;
     if (first && usable(tools, place) && !taken(tools.catalog, place))
       return giveName(tools, step, place, {id, FileType::kDirectory});
-    step.put(kUnsettledDirectories, rows[i].key, rows[i].value);
+    step.put(kContestedDirectories, rows[i].key, rows[i].value);
   });
 }
 
@@ -139,7 +139,7 @@ void checkPlaces(CatchUpTools& tools, Rows rows, Step& step) {
   });
 }
 
-void settleDirectories(CatchUpTools& tools, Step& step) {
+void arbitrateDirectories(CatchUpTools& tools, Step& step) {
   std::map<ObjectId, MovedObject> directories;
   // An option opens once any nameless directory that it hangs from has been placed.
   std::map<ObjectId, std::vector<Option>> waiting;
@@ -176,9 +176,9 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
   }
 }
 
-void settleFiles(CatchUpTools& tools, Rows rows, Step& step) {
+void arbitrateFiles(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
-    settleFile(tools, parsePlaceKey(rows[i].key).second, decode<MovedObject>(rows[i].value), step);
+    arbitrateFile(tools, parsePlaceKey(rows[i].key).second, decode<MovedObject>(rows[i].value), step);
   });
 }
 
