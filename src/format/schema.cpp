@@ -118,6 +118,15 @@ struct Schema<RunFacts> {
 };
 
 template <>
+struct Schema<PullDates> {
+  static void fields(const auto& visit) {
+    visit(optional(1), &PullDates::pulled);
+    visit(optional(2), &PullDates::dated);
+    visit(optional(3), &PullDates::counted);
+  }
+};
+
+template <>
 struct Schema<SnapshotInfo> {
   static void fields(const auto& visit) {
     visit(required(1), &SnapshotInfo::id);
@@ -146,6 +155,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(24), &SnapshotInfo::unproved);
     visit(optional(25), &SnapshotInfo::out_of_reach);
     visit(optional(26), &SnapshotInfo::newest_time);
+    visit(optional(27), &SnapshotInfo::arrival);
   }
 };
 

@@ -27,6 +27,15 @@ inline const char* proofName(Proof proof) {
   return std::array{"relisting", "log", "frozen"}.at(static_cast<size_t>(proof));
 }
 
+// How a copy dates a snapshot that it has pulled. Its origin cannot set these times at will.
+struct PullDates {
+  Time pulled;
+  Time dated;    // its own time, but not after its pull, nor before that of what the copy already had
+  Time counted;  // likewise, and not before the pull that came before
+
+  bool operator==(const PullDates&) const = default;
+};
+
 // What a list of snapshots shows. Small.
 struct SnapshotInfo {
   std::string id;         // its run's
@@ -58,9 +67,12 @@ struct SnapshotInfo {
   uint64_t out_of_reach = 0;
   // If it goes on with an earlier night's rescan, time() is that night's, and this is its own.
   std::optional<Time> newest_time;
+  std::optional<PullDates> arrival;  // only in a copy
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }
+  // A night that has gone on with an earlier one's look has later contents, so it cannot stand for that one's period.
+  Time nightTime() const { return newest_time.value_or(time()); }
   // Its run ended, and nothing failed. A site that is busy or has files on tape may never do better.
   bool isErrorFree() const {
     return verdict == Verdict::kComplete ||

@@ -163,15 +163,6 @@ void notePlace(Repository& repository, IfNew if_new) {
   noteBirth(repository, here, if_new);
 }
 
-// A link on the way may vanish with the disk, so the place is also noted as it was spelt.
-std::set<std::string> copyNotes(Repository& origin, const std::string& location) {
-  const Location parsed = parseLocation(location);
-  std::set<std::string> keys;
-  for (const std::string& spelling : {parsed.canonical(), parsed.absolute()})
-    keys.insert("copies/" + toHex(origin.sealer().digest(spelling).substr(0, 16)));
-  return keys;
-}
-
 }  // namespace
 
 void requireKnownPlace(Repository& repository) { notePlace(repository, IfNew::kRefuse); }
@@ -187,27 +178,6 @@ std::string describePlace(Repository& repository) {
   struct stat config{};
   if (location.isPath()) ::stat((location.absolute() + "/config").c_str(), &config);
   return fmt::format("{} {} {}.{}", repository.access().location, birth, config.st_ctim.tv_sec, config.st_ctim.tv_nsec);
-}
-
-bool hasCopiedTo(Repository& origin, Store& notes, const std::string& location) {
-  return std::ranges::any_of(copyNotes(origin, location),
-                             [&](const std::string& key) { return isWhole(notes, key, 0); });
-}
-
-void noteCopy(Repository& origin, Store& notes, const std::string& location) {
-  for (const std::string& key : copyNotes(origin, location)) {
-    if (!isWhole(notes, key, 0)) notes.put(key, {});
-  }
-}
-
-bool takesCopyNotes(Store& notes) {
-  try {
-    notes.put("copies/probe", {});
-    return true;
-  } catch (const Error& error) {
-    if (error.fault() == Fault::kUnavailable) throw;
-    return false;
-  }
 }
 
 }  // namespace sheaf

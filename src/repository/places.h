@@ -19,11 +19,4 @@ void adoptPlace(Repository& repository);
 // Sets a repository apart from the copies of its files, which have its id.
 std::string describePlace(Repository& repository);
 
-// An origin remembers where it was copied to, since such a place that is empty is most likely a disk that is not
-// mounted. `notes` is the origin's store, or one that stands in for it where that cannot be written.
-bool hasCopiedTo(Repository& origin, Store& notes, const std::string& location);
-void noteCopy(Repository& origin, Store& notes, const std::string& location);
-// Whether noteCopy() can be expected to work.
-bool takesCopyNotes(Store& notes);
-
 }  // namespace sheaf

@@ -105,6 +105,10 @@ TEST(Golden, WhatRelease040Adds) {
   expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
 }
 
+TEST(Golden, PullDates) {
+  expectBytes(SnapshotInfo{.arrival = PullDates{{1, 2}, {3, 4}, {5, 6}}}, "00361100020302020204030206040603020a060000");
+}
+
 TEST(Golden, Chunk) {
   expectBytes(Chunk{7, kContent, {{8, 6}}, {ContentDigest::kBlake3, "dd"}},
               "0003010705080403010203040506070401020806080a0003010105030264640000");

@@ -3,6 +3,7 @@
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "upkeep/check/check.h"
+#include "upkeep/copy/admission.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/verify/verify.h"
 #include "upkeep/writing.h"
@@ -59,7 +60,8 @@ void Archive::checkSnapshots() {
 }
 
 std::vector<SnapshotInfo> Archive::holdForCopy() {
-  std::vector<SnapshotInfo> due = snapshotsToCopy(cluster_.truth, cluster_.mirror.truth, "");
+  const auto [due, heads, refusals] = admitSnapshots(cluster_.truth, cluster_.mirror.truth, "");
+  if (!refusals.empty()) fail(Fault::kFailed, "an honest origin is refused: {}", refusals.begin()->second);
   for (const SnapshotInfo& info : due) holdForRun(cluster_.truth, info, copyHolder(cluster_.mirror.truth), "");
   return due;
 }

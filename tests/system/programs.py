@@ -169,6 +169,11 @@ class Sheaf:
         """Returns the summary."""
         return self("backup", source, *arguments, "--json", **options).summary
 
+    def new_copy(self, location: object, *arguments: object, **options: Any) -> Result:
+        """Makes a repository there, and copies to it."""
+        self("-r", location, "init")
+        return self("copy", "--to", location, *arguments, **options)
+
     def paths(self, snapshot: str = "latest") -> list[bytes]:
         """Every path in the snapshot, sorted."""
         return sorted(self("ls", snapshot, "-R", "-0").out.split(b"\0")[:-1])

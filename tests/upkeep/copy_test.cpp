@@ -6,24 +6,13 @@
 #include "base/warnings.h"
 #include "repository/holds.h"
 #include "upkeep/check/notes.h"
+#include "upkeep/copy/admission.h"
 #include "upkeep/site.h"
 
 namespace sheaf {
 namespace {
 
 constexpr uint64_t kFiles = 100;
-
-// As the engine does it: no other run of the name starts before conclude() has returned.
-Counters copyTo(Site& copy, Site& origin) {
-  const Run run = openRun(copy.workspace, kCopyKind, kCopyKind, {});
-  SegmentCache cache(copy.store, copy.repository.sealer());
-  Services services{run.id, copy.repository.sealer(), cache};
-  const auto program = makeCopyFrom(origin.repository, copy.repository, encode(CopyParameters{}), services);
-  Counters counters = runLocally(*program, {}, services, copy.store).counters;
-  abortRun(copy.workspace, kCopyKind);
-  copy.saved = origin.saved;
-  return counters;
-}
 
 void playNights(Site& site, int nights) {
   for (int night = 0; night < nights; ++night) {
@@ -46,49 +35,66 @@ TEST(Copy, ANightsCopyMovesOnlyWhatIsNew) {
     begin(origin);
     placeHold(origin.repository, origin.repository.findSnapshot("latest"), "kept");
     holdForRun(origin.repository, origin.repository.findSnapshot("latest"), "restore-1", "being restored");
-    EXPECT_EQ(counter(copyTo(copy, origin), kPacksCopied), 4);
+    EXPECT_EQ(counter(copy.pull(origin), kPacksCopied), 4);
     EXPECT_EQ(countLastingHolds(copy.repository), 1);
     origin.write(7, 2000);
     origin.publish();
-    const Counters night = copyTo(copy, origin);
+    const Counters night = copy.pull(origin);
     EXPECT_EQ(counter(night, kPacksCopied), 1);
     EXPECT_LT(counter(night, "bytes_stored"), 4000);
-    EXPECT_EQ(counter(copyTo(copy, origin), "bytes_stored"), 0);
+    EXPECT_EQ(counter(copy.pull(origin), "bytes_stored"), 0);
     EXPECT_EQ(copy.repository.snapshots().size(), 2);
     EXPECT_EQ(countLastingHolds(copy.repository), 1);
     copy.expectAllRestore();
   });
 }
 
-TEST(Copy, ItsSealBringsAgainWhatTheDestinationHasLost) {
+using Loss = std::function<void(Site&, const std::string& pack)>;
+
+// `between` comes after the origin's next night, and before the pull that must bring it whole.
+void playLosses(const std::vector<Loss>& losses, const std::function<void(Site& origin, Site& copy)>& between) {
   const WarningListener quiet([](const std::string&) {});
-  const std::vector<std::function<void(Site&, const std::string&)>> losses{
-      [](Site& site, const std::string& key) { site.store.remove({key}); },
-      [](Site& site, const std::string& key) { site.store.replace(key, site.store.get(key).substr(0, 1000)); },
-      [](Site& site, const std::string& key) {
-        site.store.flip(key, 5000);
-        saveCheckRecord(site.repository, {.damaged_packs = {parsePackKey(key).value()}});
-      },
-      [](Site& site, const std::string&) {
-        for (const char* folder : {"segments/", "manifests/"})
-          removeWithTwins(site.store, listKeys(site.store, folder));
-      },
-      [](Site& site, const std::string&) { removeWithTwins(site.store, listKeys(site.store, "segments/")); }};
-  for (const auto& lose : losses) {
+  for (const Loss& lose : losses) {
     simulate(1, [&] {
       Site origin;
       Site copy;
+      origin.bundled = false;
       for (uint64_t file = kFiles; file < 20 * kFiles; ++file) origin.write(file, 300);
       begin(origin);
-      copyTo(copy, origin);
+      copy.pull(origin);
       ASSERT_FALSE(listKeys(copy.store, "segments/").empty());
       lose(copy, listKeys(copy.store, "moved/").back());
       origin.write(7, 2000);
       const std::string id = origin.publish();
-      copyTo(copy, origin);
+      between(origin, copy);
+      copy.pull(origin);
       EXPECT_TRUE(copy.read(copy.repository.findSnapshot(id)) == origin.saved.at(id));
     });
   }
+}
+
+TEST(Copy, ItsSealBringsAgainTheCatalogsThatTheDestinationHasLost) {
+  playLosses({[](Site& site, const std::string&) {
+                for (const char* folder : {"segments/", "manifests/"})
+                  removeWithTwins(site.store, listKeys(site.store, folder));
+              },
+              [](Site& site, const std::string&) { removeWithTwins(site.store, listKeys(site.store, "segments/")); }},
+             [](Site&, Site&) {});
+}
+
+TEST(Copy, PublishesNothingOnALostPackUntilThatIsMended) {
+  playLosses({[](Site& site, const std::string& key) { site.store.remove({key}); },
+              [](Site& site, const std::string& key) { site.store.replace(key, site.store.get(key).substr(0, 1000)); },
+              [](Site& site, const std::string& key) {
+                site.store.flip(key, 5000);
+                saveCheckRecord(site.repository, {.damaged_packs = {parsePackKey(key).value()}});
+              }},
+             [](Site& origin, Site& copy) {
+               EXPECT_THAT(errorOf([&] { copy.pull(origin); }).what(), testing::HasSubstr("check --repair --from"));
+               EXPECT_EQ(copy.repository.snapshots().size(), 1);
+               for (const std::string& key : listKeys(origin.store, "packs/" + latest(copy) + '/'))
+                 copy.store.put(successorKey(successorKey(key)), origin.store.get(key));
+             });
 }
 
 TEST(Copy, ItsSealFindsAPackThatWasLostDuringTheRun) {
@@ -100,7 +106,7 @@ TEST(Copy, ItsSealFindsAPackThatWasLostDuringTheRun) {
     copy.store.before = [&](std::string_view call, const std::string& key) {
       if (call == "put" && key.starts_with("moved/") && ++puts == 4) copy.store.remove(listKeys(copy.store, "moved/"));
     };
-    copyTo(copy, origin);
+    copy.pull(origin);
     EXPECT_GT(puts, 4);
     copy.expectAllRestore();
   });
@@ -115,11 +121,11 @@ TEST(Copy, NamesASnapshotThatItCanNoLongerBring) {
     playNights(origin, 1);
     const SnapshotInfo info = origin.repository.findSnapshot(first.id);
     origin.repository.forget(first);
-    copyTo(copy, origin);
+    copy.pull(origin);
     EXPECT_TRUE(snapshotsPassedOver(origin.repository, copy.repository, {}).empty());
     removeWithTwins(origin.store, origin.repository.listing().front().tombstones);
     addListed(origin.store, origin.repository.sealer(), info);
-    copyTo(copy, origin);
+    copy.pull(origin);
     EXPECT_EQ(snapshotsPassedOver(origin.repository, copy.repository, {}).at(0).id, first.id);
   });
 }
@@ -130,7 +136,7 @@ TEST(Copy, LeavesItsNumberToABackupThatHasBegunMeanwhile) {
     Site copy;
     begin(origin);
     copy.startRun(openRun(copy.workspace, "backup-home", "backup", {}).id);
-    copyTo(copy, origin);
+    copy.pull(origin);
     begin(copy);
     EXPECT_EQ(copy.repository.snapshots().size(), 1);
   });
@@ -142,7 +148,9 @@ TEST(Copy, RefusesASourceThatHasGoneItsOwnWay) {
     Site copy;
     begin(origin);
     begin(copy);
-    EXPECT_THAT(errorOf([&] { copyTo(copy, origin); }).what(), testing::HasSubstr("is not from this repository"));
+    EXPECT_EQ(counter(copy.pull(origin), kSnapshotsCopied), 0);
+    EXPECT_THAT(admitSnapshots(origin.repository, copy.repository, {}).refusals["home"],
+                testing::HasSubstr("is not from this repository"));
   });
 }
 
@@ -174,17 +182,16 @@ void playBeside(uint64_t seed, int& killed) {
     abortRun(origin.workspace, "backup-home");
     puts_left = randomNumber() % 2 == 0 ? std::optional(randomNumber() % 4) : std::nullopt;
     try {
-      copyTo(copy, origin);
+      copy.pull(origin);
     } catch (const Error& error) {
       // Or the origin has forgotten a snapshot meanwhile, since nothing holds them here.
       killed += error.fault() == Fault::kUsage ? 1 : 0;
-      abortRun(copy.workspace, kCopyKind);
     }
   }
   puts_left.reset();
   copying = false;
   group.wait();
-  copyTo(copy, origin);
+  copy.pull(origin);
   EXPECT_EQ(latest(copy), latest(origin));
   origin.store.remove(listKeys(origin.store, ""));
   EXPECT_EQ(decode<PruneResult>(copy.prune().state).refusal, "");

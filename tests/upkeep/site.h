@@ -8,6 +8,7 @@
 #include "repository/sealed_object.h"
 #include "table/fixture.h"
 #include "upkeep/check/check.h"
+#include "upkeep/copy/copy.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"
 
@@ -86,6 +87,7 @@ class Site {
                   .verdict = verdict,
                   .files = files_.size(),
                   .directories = directories};
+    if (amend) std::exchange(amend, {})(next_);
     saved[run] = files_;
     return repository.stageManifest(next_);
   }
@@ -123,6 +125,24 @@ class Site {
     return runLocally(*make(repository, encode(parameters), services), {}, services, *scratch);
   }
   Stage prune(uint32_t percent = 15) { return runProgram(makePrune, PruneParameters{percent}); }
+
+  // As the engine does it: no other run of the name starts before conclude() has returned. One that fails is given up.
+  Counters pull(Site& origin) {
+    SegmentCache cache(store, repository.sealer());
+    Services services{openRun(workspace, kCopyKind, kCopyKind, {}).id, repository.sealer(), cache};
+    const auto program = makeCopyFrom(origin.repository, repository, encode(CopyParameters{}), services);
+    Counters counters;
+    std::exception_ptr failure;
+    try {
+      counters = runLocally(*program, {}, services, store).counters;
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+    abortRun(workspace, kCopyKind);
+    saved = origin.saved;
+    if (failure) std::rethrow_exception(failure);
+    return counters;
+  }
 
   std::vector<Problem> check(uint64_t read_size = kRingSize) {
     std::vector<Problem> problems;
@@ -166,8 +186,9 @@ class Site {
   std::map<std::string, Files> saved;
   std::string run = randomName();
   Bytes filesystem;
-  std::optional<bool> bundled;  // unset: each night at random
-  uint64_t directories = 0;     // that a test has put
+  std::function<void(Snapshot&)> amend;  // the next snapshot
+  std::optional<bool> bundled;           // unset: each night at random
+  uint64_t directories = 0;              // that a test has put
 
  private:
   void storeBundled() {

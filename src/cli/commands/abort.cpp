@@ -41,8 +41,7 @@ void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
                            has_holder ? decode<RestoreParameters>(loadParameters(workspace, run)).holder : run.name);
     }
     const auto from = decode<CopyParameters>(loadParameters(workspace, run));
-    Repository origin(RepositoryAccess{from.location, from.ledger, from.id, session.access().key});
-    releaseForRun(origin, copyHolder(session.repository()));
+    releaseForRun(*openOrigin(from, session.access().key), copyHolder(session.repository()));
   } catch (const Error& error) {
     warn(fmt::format("the run's snapshots may stay held until the same command has ended: {}", error.what()));
   }

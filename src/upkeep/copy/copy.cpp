@@ -8,6 +8,7 @@
 #include "engine/partition.h"
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
+#include "upkeep/copy/admission.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -24,27 +25,6 @@ std::map<std::string, SnapshotInfo> headsBySource(Repository& repository) {
   std::map<std::string, SnapshotInfo> heads;
   for (SnapshotInfo& head : repository.heads()) heads[head.source] = std::move(head);
   return heads;
-}
-
-std::vector<SnapshotInfo> snapshotsAfter(Repository& origin, const std::map<std::string, SnapshotInfo>& heads,
-                                         const std::string& source) {
-  const std::vector<Listed> all = origin.listing();
-  std::vector<Listed> wanted;
-  for (const Listed& listed : all) {
-    if (listed.forgotten() || (!source.empty() && listed.source != source)) continue;
-    if (const auto head = heads.find(listed.source); head != heads.end()) {
-      const auto common = std::ranges::find(all, head->second.id, &Listed::id);
-      if (common == all.end()) {
-        fail(Fault::kFailed,
-             "the copy's newest snapshot of {}, {}, is not from this repository. Choose other sources with --source, "
-             "or copy to a new repository",
-             listed.source, head->second.id);
-      }
-      if (listed.sequence <= common->sequence) continue;
-    }
-    wanted.push_back(listed);
-  }
-  return origin.describe(wanted);
 }
 
 void copyHolds(Repository& origin, Repository& destination) {
@@ -78,7 +58,7 @@ class CopyProgram final : public Program {
     if (encode(other) != encode(parameters_)) return {Resumption::kReplace};
     const bool same = source == parameters_.source;
     if (stage.state.empty()) return {same ? Resumption::kResume : Resumption::kFinishFirst};
-    const std::vector<SnapshotInfo> due = snapshotsToCopy(origin_, destination_, source);
+    const std::vector<SnapshotInfo> due = admitSnapshots(origin_, destination_, source).snapshots;
     const std::vector<SnapshotInfo> planned = decode<State>(stage.state).snapshots;
     const auto isDue = [&](const SnapshotInfo& info) { return std::ranges::count(due, info) > 0; };
     if (!std::ranges::all_of(planned, isDue)) return {Resumption::kReplace};
@@ -90,10 +70,7 @@ class CopyProgram final : public Program {
     if (planMerges(stage, {kWanted, kPresent, kSegments, kListed}, kMostScratchDepth)) return;
     switch (state.phase) {
       case Phase::kStart:
-        state.bases = headsBySource(destination_);
-        state.snapshots = snapshotsAfter(origin_, state.bases, parameters_.source);
-        stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
-        planCatalogs(stage, state);
+        begin(stage, state);
         break;
       case Phase::kCatalogs:
         stage.name = "contents";
@@ -122,8 +99,10 @@ class CopyProgram final : public Program {
   void conclude(const Stage& last) override {
     auto state = decode<State>(last.state);
     TableReader manifests(services_.cache, tableOf(last.tables, kManifests));
+    std::map<std::string, SnapshotInfo> last_published = state.bases;
+    const Time now = wallClock();
     for (const SnapshotInfo& original : state.snapshots) {
-      SnapshotInfo& base = state.bases[original.source];
+      SnapshotInfo& base = last_published[original.source];
       const SnapshotInfo head = headsBySource(destination_)[original.source];
       if (head.id == original.id) destination_.publish(head);
       // Otherwise an earlier call has published it, or a backup has taken its place, or is about to.
@@ -131,7 +110,7 @@ class CopyProgram final : public Program {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
         auto snapshot = decode<Snapshot>(*manifest);
-        snapshot.info.sequence = original.sequence;
+        snapshot.info = arrived(original, state.bases[original.source], now);
         snapshot.facts.first_sequence = firstSequenceOf(origin_.store(), snapshot).value_or(0);
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
@@ -145,6 +124,29 @@ class CopyProgram final : public Program {
  private:
   static void scanWanted(Stage& stage, TaskKind kind) {
     if (hasRows(stage.tables, kWanted)) stage.tasks.push_back(makeTask(kind, KeyRange(), kPackWeight));
+  }
+
+  void begin(Stage& stage, State& state) {
+    DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
+    state.bases = std::move(due.heads);
+    state.snapshots = std::move(due.snapshots);
+    stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
+    planCatalogs(stage, state);
+    if (!state.snapshots.empty()) planPresent(stage);
+  }
+
+  // Of every source, since a forged snapshot may name any pack.
+  void planPresent(Stage& stage) {
+    uint64_t& unread = stage.counters[std::string(kCatalogsUnread)];
+    const std::vector<Listed> listing = destination_.listingUpTo(destination_.heads());
+    VersionPlanner present;
+    size_t place = 0;
+    for (const SnapshotInfo& info : destination_.describe(listing, [&](const Error&) { ++unread; })) {
+      const auto add = [&] { present.add(place++, destination_.load(info)); };
+      if (damageIn([&] { tolerate(Fault::kNotFound, add); })) ++unread;
+    }
+    for (const VersionRange& range : present.finish())
+      stage.tasks.push_back(makeTask(kMarkPresent, range, kScanWeight));
   }
 
   void beginSeal(Stage& stage, State& state) const {
@@ -189,17 +191,15 @@ class CopyProgram final : public Program {
     stage.name = "catalogs";
     state.phase = Phase::kCatalogs;
     VersionPlanner wanted;
-    VersionPlanner present;
     std::set<std::string> sources;
     std::map<std::string, Table> copies;
     std::set<std::string> planned;
     for (size_t place = 0; place < state.snapshots.size(); ++place) {
       const SnapshotInfo& info = state.snapshots[place];
-      if (const auto head = sources.insert(info.source).second ? loadBase(state, info.source) : std::nullopt) {
-        present.add(place, *head);
+      if (const auto head = sources.insert(info.source).second ? loadBase(state, info.source) : std::nullopt)
         copies.merge(copiesIn(*head));
-      }
-      const Snapshot snapshot = origin_.load(info);
+      Snapshot snapshot = origin_.load(info);
+      snapshot.info = info;
       if (!state.catalogs_anew) wanted.add(place, snapshot);
       for (const auto& [id, table] : snapshot.tables) {
         for (const Segment& segment : table) {
@@ -214,8 +214,6 @@ class CopyProgram final : public Program {
       }
     }
     for (const VersionRange& range : wanted.finish()) stage.tasks.push_back(makeTask(kMarkWanted, range, kScanWeight));
-    for (const VersionRange& range : present.finish())
-      stage.tasks.push_back(makeTask(kMarkPresent, range, kScanWeight));
   }
 
   Repository& destination_;
@@ -236,10 +234,15 @@ std::optional<uint64_t> firstSequenceOf(Store& store, const Snapshot& snapshot) 
   return made_here ? std::optional(snapshot.info.sequence) : std::nullopt;
 }
 
+std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key) {
+  auto origin =
+      std::make_unique<Repository>(RepositoryAccess{.location = parameters.location, .id = parameters.id, .key = key});
+  origin->doWithoutLedger();
+  return origin;
+}
+
 std::unique_ptr<Program> makeCopy(Repository& destination, ByteView parameters, Services& services) {
-  const auto from = decode<CopyParameters>(parameters);
-  auto own =
-      std::make_unique<Repository>(RepositoryAccess{from.location, from.ledger, from.id, destination.access().key});
+  auto own = openOrigin(decode<CopyParameters>(parameters), destination.access().key);
   Repository& origin = *own;
   return std::make_unique<CopyProgram>(std::move(own), origin, destination, parameters, services);
 }
@@ -247,10 +250,6 @@ std::unique_ptr<Program> makeCopy(Repository& destination, ByteView parameters, 
 std::unique_ptr<Program> makeCopyFrom(Repository& origin, Repository& destination, ByteView parameters,
                                       Services& services) {
   return std::make_unique<CopyProgram>(nullptr, origin, destination, parameters, services);
-}
-
-std::vector<SnapshotInfo> snapshotsToCopy(Repository& origin, Repository& destination, const std::string& source) {
-  return snapshotsAfter(origin, headsBySource(destination), source);
 }
 
 std::vector<Listed> snapshotsPassedOver(Repository& origin, Repository& destination, const std::string& source) {

@@ -1,14 +1,14 @@
 #pragma once
 
-// Copy brings another repository, with the same master key, up to date. It is a run of the destination, and is safe
-// beside backups and prunes of both:
+// Copy brings another repository, with the same master key, up to date. admission.h has what it takes from there. It is
+// a run of the destination, and is safe beside backups and prunes of both:
 //
-// 1. It copies only the snapshots after the destination's head, and relies only on what that head uses.
+// 1. It copies only the snapshots after the destination's head, and relies only on what its snapshots use.
 // 2. All that it writes has a key of its own, so a prune that has listed an earlier attempt deletes none of it.
 // 3. While it is open, the destination's prune keeps everything.
 // 4. It authenticates what it copies, so the origin's prune can stop it, but not spoil it.
-// 5. Before it is decided, a seal finds every segment and pack of the new snapshots in the destination, and copies
-//    again what is missing, or what the destination's last check found damaged.
+// 5. Before it is decided, a seal finds every segment and pack of the new snapshots in the destination. It reads the
+//    packs that the destination's last check found damaged, and brings again what this run has lost.
 
 #include "engine/program.h"
 #include "repository/repository.h"
@@ -20,7 +20,7 @@ constexpr const char* kCopyKind = "copy";
 struct CopyParameters {
   // Of the origin.
   std::string location;
-  std::string ledger;
+  std::string unused;  // where the runs of older releases, which `abort` reads, name its ledger
   std::string id;
   std::string source;  // empty for all
 };
@@ -30,15 +30,15 @@ constexpr std::string_view kSnapshotsCopied = "snapshots";
 constexpr std::string_view kPacksCopied = "packs";
 constexpr std::string_view kSegmentsCopied = "segments";
 
+// Without its ledger.
+std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key);
+
 // `parameters` is an encoded CopyParameters. The run's workspace must be the destination.
 std::unique_ptr<Program> makeCopy(Repository& destination, ByteView parameters, Services& services);
 
 // Over the caller's origin, which must outlive it.
 std::unique_ptr<Program> makeCopyFrom(Repository& origin, Repository& destination, ByteView parameters,
                                       Services& services);
-
-// Those that come after the destination's heads, oldest first. Throws if it has others of the same source.
-std::vector<SnapshotInfo> snapshotsToCopy(Repository& origin, Repository& destination, const std::string& source);
 
 // The origin's that the destination never had, and cannot take since it has a later one.
 std::vector<Listed> snapshotsPassedOver(Repository& origin, Repository& destination, const std::string& source);

@@ -9,7 +9,7 @@ namespace sheaf::copy {
 
 enum : TableId {
   kWanted = kFirstScratchTable,  // upkeep/pack_uses.h, of the snapshots to copy
-  kPresent,                      // likewise, of the destination's heads
+  kPresent,                      // likewise, of the destination's snapshots
   kSegments,                     // originOf() -> the Table that stands for it in the destination
   kManifests,                    // a snapshot's id -> its Snapshot for the destination
   kListed,                       // upkeep/pack_uses.h, of the copies that the destination lists at the seal
@@ -30,6 +30,8 @@ enum TaskKind : uint8_t {
 
 // Counts the packs that a seal has copied again.
 constexpr std::string_view kPacksMended = "packs_mended";
+// Counts the parts of the destination's catalogs that are damaged, and so are missing from kPresent.
+constexpr std::string_view kCatalogsUnread = "catalogs_unread";
 
 enum class Phase : uint8_t { kStart, kCatalogs, kPacks, kListing, kSeal };
 

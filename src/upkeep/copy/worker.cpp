@@ -7,6 +7,7 @@
 #include "repository/pack_finder.h"
 #include "table/buffered_sink.h"
 #include "upkeep/check/notes.h"
+#include "upkeep/copy/admission.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
@@ -28,15 +29,6 @@ class SegmentCopySink final : public BufferedSink {
   std::string origin_;
 };
 
-bool covers(const PackUse& present, const PackUse& wanted) {
-  return std::ranges::all_of(wanted.extents, [&](const auto& block) {
-    const auto found = present.extents.find(block.first);
-    return found != present.extents.end() && std::ranges::all_of(block.second, [&](Extent extent) {
-             return findExtent(found->second, extent).has_value();
-           });
-  });
-}
-
 std::optional<std::pair<TableId, Bytes>> rowOfCopy(const std::string& key) {
   const std::optional<PackId> pack = parsePackKey(key);
   if (!pack) return std::nullopt;
@@ -56,7 +48,8 @@ class CopyWorker final : public Worker {
         wanted_(services.cache, tableOf(stage.tables, kWanted)),
         present_(services.cache, tableOf(stage.tables, kPresent)),
         segments_(services.cache, tableOf(stage.tables, kSegments)),
-        listed_(services.cache, tableOf(stage.tables, kListed)) {
+        listed_(services.cache, tableOf(stage.tables, kListed)),
+        all_read_(counter(stage.counters, kCatalogsUnread) == 0) {
     if (decode<State>(stage.state).phase != Phase::kSeal) return;
     const CheckRecord last_check = loadCheckRecord(destination_).value_or(CheckRecord{});
     suspects_.insert(last_check.damaged_packs.begin(), last_check.damaged_packs.end());
@@ -78,8 +71,7 @@ class CopyWorker final : public Worker {
       case kMarkWanted:
         return markUses(origin_cache_, task, step, kWanted);
       case kMarkPresent:
-        // What a damaged head uses is copied again.
-        damageIn([&] { markUses(services_.cache, task, step, kPresent); });
+        if (damageIn([&] { markUses(services_.cache, task, step, kPresent); })) step.count(kCatalogsUnread);
         return;
       case kCopySegment:
         return copySegment(decode<Segment>(task.state), step);
@@ -116,35 +108,69 @@ class CopyWorker final : public Worker {
     step.put(kSegments, originOf(segment), encode(copies));
   }
 
-  // Its blocks are sealed to its key, so its rows are written anew.
-  void copySegment(const Segment& segment, Step& step) {
+  // Its blocks are sealed to its key, so its rows are written anew. So are inlined ones, since prune goes by what the
+  // manifest says of a segment's keys.
+  Table rewrite(const Segment& segment) {
     SegmentCopySink sink(services_.run, originOf(segment));
     SegmentWriter writer(destination_.sealer(), sink);
     TableReader reader(origin_cache_, {segment});
-    for (Cursor rows = reader.scanWhole({}, Deletions::kShow); rows.row() != nullptr; rows.next())
+    std::optional<Bytes> last;
+    for (Cursor rows = reader.scanWhole({}, Deletions::kShow); rows.row() != nullptr; rows.next()) {
+      if (last && rows.row()->key <= *last) fail(Fault::kDamaged, "the rows of a segment are out of order");
+      last = rows.row()->key;
       writer.add(*rows.row());
+    }
     Table copies = writer.finish();
     for (Segment& part : copies) part.layer = segment.layer;
     sink.storeIn(destination_.store());
+    return copies;
+  }
+
+  void copySegment(const Segment& segment, Step& step) {
+    const Table copies = rewrite(segment);
     step.put(kSegments, originOf(segment), encode(copies));
     step.count(kSegmentsCopied);
     step.count("bytes_read", segment.size);
     step.count("bytes_stored", storedBytes(copies));
   }
 
+  PackAdmission admit(const PackUse& use) { return admitPack(use, readPackUse(present_, use.pack), all_read_); }
+
   void planPack(const PackUse& use, Step& step) {
-    const PackUse present = readPackUse(present_, use.pack);
-    if (present.extents.empty()) return step.spawn(makeTask(kCopyPack, use.pack, kPackWeight));
-    // By rule 2 of upkeep/prune/prune.h, only if a part of the head could not be read.
-    if (!covers(present, use)) step.spawn(makeTask(kMendPack, use.pack, kPackWeight));
+    const PackAdmission admission = admit(use);
+    if (admission == PackAdmission::kRefuse) {
+      fail(Fault::kFailed,
+           "a new snapshot would add to {}, which the copy's snapshots read. No backup does that, so the origin has "
+           "been tampered with",
+           packKey(use.pack));
+    }
+    if (admission != PackAdmission::kPresent) step.spawn(makeTask(kCopyPack, use.pack, kPackWeight));
   }
 
+  [[noreturn]] void failForOwnDamage(const std::string& damage) const {
+    fail(Fault::kFailed,
+         "the copy has lost contents that its snapshots share with the new ones: {}. `copy` replaces none of those. If "
+         "the origin can be trusted, run `sheaf -r {} check --repair --from {}`",
+         damage, destination_.access().location, origin_.access().location);
+  }
+
+  // All of it, since it is unknown what is in use.
+  Bytes readOwnPack(const PackUse& use) {
+    Bytes whole;
+    const auto read = [&](const PackCopy& copy) {
+      whole = destination_.store().getRange(copy.key, copy.offset, copy.header.copySize());
+      compactCopy(destination_.sealer(), use, PackHeader(destination_.sealer(), use.pack, whole), whole);
+    };
+    if (const auto damage = damageIn([&] { copies_.reading(use.pack, read); })) failForOwnDamage(*damage);
+    return whole;
+  }
+
+  // An object that is there already may be an earlier attempt's, which a prune is about to delete.
   void copyPack(const PackUse& use, Step& step) {
-    storePack(successorKey(packKey(use.pack)), readCompacted(origin_, finder_, use), step);
-  }
-
-  void storePack(const std::string& key, ByteView copy, Step& step) {
-    destination_.store().put(key, copy);
+    const std::string latest = copies_.latestKey(use.pack);
+    const bool own = latest != packKey(use.pack) && admit(use) == PackAdmission::kOwnFirst;
+    const Bytes copy = own ? readOwnPack(use) : readCompacted(origin_, finder_, use);
+    destination_.store().put(successorKey(latest), copy);
     step.count(kPacksCopied);
     step.count("bytes_read", copy.size());
     step.count("bytes_stored", copy.size());
@@ -164,16 +190,12 @@ class CopyWorker final : public Worker {
     return whole;
   }
 
-  // The listing may have missed it, or an earlier seal mended it. If not, it gets all that the origin has of the pack,
-  // which serves older snapshots too.
+  // The listing may have missed it, or an earlier seal mended it.
   void mendPack(const PackUse& use, Step& step) {
-    if (!damageIn([&] { readCompacted(destination_, copies_, use); })) return;
-    Bytes whole;
-    finder_.reading(use.pack, [&](const PackCopy& copy) {
-      whole = origin_.store().getRange(copy.key, copy.offset, copy.header.copySize());
-      compactCopy(origin_.sealer(), use, PackHeader(origin_.sealer(), use.pack, whole), whole);
-    });
-    storePack(successorKey(copies_.latestKey(use.pack)), whole, step);
+    const auto damage = damageIn([&] { readCompacted(destination_, copies_, use); });
+    if (!damage) return;
+    if (admit(use) == PackAdmission::kPresent) failForOwnDamage(*damage);
+    copyPack(use, step);
     step.count(kPacksMended);
   }
 
@@ -184,7 +206,7 @@ class CopyWorker final : public Worker {
       Table translated;
       for (const Segment& segment : table) {
         const Table parts =
-            segment.object.empty() ? Table{segment} : decode<Table>(segments_.get(originOf(segment)).value());
+            segment.object.empty() ? rewrite(segment) : decode<Table>(segments_.get(originOf(segment)).value());
         translated.insert(translated.end(), parts.begin(), parts.end());
       }
       table = std::move(translated);
@@ -203,6 +225,7 @@ class CopyWorker final : public Worker {
   TableReader present_;
   TableReader segments_;
   TableReader listed_;
+  bool all_read_;
   std::set<PackId> suspects_;
 };
 

@@ -21,8 +21,10 @@ std::tm localTime(int64_t seconds) {
   return parts;
 }
 
-// A night that has gone on with an earlier one's look has later contents, so it cannot stand for that one's period.
-Time timeOf(const SnapshotInfo& info) { return info.newest_time.value_or(info.time()); }
+Time timeOf(const SnapshotInfo& info) { return info.arrival ? info.arrival->dated : info.nightTime(); }
+
+// Its age, and which of a rule's periods it uses up. So a copy's snapshots age no faster than its clock runs.
+Time countedTime(const SnapshotInfo& info) { return info.arrival ? info.arrival->counted : info.nightTime(); }
 
 std::string periodOf(Period period, Time time) {
   constexpr std::array kFormats = {"", "%Y %j %H %z", "%Y %j", "%G %V", "%Y %m", "%Y"};
@@ -72,8 +74,9 @@ class Keeper {
     for (size_t place = 0; place < snapshots_.size(); ++place) {
       if (belongs(place)) places.push_back(place);
     }
-    std::ranges::sort(places, std::greater(),
-                      [&](size_t place) { return std::pair(timeOf(snapshots_[place]), place); });
+    std::ranges::sort(places, std::greater(), [&](size_t place) {
+      return std::tuple(countedTime(snapshots_[place]), timeOf(snapshots_[place]), place);
+    });
     return places;
   }
 
@@ -84,16 +87,23 @@ class Keeper {
     const Time oldest_within = before(newestPast(series), age);
     uint64_t left = policy_.counts.at(static_cast<size_t>(period));
     std::string last;
+    std::string last_counted;
+    bool has_room = false;
     for (const size_t place : series) {
-      std::string current = periodOf(period, snapshots_[place]);
+      const SnapshotInfo& info = snapshots_[place];
+      std::string current = periodOf(period, info);
       // The oldest stays too while the rule has room, so that a young repository reaches far back.
       const bool oldest = current == last;
       if (oldest && place != series.back()) continue;
+      std::string counted = period == Period::kEach ? current : periodOf(period, countedTime(info));
+      if (oldest || counted != last_counted) {
+        has_room = left > 0;
+        if (has_room) --left;
+      }
       last = std::move(current);
+      last_counted = std::move(counted);
       const std::string name = fmt::format("{}{}", oldest ? "oldest " : "", periodName(period));
-      const bool has_room = left > 0;
-      const bool young = age != Age{} && timeOf(snapshots_[place]) > oldest_within;
-      if (has_room) --left;
+      const bool young = age != Age{} && countedTime(info) > oldest_within;
       if (!(has_room || young) || !wanted(place)) continue;
       kept.insert(place);
       if (has_room) keep(place, name);
@@ -121,8 +131,9 @@ class Keeper {
  private:
   // A snapshot from a clock that ran ahead must not age the others.
   Time newestPast(const std::vector<size_t>& series) const {
-    const auto past = std::ranges::find_if(series, [&](size_t place) { return timeOf(snapshots_[place]) <= now_; });
-    return past == series.end() ? now_ : timeOf(snapshots_[*past]);
+    const auto past =
+        std::ranges::find_if(series, [&](size_t place) { return countedTime(snapshots_[place]) <= now_; });
+    return past == series.end() ? now_ : countedTime(snapshots_[*past]);
   }
 
   const RetentionPolicy& policy_;

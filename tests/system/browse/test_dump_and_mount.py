@@ -310,7 +310,7 @@ def test_a_shared_mount_of_a_copy_closes_what_went_on_a_night_that_was_not_copie
     (source / "closed").unlink()
     repo.backup(source)
     repo("forget", closed)
-    repo("copy", "--to", tmp_path / "copy")
+    repo.new_copy(tmp_path / "copy")
     old = mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first
     assert [name for name in ("unchanged", "closed") if reads(5001, old / name)] == ["unchanged"]
 

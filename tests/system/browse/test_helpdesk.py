@@ -200,7 +200,7 @@ def test_a_diff_says_that_a_snapshot_lacks_something(repo, tmp_path):
 def test_explain_tells_of_damage_that_a_check_has_found(repo, tmp_path, then):
     file = write(tmp_path / "source/file", os.urandom(MIB))
     repo.backup(file.parent)
-    repo("copy", "--to", tmp_path / "copy")
+    repo.new_copy(tmp_path / "copy")
     flip(max((path for path in repo.path.rglob("*") if path.is_file()), key=lambda path: path.stat().st_size))
     repo("check", "--read-data", code=None)
     assert repo.json("explain", file)[0]["damaged"]

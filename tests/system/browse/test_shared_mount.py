@@ -171,7 +171,7 @@ def test_a_copy_keeps_a_deleted_file_for_its_owner(repo, public, mount, tmp_path
     first = repo.backup(source)["snapshot"]
     (source / "closed").unlink()
     repo.backup(source)
-    repo("copy", "--to", tmp_path / "copy")
+    repo.new_copy(tmp_path / "copy")
     assert for_owner_alone(mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first) == ["closed"]
 
 

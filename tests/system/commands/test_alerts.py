@@ -133,7 +133,7 @@ def test_a_site_with_files_on_tape_is_not_taken_for_one_that_has_stopped(repo, o
 
 def test_the_files_of_an_origin_and_its_copy_share_no_series(sheaf, tmp_path):
     start_site(sheaf, tmp_path)
-    sheaf("copy", "--to", tmp_path / "copy")
+    sheaf.new_copy(tmp_path / "copy")
     series = []
     for place in ("repo", "copy"):
         sheaf("-r", tmp_path / place, "metrics", "--output", tmp_path / "sheaf.prom")

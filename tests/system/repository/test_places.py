@@ -7,7 +7,6 @@ import pytest
 
 from mounts import Local, Overlay, needs_root, unmount
 from programs import PASSWORD, Sheaf, run, wait_until
-from repository.test_format import FIXTURES
 from trees import write
 
 SMALL = ["--jobs", 1, "--walkers", 2]
@@ -51,17 +50,24 @@ def test_a_repository_in_an_overlays_lower_layer_takes_a_backup(owned, tree):
     owned(Sheaf, owned(Overlay, layers).path / "repo").backup(tree, *SMALL)
 
 
-def test_a_later_copy_makes_no_repository_where_its_disk_should_be(owned, repo, tree, tmp_path):
-    (tmp_path / "disk" / "2027").mkdir(parents=True)
-    (tmp_path / "disk" / "current").symlink_to("2027")
-    second = tmp_path / "disk" / "current" / "second"
+@pytest.mark.parametrize("place", ["disk", "disk/copy", "link/copy", "vanished/copy", "littered/copy", "new"])
+def test_copy_makes_no_repository(owned, repo, tree, tmp_path, place):
     repo.backup(tree, *SMALL)
-    repo("copy", "--to", second, *SMALL)
-    (tmp_path / "disk").rename(tmp_path / "unmounted")
-    assert "is its disk mounted?" in repo("copy", "--to", second, *SMALL, code=1).stderr
-    assert not second.exists()
-    owned(Sheaf, second)("init")
-    assert repo("copy", "--to", second, *SMALL, "--json").summary["snapshots"] == 1
+    disks = write(tmp_path / "disks/littered/stray").parents[1]
+    (disks / "disk").mkdir()
+    (disks / "link").symlink_to("disk/2027")
+    before = sorted(disks.rglob("*"))
+    assert "is its disk mounted?" in repo("copy", "--to", disks / place, *SMALL, code=1).stderr
+    assert sorted(disks.rglob("*")) == before and not repo("hold").stdout
+    (disks / "disk/2027" if place == "link/copy" else disks).mkdir(exist_ok=True)
+    assert repo.new_copy(disks / place, *SMALL, "--json").summary["snapshots"] == 1
+
+
+def test_the_notes_of_copies_that_an_older_release_left_do_no_harm(repo, tree):
+    repo.backup(tree, *SMALL)
+    for name in ("probe", "0123456789abcdef" * 2):
+        write(repo.path / "copies" / name, b"")
+    assert repo("check", "--json").lines()[:-1] == [] and not repo("prune").stderr
 
 
 def test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger(sheaf, tree, tmp_path):
@@ -104,33 +110,8 @@ def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path):
     repo("backup", tree, *SMALL, code=1)
 
 
-@pytest.mark.parametrize("place", ["disk", "disk/copy", "link/copy", "vanished/copy", pytest.param(
-    "littered/copy", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="known issue: a mount point with stray files looks new"))])
-def test_a_copy_that_an_older_release_may_have_made_is_not_made_anew_beneath_a_mount_point(owned, tmp_path, place):
-    origin = owned(Sheaf, shutil.copytree(FIXTURES / "release-0.3.0/repository", tmp_path / "origin"))
-    (tmp_path / "disk").mkdir()
-    (tmp_path / "link").symlink_to("disk/2027")
-    write(tmp_path / "littered/stray")
-    assert "is its disk mounted?" in origin("copy", "--to", tmp_path / place, *SMALL, code=1).stderr
-    assert not list((tmp_path / "disk").iterdir())
-    origin("copy", "--to", tmp_path / "new", *SMALL)
-
-
-@needs_root
-@pytest.mark.parametrize("way", ["littered", "link"])
-def test_a_mount_point_with_stray_files_is_known_by_the_table_of_filesystems(owned, tmp_path, way):
-    origin = owned(Sheaf, shutil.copytree(FIXTURES / "release-0.3.0/repository", tmp_path / "origin"))
-    write(tmp_path / "littered/disk/stray")
-    (tmp_path / "link").symlink_to("littered")
-    point = tmp_path / way / "disk"
-    write(tmp_path / "etc/fstab", f"/dev/root / ext4 defaults 0 0\nLABEL=copy {point} ext4 noauto 0 0\n".encode())
-    origin.prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc && exec "$@"', tmp_path / "etc"]
-    assert "is its disk mounted?" in origin("copy", "--to", point / "copy", *SMALL, code=1).stderr
-    origin("copy", "--to", f"{point}-not", *SMALL)
-
-
 def test_a_wrong_password_is_told_with_its_repository(repo, tmp_path):
+    repo("-r", tmp_path / "copy", "init", env={"SHEAF_PASSWORD": "other"})
     repo("copy", "--to", tmp_path / "copy", "--to-password-file", write(tmp_path / "other", b"other"), *SMALL)
     for command in (["copy", "--to"], ["check", "--repair", "--from"]):
         assert f"keys (in {tmp_path / 'copy'})" in repo(*command, tmp_path / "copy", *SMALL, code=1).stderr

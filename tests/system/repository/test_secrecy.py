@@ -40,6 +40,7 @@ def test_the_copy_of_an_unencrypted_repository_takes_no_password_of_its_own(shea
     second = tmp_path / "second"
     sheaf("copy", "--to", second, "--to-password-file", write(tmp_path / "password", b"other", 0o600), code=2)
     assert not second.exists()
+    sheaf("-r", second, "init", "--no-encryption")
     sheaf("copy", "--to", second, *SMALL)
     assert sheaf("-r", second, "dump", "latest", "file").out == b"secret"
 

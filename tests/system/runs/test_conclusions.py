@@ -73,7 +73,7 @@ def test_two_equal_restores_tell_the_same_remarks(repo, place, tmp_path):
 
 
 def test_a_copy_that_is_given_up_holds_nothing(repo, tree, tmp_path):
-    repo("copy", "--to", tmp_path / "copy", *ONE, "--stop-at", "0s", code=4)
+    repo.new_copy(tmp_path / "copy", *ONE, "--stop-at", "0s", code=4)
     assert repo.json("hold") != []
     repo("-r", tmp_path / "copy", "abort")
     assert repo.json("hold") == []

@@ -187,6 +187,7 @@ def test_check_beside_a_copy_that_publishes_finds_nothing(owned, minio, proxy, r
     repo.backup(tree, *SMALL)
     env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
     copy = owned(Sheaf, test_s3_servers.through(proxy), env)
+    copy("init", "--ledger", tmp_path / "ledger")
     proxy.held.append("/sheaf/snapshots/")
     copying = repo.start("copy", "--to", copy.location, "--to-ledger", tmp_path / "ledger", *SMALL, env=env)
     wait_until(lambda: proxy.ever_held, "the copy's entry in the list of snapshots")
@@ -203,7 +204,7 @@ def test_a_copy_that_only_reads_its_origin_fills_no_mount_point(owned, repo, tre
     place = tmp_path / "disk" / "copy"
     command = ["copy", "--to", place, *SMALL]
     if has_cache:
-        repo(*command)
+        repo.new_copy(place, *SMALL)
         shutil.rmtree(place)
         assert "is its disk mounted?" in repo(*command, code=1).stderr
         repo.env["XDG_CACHE_HOME"] = str(tmp_path / "emptied-cache")

@@ -1,7 +1,10 @@
 """A second repository, mending from it, and restore drills."""
 
 import os
+import re
+import select
 import shutil
+import socket
 import time
 
 import pytest
@@ -23,11 +26,9 @@ def ids(repo):
     return [line["id"] for line in repo.json("snapshots")]
 
 
-@pytest.mark.parametrize("made_by_init", [False, True])
-def test_a_copy_outlives_its_origin(made_by_init, owned, repo, tree, tmp_path):
+def test_a_copy_outlives_its_origin(owned, repo, tree, tmp_path):
     copy = owned(Sheaf, tmp_path / "copy", {"SHEAF_PASSWORD": "another"})
-    if made_by_init:
-        copy("init")
+    copy("init")
     to = ("copy", "--to", copy.path, "--to-password-file", write(tmp_path / "password", b"another"), *SMALL, "--json")
     repo.backup(tree, *SMALL)
     repo("hold", "latest", "--reason", "audit")
@@ -56,7 +57,8 @@ def test_a_killed_copy_to_s3_resumes(owned, repo, minio, tree, tmp_path):
         write(tree / str(number), os.urandom(10 << 20))
     repo.backup(tree, *SMALL)
     repo.env.update(minio.env)
-    to = ("copy", "--to", minio.location(), "--to-ledger", tmp_path / "ledger", *SMALL)
+    repo("-r", minio.location(), "init", "--ledger", tmp_path / "ledger")
+    to = ("copy", "--to", minio.location(), *SMALL)
     first = repo.start(*to, "--checkpoint-interval", 0.01)
     first.wait_for("checkpoint", lambda line: line["phase"] == "catalogs")
     first.kill()
@@ -67,6 +69,29 @@ def test_a_killed_copy_to_s3_resumes(owned, repo, minio, tree, tmp_path):
     assert repo("hold").stdout == ""
     copy("restore", "latest", tmp_path / "out")
     assert_identical(tree, tmp_path / "out")
+
+
+def test_a_copy_asks_no_ledger_that_its_origin_names(sheaf, etcd, tree, tmp_path):
+    """Whoever can write the origin could name a server of their own, and so get the puller's login."""
+    sheaf("init", "--ledger", etcd.location)
+    sheaf.backup(tree, "--name", "home", *SMALL)
+    etcd.stop()
+    with socket.create_server(("127.0.0.1", int(re.search(r":(\d+)", etcd.location)[1]))) as impostor:
+        sheaf.new_copy(tmp_path / "copy", *SMALL, "--stop-at", "0s", code=4)
+        sheaf("-r", tmp_path / "copy", "abort")
+        pulled = sheaf("copy", "--to", tmp_path / "copy", "--source", "home", *SMALL, "--json")
+        assert not select.select([impostor], [], [], 0)[0]
+    assert pulled.summary["snapshots"] == 1 and not pulled.stderr
+
+
+def test_a_source_that_is_refused_holds_up_no_other(owned, repo, tree, tmp_path):
+    copy = owned(Sheaf, tmp_path / "copy")
+    repo.backup(tree, "--name", "one", *SMALL)
+    repo.new_copy(copy.path, *SMALL)
+    copy.backup(tree, "--name", "one", *SMALL)
+    other = repo.backup(tree, "--name", "two", *SMALL)["snapshot"]
+    assert "nothing of one is copied" in repo("copy", "--to", copy.path, *SMALL, code=1).stderr
+    assert other in ids(copy) and not repo("hold").stdout
 
 
 def test_a_repository_with_backups_of_its_own_is_no_copy(owned, repo, tree, tmp_path):
@@ -82,7 +107,7 @@ def test_a_repository_with_backups_of_its_own_is_no_copy(owned, repo, tree, tmp_
 def test_what_a_drill_has_found_is_mended_from_a_copy(repo, tmp_path):
     file = write(tmp_path / "one/file", os.urandom(3 << 20))
     repo.backup(file.parent, *SMALL)
-    repo("copy", "--to", tmp_path / "copy", *SMALL)
+    repo.new_copy(tmp_path / "copy", *SMALL)
     flip(max(repo.path.glob("packs/*/*"), key=lambda path: path.stat().st_size))
     repo("verify", "latest", code=1)
     assert "last_check_" not in repo("metrics").stdout
@@ -98,7 +123,7 @@ def test_what_a_drill_has_found_is_mended_from_a_copy(repo, tmp_path):
 def test_what_a_restore_has_met_is_mended_from_a_copy(repo, tmp_path, size, reader):
     file = write(tmp_path / "one/folder/file", os.urandom(size))
     repo.backup(tmp_path / "one", *SMALL)
-    repo("copy", "--to", tmp_path / "copy", *SMALL)
+    repo.new_copy(tmp_path / "copy", *SMALL)
     for pack in repo.path.glob("packs/*/*"):
         for offset in range(50000, pack.stat().st_size, 10 << 20):
             flip(pack, offset)
@@ -124,7 +149,7 @@ def test_a_copy_builds_on_no_segment_that_has_rotted_with_its_twin(repo, tmp_pat
     for number in range(3000):
         write(tree / str(number % 10) / os.urandom(20).hex(), b"x")
     repo.backup(tree, *SMALL)
-    repo("copy", "--to", copy, *SMALL)
+    repo.new_copy(copy, *SMALL)
     for segment in [*copy.glob("segments/*/*"), *copy.glob("twin/segments/*/*")]:
         flip(segment)
     repo("-r", copy, "check", code=1)
@@ -145,7 +170,7 @@ def test_the_configured_ledger_is_not_the_copys(sheaf, tmp_path):
     sheaf("-r", tmp_path / "link/origin/", "init")
     assert ledger.is_dir()
     sheaf.backup(write(tmp_path / "one/file", b"x").parent, *SMALL)
-    sheaf("copy", "--to", copy, *SMALL)
+    sheaf.new_copy(copy, *SMALL)
     sheaf("-r", copy, "status")
     sheaf("-r", copy, "prune")
 
@@ -153,7 +178,7 @@ def test_the_configured_ledger_is_not_the_copys(sheaf, tmp_path):
 @pytest.mark.parametrize("damage", [flip, os.unlink])
 def test_contents_are_mended_from_a_copy(damage, repo, tree, tmp_path):
     repo.backup(tree, *SMALL)
-    repo("copy", "--to", tmp_path / "copy", *SMALL)
+    repo.new_copy(tmp_path / "copy", *SMALL)
     damage(max(repo.path.glob("packs/*/*"), key=lambda path: path.stat().st_size))
     repo("check", "--read-data", "--repair", code=1)
     assert repo("check", "--repair", "--from", tmp_path / "copy", "--json").summary["repaired"] > 0

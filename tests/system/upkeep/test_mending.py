@@ -48,7 +48,7 @@ def test_a_flipped_bit_in_the_version_of_the_config_is_mended(repo):
 def test_leftovers_of_a_cut_transfer_hide_nothing(owned, repo, tree, tmp_path):
     repo.backup(tree, *SMALL)
     second = owned(Sheaf, tmp_path / "second")
-    repo("copy", "--to", second.path, *SMALL)
+    repo.new_copy(second.path, *SMALL)
     for path in files_in(second.path / "moved") + files_in(second.path / "ledgers"):
         write(path.with_name(f"{path.name}.1a2b3c4d.partial"), path.read_bytes()[:20])
     assert_restores(second, tree)
@@ -63,13 +63,13 @@ def test_check_misses_no_twin_of_a_new_snapshot(repo, tree):
     repo("check")
 
 
-@pytest.mark.parametrize("by", ["repair", "copy"])
-def test_a_pack_is_mended_from_an_origin_that_has_pruned_a_part_of_it(owned, repo, tmp_path, by):
+@pytest.mark.parametrize("noticed_by", ["check", "copy"])
+def test_a_pack_is_mended_from_an_origin_that_has_pruned_a_part_of_it(owned, repo, tmp_path, noticed_by):
     # Each file has a block to itself, so the origin keeps all of the one that is spoilt.
     tree = fill_tree(tmp_path / "tree", 3, 2000000)
     repo.backup(tree, "--jobs", 1, "--walkers", 1)
     second = owned(Sheaf, tmp_path / "second")
-    repo("copy", "--to", second.path, *SMALL)
+    repo.new_copy(second.path, *SMALL)
     kept = tree / "file-0"
     for path in set(tree.iterdir()) - {kept}:
         path.unlink()
@@ -84,12 +84,14 @@ def test_a_pack_is_mended_from_an_origin_that_has_pruned_a_part_of_it(owned, rep
             break
         pack.write_bytes(sound)
     assert pack.read_bytes() != sound
-    if by == "repair":
-        second("check", "--read-data", "--repair", "--from", repo.path)
-    else:
+    if noticed_by == "copy":
         second("check", "--read-data", code=1)
-        repo("copy", "--to", second.path, *SMALL)
-    second("copy", "--to", tmp_path / "third", *SMALL)
+        assert "check --repair --from" in repo("copy", "--to", second.path, *SMALL, code=1).stderr
+        second("check", "--repair", "--from", repo.path)
+        assert repo("copy", "--to", second.path, *SMALL, "--json").summary["snapshots"] == 1
+    else:
+        second("check", "--read-data", "--repair", "--from", repo.path)
+    second.new_copy(tmp_path / "third", *SMALL)
     second("prune")
     assert not pack.exists()
     second("check", "--read-data")
@@ -107,6 +109,7 @@ def test_a_resumed_check_reads_what_another_has_found_damaged_meanwhile(repo, tr
 def test_copies_of_two_sources_do_not_give_each_other_up(repo, tree, tmp_path):
     for name in ("one", "two"):
         repo.backup(tree, "--name", name, *SMALL)
+    repo("-r", tmp_path / "second", "init")
     copy = ["copy", "--to", tmp_path / "second", *SMALL, "--source"]
     repo(*copy, "one", "--stop-at", "0s", code=4)
     repo(*copy, "two")
@@ -270,7 +273,7 @@ def test_a_tombstone_that_forget_did_not_write_hides_nothing(repo, tree, tmp_pat
         write(entry.with_name(entry.name[:-16] + "0" * 16 + ".forgotten"))
     assert [line["id"] for line in repo.json("snapshots")] == [first, second]
     assert_restores(repo, tree)
-    assert repo("copy", "--to", tmp_path / "copy", *SMALL, "--json").summary["snapshots"] == 2
+    assert repo.new_copy(tmp_path / "copy", *SMALL, "--json").summary["snapshots"] == 2
     repo("hold", first)
     repo("hold", first, "--release")
     third = repo.backup(tree, *SMALL)["snapshot"]

@@ -1,0 +1,106 @@
+#include "upkeep/copy/admission.h"
+
+#include <algorithm>
+
+#include "store/listing_lag.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kIdDigits = 16;
+
+bool covers(const PackUse& present, const PackUse& wanted) {
+  return std::ranges::all_of(wanted.extents, [&](const auto& block) {
+    const auto found = present.extents.find(block.first);
+    return found != present.extents.end() && std::ranges::all_of(block.second, [&](Extent extent) {
+             return findExtent(found->second, extent).has_value();
+           });
+  });
+}
+
+// A longer one could start with a known id, and make that ambiguous.
+bool isId(std::string_view text) {
+  return text.size() == kIdDigits && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+// The origin's snapshots after the copy's heads. It refuses each source whose head the origin does not list.
+std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source, DueSnapshots& due) {
+  std::vector<Listed> wanted;
+  std::set<std::string> reached;
+  due.refusals.clear();
+  for (const Listed& listed : origin.listing()) {
+    if (!source.empty() && listed.source != source) continue;
+    const auto head = due.heads.find(listed.source);
+    if (head == due.heads.end() || reached.contains(listed.source)) {
+      if (!listed.forgotten()) wanted.push_back(listed);
+    } else if (listed.id == head->second.id) {
+      reached.insert(listed.source);
+      due.refusals.erase(listed.source);
+    } else if (!listed.forgotten()) {
+      due.refusals[listed.source] = fmt::format(
+          "the copy's newest snapshot of it, {}, is not from this repository. Choose other sources with --source, or "
+          "copy to a new repository",
+          head->second.id);
+    }
+  }
+  return wanted;
+}
+
+}  // namespace
+
+PackAdmission admitPack(const PackUse& wanted, const PackUse& present, bool all_read) {
+  if (present.extents.empty()) return all_read ? PackAdmission::kFetch : PackAdmission::kOwnFirst;
+  return !all_read || covers(present, wanted) ? PackAdmission::kPresent : PackAdmission::kRefuse;
+}
+
+DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::string& source) {
+  DueSnapshots due;
+  const std::vector<SnapshotInfo> heads = copy.heads();
+  for (const SnapshotInfo& head : heads) due.heads[head.source] = head;
+  std::map<std::string, std::string> known;  // the source of each id
+  for (const Listed& listed : copy.listingUpTo(heads)) {
+    // A later one is being published by a pull that is under way.
+    const auto head = due.heads.find(listed.source);
+    if (head != due.heads.end() && listed.sequence <= head->second.sequence) known[listed.id] = listed.source;
+  }
+
+  std::vector<Listed> wanted;
+  awaitListed(origin.store(), "the copy's newest snapshot", [&] {
+    wanted = listAfterHeads(origin, source, due);
+    return due.refusals.empty();
+  });
+  const std::vector<SnapshotInfo> infos = origin.describe(wanted);
+  std::map<std::pair<std::string, std::string>, uint64_t> sequences;
+  const auto refuse = [&](const std::string& of, const std::string& why) {
+    due.refusals.try_emplace(of, why + ". No backup does that, so this repository has been tampered with");
+  };
+  for (const Listed& listed : wanted) {
+    sequences[{listed.source, listed.id}] = listed.sequence;
+    if (!isId(listed.id)) refuse(listed.source, fmt::format("{:?} is listed as a snapshot's id", listed.id));
+    if (const auto [first, is_new] = known.emplace(listed.id, listed.source); !is_new)
+      refuse(listed.source, fmt::format("the id {} is already that of a snapshot of {}", listed.id, first->second));
+  }
+  for (const SnapshotInfo& info : infos) {
+    const auto key = sequences.extract({info.source, info.id});
+    if (!key || key.mapped() != info.sequence)
+      refuse(info.source, fmt::format("the entry of snapshot {:?} lies under another's key", info.id));
+  }
+  std::ranges::copy_if(infos, std::back_inserter(due.snapshots),
+                       [&](const SnapshotInfo& info) { return !due.refusals.contains(info.source); });
+  return due;
+}
+
+SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now) {
+  info.removed = false;
+  PullDates arrival{.pulled = now, .dated = info.nightTime(), .counted = info.nightTime()};
+  if (!head.id.empty() && !head.removed) {
+    // Releases before 0.5.0 noted no pull, which came after the snapshot's end.
+    const PullDates before = head.arrival.value_or(PullDates{.pulled = head.finished, .dated = head.nightTime()});
+    arrival.dated = std::min(std::max(arrival.dated, before.dated), now);
+    arrival.counted = std::min(std::max(arrival.dated, before.pulled), now);
+  }
+  info.arrival = arrival;
+  return info;
+}
+
+}  // namespace sheaf
