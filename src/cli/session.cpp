@@ -1,6 +1,5 @@
 #include "cli/session.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <filesystem>
@@ -37,14 +36,20 @@ const std::string& Session::requireLocation() const {
   return location;
 }
 
+// Whoever can write a store can put an unencrypted repository in its place, for which no password is asked.
+RepositoryAccess Session::unlock(const std::string& place, const std::function<Bytes()>& ask) const {
+  const bool may_be_plain = environmentWaivesEncryption() || no_encryption;
+  RepositoryAccess found = unlockRepository(place, ask);
+  if (found.key.encrypt || may_be_plain) return found;
+  fail(Fault::kFailed,
+       "{} is not encrypted. If it should be, somebody has replaced it. If it was made so, give --no-encryption, or "
+       "set SHEAF_NO_ENCRYPTION=1",
+       place);
+}
+
 const RepositoryAccess& Session::access() {
   if (!access_) {
-    access_ = unlockRepository(requireLocation(), [this] { return password(); });
-    absl::Cleanup refuse = [this] { access_.reset(); };
-    if (const Bytes given = access_->key.encrypt ? "" : givenPassword(); !given.empty())
-      requireMadeWith(*access_, given);
-    requireRememberedSecrecy(*this);
-    std::move(refuse).Cancel();
+    access_ = unlock(requireLocation(), [this] { return password(); });
     if (!ledger.empty()) access_->ledger = ledger;
   }
   return *access_;

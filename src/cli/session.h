@@ -14,6 +14,7 @@ class Session : public Caller {
   std::string password_file;
   std::string ledger;  // in place of the one that the repository names
   std::string config_file;
+  bool no_encryption = false;
   bool json = false;
   bool quiet = false;
   bool detailed_exit = false;  // of `backup`
@@ -37,6 +38,8 @@ class Session : public Caller {
   Bytes password(bool is_new = false);
   // Throws Error(kUsage) if none was given.
   const std::string& requireLocation() const;
+  // As unlockRepository(), but it refuses an unencrypted one unless the user has said to expect that.
+  RepositoryAccess unlock(const std::string& place, const std::function<Bytes()>& ask) const;
   // These unlock the repository on first use.
   const RepositoryAccess& access() override;
   Repository& repository() override;

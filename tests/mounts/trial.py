@@ -106,7 +106,8 @@ class Trial:
         if plan.account == "user" and os.geteuid() == 0:
             self.account = {"user": NOBODY, "group": NOBODY, "extra_groups": []}
             os.chown(self.home, NOBODY, NOBODY)
-        self.environment = {"SHEAF_REPOSITORY": str(self.home / "repository"), "HOME": str(self.home)}
+        self.environment = {"SHEAF_REPOSITORY": str(self.home / "repository"), "HOME": str(self.home),
+                            "SHEAF_NO_ENCRYPTION": "1"}
         self.lockstep = Lockstep(self.scratch / "socket")
 
     def note(self, text: str) -> None:
@@ -147,7 +148,7 @@ class Trial:
     def run(self) -> None:
         """Raises Failure."""
         plan = self.plan
-        self.sheaf("init", "--no-encryption")
+        self.sheaf("init")
         self.users.populate(plan.directories, plan.files, plan.large, plan.crowd)
         self.users.mix, self.users.most_moves = plan.mix, plan.most_moves
         self.users.renames_over_directories = plan.renames_over_directories

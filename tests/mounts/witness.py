@@ -42,8 +42,8 @@ def fill(url: str, mount: Path, files: int, scratch: Path) -> Users:
             users.new_directory(users.new_place("d", users.directories[number // FANOUT]))
         users.populate(0, files - files // 30, large=4, crowd=files // 30)
         env = {"PATH": os.environ["PATH"], "HOME": repository, "SHEAF_REPOSITORY": f"{repository}/repository"}
-        for command in (["init", "--no-encryption"], ["backup", folder], ["restore", "latest", url]):
-            assert sheaf(*command, kind="summary", env=env) is not None, f"{command[0]} failed"
+        for command in (["init"], ["backup", folder], ["restore", "latest", url]):
+            assert sheaf(*command, "--no-encryption", kind="summary", env=env) is not None, f"{command[0]} failed"
     users.tree.folder = str(mount)
     return users
 

@@ -27,6 +27,8 @@ void addGlobalOptions(CLI::App& app, Session& session) {
   app.add_option("-c,--config", session.config_file, "A TOML file of options and sources")
       ->envname("SHEAF_CONFIG")
       ->type_name("FILE");
+  app.add_flag("--no-encryption", session.no_encryption,
+               "Make or accept a repository that is not encrypted (or set SHEAF_NO_ENCRYPTION=1)");
   app.add_flag("--json", session.json, "Print JSON Lines");
   app.add_flag("-q,--quiet", session.quiet, "Show no progress");
 }

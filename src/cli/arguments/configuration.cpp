@@ -190,6 +190,9 @@ CLI::Option& Setting::findOption(CLI::App& app) const {
     if (name == key || option->check_lname(key)) return *option;
     known.push_back(name);
   }
+  if (!command.empty() && key != "help" && key != "version" && key != "config" &&
+      app.get_option_no_throw("--" + key) != nullptr)
+    fail(Fault::kUsage, "{}: '{}' is an option of every command: write it above the first [table]", where, key);
   const std::string meant = suggestion(key, known);
   if (!command.empty()) fail(Fault::kUsage, "{}: '{}' is not an option of 'sheaf {}'{}", where, key, command, meant);
   fail(Fault::kUsage, "{}: '{}' is not an option of every command{}", where, key,

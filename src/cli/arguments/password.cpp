@@ -2,16 +2,11 @@
 
 #include <sys/stat.h>
 #include <unistd.h>
-#include <xxhash.h>
 
-#include <filesystem>
 #include <fstream>
 
 #include "base/error.h"
-#include "base/location.h"
-#include "base/retry.h"
 #include "cli/output/output.h"
-#include "runner/runner.h"
 
 namespace sheaf {
 namespace {
@@ -51,36 +46,7 @@ Bytes prompt(const char* question) {
   return answer;
 }
 
-// Empty if there is no cache.
-std::filesystem::path secrecyNote(Caller& caller) {
-  std::string cache;
-  if (!tolerate(Fault::kUsage, [&] { cache = std::filesystem::path(defaultScratch(caller)).parent_path(); })) return {};
-  const std::string place = parseLocation(caller.access().location).canonical();
-  return fmt::format("{}/encrypted/{:016x}", cache, XXH3_64bits(place.data(), place.size()));
-}
-
 }  // namespace
-
-void rememberSecrecy(Caller& caller) {
-  const std::filesystem::path note = secrecyNote(caller);
-  std::error_code ignored;  // Commands work without a cache.
-  if (!caller.access().key.encrypt) {
-    std::filesystem::remove(note, ignored);
-  } else if (!note.empty() && !std::filesystem::exists(note, ignored)) {
-    std::filesystem::create_directories(note.parent_path(), ignored);
-    const std::ofstream made(note);
-  }
-}
-
-void requireRememberedSecrecy(Caller& caller) {
-  if (caller.access().key.encrypt) return rememberSecrecy(caller);
-  std::error_code ignored;
-  if (const std::filesystem::path note = secrecyNote(caller); std::filesystem::exists(note, ignored)) {
-    fail(Fault::kFailed,
-         "{} is not encrypted, but it was: somebody has replaced it. If that is as it should be, remove {}",
-         caller.access().location, note.string());
-  }
-}
 
 Bytes readPasswordFile(const std::string& path) {
   const PasswordFile file = read(path);
@@ -105,6 +71,14 @@ Bytes promptNewPassword() {
   if (password.empty()) fail(Fault::kUsage, "the password is empty");
   if (password != prompt("The same again: ")) fail(Fault::kUsage, "the two passwords differ");
   return password;
+}
+
+bool environmentWaivesEncryption() {
+  const char* variable = std::getenv("SHEAF_NO_ENCRYPTION");
+  const std::string_view value = variable != nullptr ? variable : "";
+  if (value == "1" || value == "true") return true;
+  if (value.empty() || value == "0" || value == "false") return false;
+  fail(Fault::kUsage, "SHEAF_NO_ENCRYPTION takes 1 or 0, not {}", sheaf::quoted(value));
 }
 
 }  // namespace sheaf

@@ -3,7 +3,6 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "runner/caller.h"
 
 namespace sheaf {
 
@@ -17,10 +16,7 @@ Bytes promptPassword();
 // Asks twice.
 Bytes promptNewPassword();
 
-// Whoever can write a store can put an unencrypted repository in its place, for which no password is asked. So each
-// account remembers, in its cache, the locations at which it has found an encrypted one.
-void rememberSecrecy(Caller& caller);
-// Throws for an unencrypted one there.
-void requireRememberedSecrecy(Caller& caller);
+// Whether SHEAF_NO_ENCRYPTION is on. Throws Error(kUsage) for a value that is neither on nor off.
+bool environmentWaivesEncryption();
 
 }  // namespace sheaf

@@ -97,7 +97,7 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
 }
 
 std::string copyToMendFrom(Session& session, const Options& options) {
-  const RepositoryAccess other = unlockRepository(options.from, otherPassword(session, options.from_password_file));
+  const RepositoryAccess other = session.unlock(options.from, otherPassword(session, options.from_password_file));
   if (other.key.secret == session.access().key.secret) return other.location;
   fail(Fault::kFailed, "{} is neither a copy of this repository nor its origin", options.from);
 }

@@ -43,16 +43,13 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
         "this repository is not encrypted, so its copy cannot be either: --to-password-file would keep nothing secret");
   }
   parseLocation(options.to, "a repository", {Location::kPath, Location::kS3});
-  const auto given = [&] { return session.givenPassword(); };
-  return openCopy(origin.access(), options.to, options.to_ledger,
-                  encrypted ? otherPassword(session, options.to_password_file) : given);
+  return openCopy(origin.access(), options.to, options.to_ledger, otherPassword(session, options.to_password_file));
 }
 
 Exit run(Session& session, const Options& options) {
   session.repository().doWithoutLedger();
   const std::string source = session.sourceNamed(options.source);
   OtherRepository to(session, openDestination(session, options));
-  rememberSecrecy(to);
   const CopyOutcome outcome = runCopy(session.repository(), to, source, options.runner);
   if (outcome.report.exit != Exit::kComplete) return reportUnfinished(session, outcome.report);
   for (const Listed& listed : outcome.passed_over) {

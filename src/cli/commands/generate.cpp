@@ -30,6 +30,9 @@ constexpr const char* kManualTail = R"(.SH ENVIRONMENT
 .B SHEAF_PASSWORD
 The password, unless \-p or SHEAF_PASSWORD_FILE names a file.
 .TP
+.B SHEAF_NO_ENCRYPTION
+If it is 1, an unencrypted repository is accepted, and init makes one unless it is given a password.
+.TP
 .B AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY
 The credentials of an S3 repository. Without them, the profile AWS_PROFILE is read from ~/.aws.
 .SH EXIT STATUS

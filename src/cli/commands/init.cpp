@@ -1,14 +1,15 @@
+#include "cli/command.h"
 #include "cli/output/output.h"
-#include "cli/upkeep_run.h"
 
 namespace sheaf {
 namespace {
 
-Exit init(Session& session, bool encrypt) {
-  const RepositoryAccess access = initRepository(session.requireLocation(), session.ledger, encrypt,
-                                                 encrypt ? session.password(true) : session.givenPassword());
-  OtherRepository made(session, access);
-  rememberSecrecy(made);
+Exit init(Session& session) {
+  // A variable may have been set for another repository, so it does not overrule a password.
+  const bool encrypt = !session.no_encryption && (!environmentWaivesEncryption() || !session.password_file.empty() ||
+                                                  !session.givenPassword().empty());
+  const RepositoryAccess access =
+      initRepository(session.requireLocation(), session.ledger, encrypt, encrypt ? session.password(true) : Bytes());
   if (session.json) {
     Json line = {{"type", "repository"}, {"id", access.id}, {"encrypted", encrypt}};
     setBytes(line, "location", access.location);
@@ -22,11 +23,7 @@ Exit init(Session& session, bool encrypt) {
   return Exit::kComplete;
 }
 
-const Command kCommand("init", "Make a repository", [](CLI::App& app) -> Action {
-  auto plain = std::make_shared<bool>(false);
-  app.add_flag("--no-encryption", *plain, "Store everything in the clear, and ask for no password");
-  return [plain](Session& session) { return init(session, !*plain); };
-});
+const Command kCommand("init", "Make a repository", [](CLI::App& /*app*/) -> Action { return init; });
 
 }  // namespace
 }  // namespace sheaf

@@ -166,7 +166,7 @@ def test_a_mirror_does_not_resume_the_reading_of_its_original(repo, tree, tmp_pa
 
 
 def test_a_store_that_goes_while_a_password_is_checked_is_not_called_replaced(sheaf, tmp_path):
-    sheaf("init", "--no-encryption")
+    sheaf("init")
     os.mkfifo(tmp_path / "password")
     command = sheaf.start("snapshots", "--password-file", tmp_path / "password", env={"SHEAF_PASSWORD": None})
     with open(tmp_path / "password", "w") as password:

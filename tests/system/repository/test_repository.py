@@ -38,7 +38,7 @@ def test_a_wrong_or_missing_password_is_named(repo):
 
 
 def test_without_encryption_no_password_is_asked(sheaf, tree):
-    sheaf.env["SHEAF_PASSWORD"] = None
+    sheaf.env |= {"SHEAF_PASSWORD": None, "SHEAF_NO_ENCRYPTION": "1"}
     sheaf("init", "--no-encryption")
     sheaf.backup(tree)
     assert sheaf("dump", "latest", "a-telling-name").stdout == "the contents"
@@ -128,7 +128,8 @@ def test_unencrypted_repository_cannot_be_slipped_in_for_an_encrypted_one(repo, 
     keys = {path.name: path.read_bytes() for path in (repo.path / "keys").iterdir()}
     shutil.rmtree(repo.path)
     repo("init", "--no-encryption", env={"SHEAF_PASSWORD": "a forger's"})
+    (repo.path / "keys").mkdir()
     for name, key in keys.items():
         (repo.path / "keys" / name).write_bytes(key)
     assert "is not encrypted" in repo("backup", tmp_path / "tree", code=1).stderr
-    assert repo.json("snapshots", env={"SHEAF_PASSWORD": None}) == []
+    assert repo.json("snapshots", "--no-encryption") == []

@@ -1,4 +1,4 @@
-"""Whoever gives a password gets secrecy or a refusal, and one that is removed is gone."""
+"""Whoever does not waive secrecy gets it or a refusal, and a password that is removed is gone."""
 
 import shutil
 
@@ -22,10 +22,9 @@ def test_an_unencrypted_repository_in_an_encrypted_ones_place_is_refused(owned, 
     assert "somebody has replaced it" in repo("backup", tree, *SMALL, env=env, code=1).stderr
     shutil.rmtree(repo.path)
     repo("init", "--no-encryption", env=env)
-    repo.backup(tree, *SMALL, env=env)
+    repo.backup(tree, *SMALL, "--no-encryption", env=env)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only the cache knows what was there")
 def test_it_is_also_refused_by_an_account_with_a_new_cache(owned, repo, tmp_path):
     plain = owned(Sheaf, tmp_path / "plain")
     plain("init", "--no-encryption")
@@ -34,7 +33,38 @@ def test_it_is_also_refused_by_an_account_with_a_new_cache(owned, repo, tmp_path
     repo("snapshots", env={"XDG_CACHE_HOME": str(tmp_path / "new-cache")}, code=1)
 
 
+@pytest.mark.parametrize("way", ["option", "variable", "configuration"])
+def test_every_command_needs_the_waiver_and_takes_it_in_any_way(sheaf, tmp_path, way):
+    tree, second = write(tmp_path / "tree/file", b"x").parent, tmp_path / "second"
+    for place in (sheaf.path, second):
+        sheaf("-r", place, "init", "--no-encryption")
+    waiver = {"option": ["--no-encryption"], "variable": [],
+              "configuration": ["-c", write(tmp_path / "sheaf.toml", b"no-encryption = true")]}[way]
+    env = {"SHEAF_NO_ENCRYPTION": str(int(way == "variable"))}
+    for code, *command in ((4, "backup", tree, "--stop-at", "0s", *SMALL), (4, "join", *SMALL),
+                           (0, "backup", tree, *SMALL), (0, "status"),
+                           (0, "restore", "latest", tmp_path / "out", *SMALL), (0, "copy", "--to", second, *SMALL),
+                           (0, "check", "--repair", "--from", second, *SMALL), (0, "rebuild-ledger")):
+        assert "give --no-encryption" in sheaf(*command, code=1).stderr
+        sheaf(*command, *waiver, env=env, code=code)
+    assert (tmp_path / "out/file").read_bytes() == b"x"
+
+
+@pytest.mark.parametrize("password", [None, "given"])
+def test_the_variable_does_not_make_init_pass_over_a_password(sheaf, password):
+    sheaf.env |= {"SHEAF_NO_ENCRYPTION": "1", "SHEAF_PASSWORD": password}
+    assert sheaf.json("init")[0]["encrypted"] == bool(password)
+    assert sheaf.json("snapshots") == []
+    assert "takes 1 or 0" in sheaf("snapshots", env={"SHEAF_NO_ENCRYPTION": "no"}, code=2).stderr
+
+
+def test_the_setting_is_refused_under_init_with_its_new_place(sheaf, tmp_path):
+    old = write(tmp_path / "sheaf.toml", b"[init]\nno-encryption = true")
+    assert "above the first [table]" in sheaf("init", "-c", old, code=2).stderr
+
+
 def test_the_copy_of_an_unencrypted_repository_takes_no_password_of_its_own(sheaf, tmp_path):
+    sheaf.env["SHEAF_NO_ENCRYPTION"] = "1"
     sheaf("init", "--no-encryption")
     sheaf.backup(write(tmp_path / "tree" / "file", b"secret").parent, *SMALL)
     second = tmp_path / "second"

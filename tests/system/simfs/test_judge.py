@@ -17,6 +17,7 @@ UNIT = 65536
 @pytest.fixture
 def repo(sheaf):
     """Without a password, since the judge starts Sheaf many times, and each would derive the key."""
+    sheaf.env["SHEAF_NO_ENCRYPTION"] = "1"
     sheaf("init", "--no-encryption")
     return sheaf
 

@@ -39,6 +39,7 @@ class Site:
 
 @pytest.fixture
 def site(sheaf, simfs_up, tmp_path):
+    sheaf.env["SHEAF_NO_ENCRYPTION"] = "1"
     sheaf("init", "--no-encryption")
     return Site(sheaf, simfs_up("--preset", "empty"), tmp_path)
 
