@@ -191,11 +191,10 @@ class Hearing {
     // What it lacks means nothing if the object has been seen since.
     const bool covers =
         newest->snapshot().info.time() > last_.snapshot->snapshot().info.time() && pathWithin(lastPath(), top);
-    if (likeness == Likeness::kByPath) {
-      if (covers) closeUnless(heedNamesake(*newest, top), later);
-    } else if (covers || newest->record(first_.id)) {
-      closeUnless(heedSighting(lastSighting(first_, later), later), later);
-    }
+    const bool by_id = likeness == Likeness::kById;
+    if (!covers && !(by_id && newest->record(first_.id))) return;
+    if (!pathWithin(top_, top)) addWayThrough(guards_, newest->snapshot().facts.parents);
+    closeUnless(by_id ? heedSighting(lastSighting(first_, later), later) : heedNamesake(*newest, top), later);
   }
 
   Guards finish() && { return std::move(guards_); }

@@ -113,6 +113,15 @@ def test_a_root_that_an_outer_source_lacks_is_for_its_owners(repo, public, mount
     assert for_owner_alone(mount("--allow-other") / "ids" / first) == list(NAMES)
 
 
+def test_the_directories_above_an_inner_source_count(repo, public, mount):
+    inner = make_open(make_open(make_open(public / "outer") / "between") / "inner")
+    first = repo.backup(public / "outer")["snapshot"]
+    inner.parent.chmod(0o700)
+    repo.backup(inner)
+    old = mount("--allow-other") / "ids" / first
+    assert (readable_in(old), readable_in(old / "between/inner")) == (list(NAMES), [])
+
+
 def test_a_source_that_turns_back_at_a_subvolume_closes_nothing_in_it(public, repo, owned, mount):
     disk = make_open(owned(Local, "btrfs", public / "disk").path)
     run("btrfs", "subvolume", "create", disk / "home")
