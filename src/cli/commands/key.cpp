@@ -93,6 +93,11 @@ const Command kCommand("key", "List, add, change or remove passwords", [](CLI::A
     if (*add) keys.add(newPassword(*options));
     if (*change) keys.change(newPassword(*options));
     if (*remove) keys.remove(options->id);
+    if (*change || *remove) {
+      warn(
+          "a copy of this repository, or its origin, keeps its own passwords, and the old one there still gives the "
+          "master key of both. Run `sheaf -r OTHER key` on each");
+    }
     return Exit::kComplete;
   };
 });

@@ -88,3 +88,11 @@ def test_a_key_that_is_listed_late_is_no_wrong_password(saved, proxy, tmp_path):
     wait_until(command.err.read_text, "a word about the key")
     proxy.hidden = []
     command.wait()
+
+
+def test_whoever_takes_a_password_away_is_told_of_copies(repo, tmp_path):
+    new = ("--new-password-file", write(tmp_path / "other", b"other", 0o600))
+    added = repo("key", "add", *new, "--json")
+    assert added.stderr == ""
+    for command in (("remove", added.lines()[0]["id"]), ("passwd", *new)):
+        assert "a copy of this repository" in repo("--quiet", "key", *command).stderr

@@ -1,6 +1,7 @@
 """An S3 store whose listings lack objects that it holds, as MinIO's can after a restart."""
 
 import threading
+import time
 
 import pytest
 
@@ -45,6 +46,18 @@ def test_the_ledger_and_the_other_endpoints_make_up_for_a_short_listing(site, mi
         assert [line["id"] for line in listed.lines()] == ids
         assert ["without the ledger" in line for line in listed.stderr.splitlines()] == [True]
     assert repo("dump", ids[1], "file", *both).out == b"night 1"
+
+
+def test_without_the_ledger_latest_is_not_the_night_before(site, tmp_path):
+    repo, proxy, ids = site
+    proxy.hidden = [f"-{ids[2]}-"]
+    listed_from = time.monotonic() + LAG_SECONDS
+
+    def list_late(method, path):
+        if time.monotonic() >= listed_from:
+            proxy.hidden = []
+    proxy.spoil_path = list_late
+    assert repo("dump", "latest", "file", "--ledger", tmp_path / "none").out == b"night 2"
 
 
 def test_what_the_ledger_cannot_vouch_for_waits_for_the_listing(site, tmp_path):
