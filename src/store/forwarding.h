@@ -12,6 +12,7 @@ class ForwardingStore : public Store {
 
   void put(const std::string& key, ByteView bytes) override { inner_.put(key, bytes); }
   bool putIfAbsent(const std::string& key, ByteView bytes) override { return inner_.putIfAbsent(key, bytes); }
+  bool refusesSecondWriter(const std::string& spare_key) override { return inner_.refusesSecondWriter(spare_key); }
   std::unique_ptr<Upload> begin(const std::string& key) override { return inner_.begin(key); }
   Bytes get(const std::string& key) override { return inner_.get(key); }
   std::optional<Bytes> getUnlessStuck(const std::string& key) override { return inner_.getUnlessStuck(key); }

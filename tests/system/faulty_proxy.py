@@ -34,6 +34,8 @@ class FaultyProxy(ThreadingHTTPServer):
         # Requests wait for as long as their paths hold any of these.
         self.held: list[str] = []
         self.ever_held = 0
+        # The status with which it answers a conditional write in the server's place.
+        self.answer_to_conditions: int | None = None
         self.before_write: Callable[[str], None] = lambda path: None
         # May change the status and the headers of the server's answers.
         self.rewrite: Callable[[int, Headers], tuple[int, Headers]] = lambda status, headers: (status, headers)
@@ -68,6 +70,8 @@ class Handler(BaseHTTPRequestHandler):
         self.server.requests.append((self.command, self.path, {k.lower(): v for k, v in self.headers.items()}))
         fault = self.server.spoil(next(self.server.numbers), self.command)
         fault = fault or self.server.spoil_path(self.command, self.path)
+        if self.server.answer_to_conditions and "If-None-Match" in self.headers:
+            fault = self.server.answer_to_conditions, "NotImplemented"
         headers: Headers = {}
         if fault == "page":
             status, answer = 200, b"<html>Sorry, that is not allowed.</html>"

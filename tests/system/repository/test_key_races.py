@@ -1,5 +1,7 @@
 """Commands that write keys or the config, side by side or refused."""
 
+import itertools
+
 import pytest
 
 from faulty_proxy import FaultyProxy
@@ -17,9 +19,13 @@ def direct(owned, minio):
 @pytest.fixture
 def start_held(owned, minio, direct):
     """Starts a command, and returns once it stands at a request with that part in its path."""
-    def start(part, *arguments, **options):
+    def start(part, *arguments, conditions=None, **options):
         proxy = owned(FaultyProxy, minio.address, lambda *_: None)
-        if part == "config":  # which is read before it is written
+        proxy.answer_to_conditions = conditions
+        if conditions and part == "config":  # at the plain write, which follows the refused one
+            writes = itertools.count()
+            proxy.before_write = lambda path: proxy.held.extend([part] * (part in path and next(writes) == 1))
+        elif part == "config":  # which is read before it is written
             proxy.before_write = lambda path: proxy.held.extend([part] * (part in path and not proxy.ever_held))
         else:
             proxy.held.append(part)
@@ -68,6 +74,42 @@ def test_an_init_that_wakes_late_changes_nothing(direct, start_held, tmp_path, p
     direct.backup(tmp_path / "tree", *SMALL)
     assert len(direct.json("key", "list")) == 1
     direct("check")
+
+
+@pytest.fixture
+def unconditional(owned, minio, direct):
+    """The options that reach the repository through a server without conditional writes."""
+    proxy = owned(FaultyProxy, minio.address, lambda *_: None)
+    proxy.answer_to_conditions = 501
+    return "-r", f"s3:http://{proxy.address}/sheaf/repo"
+
+
+@pytest.mark.parametrize("pause", ["ledgers/0", "keys/", "config"])
+def test_of_two_inits_one_wins_without_conditional_writes(direct, start_held, unconditional, tmp_path, pause):
+    late = start_held(pause, "init", "--ledger", tmp_path / "late-ledger", conditions=501,
+                      env={"SHEAF_PASSWORD": "late"})
+    codes = {PASSWORD: direct(*unconditional, "init", "--ledger", tmp_path / "ledger", code=None).code}
+    codes["late"], = finish(late)
+    assert sorted(codes.values()) == [0, 1]
+    for password, code in codes.items():
+        direct("snapshots", env={"SHEAF_PASSWORD": password}, code=code)
+
+
+def test_an_init_stands_back_where_the_condition_is_ignored(owned, minio, direct, start_held, tmp_path):
+    first = start_held("config", "init", "--ledger", tmp_path / "ledger")
+    careless = owned(FaultyProxy, minio.address, lambda *_: None)
+    careless.rewrite = lambda status, headers: (200, {**headers, "etag": '"0"'}) if status == 412 else (status, headers)
+    careless.rewrite_body = lambda body: b"" if b"PreconditionFailed" in body else body
+    second = direct("-r", f"s3:http://{careless.address}/sheaf/repo", "init", "--ledger", tmp_path / "other", code=1)
+    assert "another command has begun" in second.stderr
+    assert finish(first) == [0]
+
+
+def test_a_copy_takes_over_a_new_repository_without_conditional_writes(repo, direct, unconditional, tmp_path):
+    direct(*unconditional, "init", "--ledger", tmp_path / "ledger")
+    repo.backup(write(tmp_path / "tree" / "file", b"saved").parent, *SMALL)
+    direct("-r", repo.path, "copy", "--to", unconditional[1], *SMALL)
+    assert direct("dump", "latest", "file").out == b"saved"
 
 
 @pytest.mark.parametrize("stray", ["notes.txt", "segments/0123456789abcdef/x"])
