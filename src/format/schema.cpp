@@ -89,6 +89,17 @@ struct Schema<Trust> {
 };
 
 template <>
+struct Schema<Doubt> {
+  static void fields(const auto& visit) {
+    visit(optional(1), &Doubt::snapshot);
+    visit(optional(2), &Doubt::since);
+    visit(optional(3), &Doubt::places);
+    visit(optional(4), &Doubt::anywhere);
+    visit(optional(5), &Doubt::awaits_look);
+  }
+};
+
+template <>
 struct Schema<RunFacts> {
   static void fields(const auto& visit) {
     visit(optional(1), &RunFacts::trust);
@@ -109,11 +120,12 @@ struct Schema<RunFacts> {
     visit(optional(16), &RunFacts::reread_until);
     visit(optional(17), &RunFacts::stores_again);
     visit(optional(18), &RunFacts::lists_objects);
-    visit(optional(19), &RunFacts::first_sequence);
+    // Release 0.4.0 wrote 19.
     visit(optional(20), &RunFacts::look);
     visit(optional(21), &RunFacts::log_seen);
     visit(optional(22), &RunFacts::unbroken_since);
     visit(optional(23), &RunFacts::holes_until);
+    visit(optional(26), &RunFacts::doubts);
   }
 };
 

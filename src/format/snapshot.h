@@ -83,6 +83,18 @@ struct SnapshotInfo {
   void decodeFrom(Decoder& in);
 };
 
+// An earlier snapshot that may hold the last copy of what has moved out of sight (backup/seal/blind_places.h).
+struct Doubt {
+  std::string snapshot;
+  Time since;                    // of the night after it
+  std::vector<ObjectId> places;  // where that may be now; ascending
+  bool anywhere = false;         // there were too many to name
+  bool awaits_look = false;      // the nights since were cut short, so places may yet turn up
+
+  bool hasPlaces() const { return anywhere || !places.empty(); }
+  bool operator==(const Doubt&) const = default;
+};
+
 // How a snapshot was made. One of format 1 has none of this.
 struct RunFacts {
   Trust trust;
@@ -100,16 +112,16 @@ struct RunFacts {
   uint64_t revision = 0;        // of the rules that it was made by; a run that has newer ones makes up for it
   Bytes birth;                  // these two are SourceInfo's
   Bytes server;
-  uint64_t reread_until = 0;    // the files whose records have no higher stamp have yet to be read again
-  bool stores_again = false;    // and to be stored again, for --full
-  bool lists_objects = false;   // it has the table of the objects that its packs lie in
-  uint64_t first_sequence = 0;  // of a copied one: its number where it was made, since a copy's own have no gaps
+  uint64_t reread_until = 0;   // the files whose records have no higher stamp have yet to be read again
+  bool stores_again = false;   // and to be stored again, for --full
+  bool lists_objects = false;  // it has the table of the objects that its packs lie in
   // For the next backup, as Snapshot::resume is. Either may be empty.
   Bytes look;      // a look at the tree that takes several nights
   Bytes log_seen;  // the place in the logs up to which the snapshot may have changes
   // When its last lead took over: the run has had no break since.
   std::optional<Time> unbroken_since;
   uint64_t holes_until = 0;  // as `reread_until`, for the rows that have holes
+  std::vector<Doubt> doubts;
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

@@ -98,7 +98,7 @@ TEST(Golden, WhatRelease040Adds) {
   expectBytes(SnapshotInfo{.unproved = 2}, "0030010200");
   expectBytes(SnapshotInfo{.out_of_reach = 3}, "0032010300");
   expectBytes(RunFacts{.lists_objects = true}, "0024010100");
-  expectBytes(RunFacts{.first_sequence = 4}, "0026010400");
+  EXPECT_TRUE(decode<RunFacts>(fromHex("0026010400")) == RunFacts{});
   expectBytes(RunFacts{.look = "l", .log_seen = "s"}, "002802016c2a02017300");
   expectBytes(RunFacts{.unbroken_since = Time{3, 4}}, "002c0302060400");
   expectBytes(RunFacts{.reread_until = 3, .stores_again = true}, "0020010322010100");
@@ -107,6 +107,11 @@ TEST(Golden, WhatRelease040Adds) {
 
 TEST(Golden, PullDates) {
   expectBytes(SnapshotInfo{.arrival = PullDates{{1, 2}, {3, 4}, {5, 6}}}, "00361100020302020204030206040603020a060000");
+}
+
+TEST(Golden, Doubt) {
+  expectBytes(RunFacts{.doubts = {{"s", {1, 2}, {{3, 4}}, true, true}}},
+              "00341801000202017304030202020604010203040801010a01010000");
 }
 
 TEST(Golden, Chunk) {

@@ -200,6 +200,8 @@ class Site {
     const bool cut_short = info.verdict == Verdict::kIncomplete && parameters.has_deadline;
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable");
+    if (std::ranges::any_of(cluster_.truth.load(info).facts.doubts, &Doubt::hasPlaces))
+      fail(Fault::kFailed, "the snapshot has a blind place, though nothing was unreadable");
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {
       const Bytes dropped = droppedName(filesystem_, archive_.rowsOf(snapshots_.back()), archive_.rowsOf(info));
       if (!dropped.empty()) fail(Fault::kFailed, "a short night has dropped {}", dropped);

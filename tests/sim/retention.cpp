@@ -12,21 +12,27 @@ enum class Fate : uint8_t { kGoes, kEither, kStays };
 
 bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; }
 
-// All that are not complete were cut short.
-Fate fateOf(std::span<const SnapshotInfo> all, size_t place, uint64_t kept) {
+// Errors do not keep a snapshot from counting.
+bool counts(const SnapshotInfo& info) { return info.verdict != Verdict::kIncomplete; }
+
+// All that are partial have errors.
+Fate fateOf(std::span<const SnapshotInfo> all, size_t place, const Forgetting& forgetting) {
+  const uint64_t kept = forgetting.kept;
   const SnapshotInfo& info = all[place];
   const std::span later = all.subspan(place + 1);
-  const uint64_t later_complete = std::ranges::count_if(later, isComplete);
-  if (later.empty() || (isComplete(info) && later_complete < kept)) return Fate::kStays;
-  // A short night that may have dropped something stays with its predecessor, until a complete one follows.
-  const bool may_lack = !isComplete(info) && place > 0 && !info.supersedes;
-  if (later_complete == 0 && (may_lack || !later.front().supersedes)) return Fate::kStays;
+  const uint64_t later_counted = std::ranges::count_if(later, counts);
+  if (later.empty() || (counts(info) && later_counted < kept)) return Fate::kStays;
+  if (isComplete(info) && std::ranges::none_of(later, isComplete)) return Fate::kStays;
+  if (forgetting.doubts.contains({all.back().id, info.id})) return Fate::kStays;
+  // A short night that may have dropped something stays with its predecessor, until one follows that counts.
+  const bool may_lack = !counts(info) && place > 0 && !info.supersedes;
+  if (later_counted == 0 && (may_lack || !later.front().supersedes)) return Fate::kStays;
   const auto by_time = [](const SnapshotInfo& each) { return each.time(); };
   // The rule goes by the times too, and a machine's clock may have fallen back.
-  if (later_complete == 0 && later.size() < kept)
+  if (later_counted == 0 && later.size() < kept)
     return std::ranges::is_sorted(all, {}, by_time) ? Fate::kStays : Fate::kEither;
   const bool outdates = std::ranges::any_of(later, [&](const auto& other) { return other.time() < info.time(); });
-  return outdates && (isComplete(info) || later_complete == 0) ? Fate::kEither : Fate::kGoes;
+  return outdates && (counts(info) || later_counted == 0) ? Fate::kEither : Fate::kGoes;
 }
 
 }  // namespace
@@ -35,9 +41,8 @@ void checkForgetting(const Forgetting& forgetting, const std::set<uint64_t>& lef
   const std::span all = forgetting.before;
   for (size_t place = 0; place < all.size(); ++place) {
     const SnapshotInfo& info = all[place];
-    std::set<Fate> fates{fateOf(all, place, forgetting.kept)};
-    if (forgetting.raced && place + 1 < all.size())
-      fates.insert(fateOf(all.first(all.size() - 1), place, forgetting.kept));
+    std::set<Fate> fates{fateOf(all, place, forgetting)};
+    if (forgetting.raced && place + 1 < all.size()) fates.insert(fateOf(all.first(all.size() - 1), place, forgetting));
     const bool is_left = left.contains(info.sequence);
     if (!is_left && (fates == std::set{Fate::kStays} || forgetting.held.contains(info.sequence)))
       fail(Fault::kFailed, "snapshot {} has been forgotten, and had to stay", info.sequence);

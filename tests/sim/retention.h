@@ -14,6 +14,8 @@ struct Forgetting {
   uint64_t kept = 0;
   std::set<uint64_t> held;       // all along, by sequence
   std::set<uint64_t> once_held;  // for some of the time
+  // The id of a snapshot, and that of one which its blind places keep while it is the newest.
+  std::set<std::pair<std::string, std::string>> doubts;
 };
 
 // Throws unless `left`, by sequence, is what it could have left.

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/retention.h"
 #include "sim/simulation.h"
+#include "upkeep/site.h"
 
 namespace sheaf::sim {
 namespace {
@@ -71,6 +73,36 @@ TEST(Simulator, FindsEachPlantedBug) {
     while (seed < kMostSeeds && simulate(tallyWorkload, seed, plant).failure.empty()) ++seed;
     EXPECT_LT(seed, kMostSeeds) << static_cast<int>(plant);
     EXPECT_EQ(simulate(tallyWorkload, seed).failure, "");
+  }
+}
+
+// The simulated filesystem has no errors, so these nights are made up.
+TEST(Sim, ForgetAgreesWithTheModelAmongErrorsAndBlindPlaces) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    sheaf::simulate(seed, [&] {
+      ::sheaf::Site site;
+      for (int night = 0; night < 12; ++night, sleepFor(24h)) {
+        Forgetting forgetting{.before = site.repository.snapshots(), .kept = 1 + randomNumber() % 3};
+        site.amend = [&](Snapshot& snapshot) {
+          SnapshotInfo& info = snapshot.info;
+          info.started = info.finished = wallClock();
+          info.errors = info.verdict == Verdict::kPartial ? 1 : 0;
+          info.supersedes = info.verdict == Verdict::kIncomplete && randomNumber() % 2 == 0;
+          snapshot.facts.doubts.clear();
+          for (const SnapshotInfo& earlier : forgetting.before) {
+            if (randomNumber() % 4 != 0) continue;
+            snapshot.facts.doubts.push_back({.snapshot = earlier.id, .since = info.started, .anywhere = true});
+            forgetting.doubts.emplace(info.id, earlier.id);
+          }
+          forgetting.before.push_back(info);
+        };
+        site.publish(static_cast<Verdict>(randomNumber() % 3));
+        site.keepLast(forgetting.kept);
+        std::set<uint64_t> left;
+        for (const SnapshotInfo& info : site.repository.snapshots()) left.insert(info.sequence);
+        EXPECT_NO_THROW(checkForgetting(forgetting, left)) << "seed " << seed;
+      }
+    });
   }
 }
 

@@ -47,12 +47,12 @@ TEST(Retention, KeepsWhatAShortNightMayLack) {
   EXPECT_EQ(kept(count(Period::kEach, 1), "sssisss"), "..si..s");
   EXPECT_EQ(kept(count(Period::kEach, 1), "sis"), "sis");
   EXPECT_EQ(kept(count(Period::kEach, 1), "sisc"), "...c");
-  EXPECT_EQ(kept(count(Period::kEach, 1), "sips"), "...s");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "sips"), "..ps");
 }
 
 TEST(Retention, CountsNightsThatAreOnlyUnproved) {
   EXPECT_EQ(kept(count(Period::kEach, 3), "cccuuuuuuu"), "..c....uuu");
-  EXPECT_EQ(kept(count(Period::kDay, 2), "cccuuupp"), "..c.uupp");
+  EXPECT_EQ(kept(count(Period::kDay, 2), "cccuuupp"), "..c..upp");
   EXPECT_EQ(kept(within(Period::kEach, "2d"), "ccuuuu"), ".c..uu");
   EXPECT_EQ(kept(count(Period::kWeek, 2), "ccuuuuuuuc"), ".c....u..c");
   EXPECT_EQ(kept(count(Period::kEach, 2), "uuuuc"), "...uc");
@@ -85,11 +85,19 @@ TEST(Retention, AMonthBeforeAMonthsEndIsTheEndOfTheMonthBefore) {
   EXPECT_EQ(kept(within(Period::kEach, "1000000y"), "ccc"), "ccc");
 }
 
-TEST(Retention, APartialSnapshotNeverTakesThePlaceOfACompleteOne) {
+TEST(Retention, APartialSnapshotNeverTakesThePlaceOfItsPeriodsCompleteOne) {
   EXPECT_EQ(kept(count(Period::kEach, 1), "ccpp"), ".c.p");
-  EXPECT_EQ(kept(count(Period::kEach, 2), "ccpc"), ".c.c");
-  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccccccpccc"), ".....c...c");
+  EXPECT_EQ(kept(count(Period::kEach, 2), "ccpc"), "..pc");
+  EXPECT_EQ(kept(count(Period::kEach, 2), "ccsc"), ".c.c");
+  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccccccpccc"), ".....cp..c");
+  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccccccsccc"), ".....c...c");
   EXPECT_EQ(kept(within(Period::kEach, "1h"), "cppp"), "c..p");
+}
+
+TEST(Retention, ALastingErrorDoesNotStopExpiry) {
+  EXPECT_EQ(kept(within(Period::kEach, "3d"), "ccccpppppp"), "...c...ppp");
+  EXPECT_EQ(kept(count(Period::kDay, 3), "ccccpppppp"), "...c...ppp");
+  EXPECT_EQ(kept(count(Period::kEach, 3), "uuuupppppp"), "...u...ppp");
 }
 
 TEST(Retention, PartialSnapshotsServeThePeriodsThatHaveNoOther) {

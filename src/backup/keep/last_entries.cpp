@@ -78,8 +78,13 @@ bool hidesEntries(Walk& walk, const Note& note) {
   return note.reason == Note::kMountPoint || record->old || walk.table(kUnlistedTable).get(idKey(note.id));
 }
 
-void findHeir(Walk& walk, Predecessors& predecessors, Note note, Step& step) {
-  if (note.isNotInView()) note = {.reason = note.reason, .id = walk.catalog.name(note.place).value_or(NameRow{}).id};
+// A subvolume that a view lacks is noted only by its name. To its heir it is a mount point like any other.
+Note byId(Walk& walk, const Note& note) {
+  if (!note.isNotInView()) return note;
+  return {.reason = Note::kMountPoint, .id = walk.catalog.name(note.place).value_or(NameRow{}).id};
+}
+
+void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& step) {
   if (!hidesEntries(walk, note)) return;
   const bool one_name = note.reason == Note::kLookupFailed;
   const ObjectId id = one_name ? note.place.parent : note.id;
@@ -108,7 +113,7 @@ void findHeirs(Walk& walk, const KeyRange& range, Step& step) {
   std::vector<Note> notes;
   for (Cursor rows = table.scan(range); rows.row(); rows.next()) notes.push_back(decode<Note>(rows.row()->value));
   Predecessors predecessors(walk);
-  parallelFor(notes.size(), kAtOnce, [&](size_t i) { findHeir(walk, predecessors, notes[i], step); });
+  parallelFor(notes.size(), kAtOnce, [&](size_t i) { findHeir(walk, predecessors, byId(walk, notes[i]), step); });
 }
 
 // The directory that has the path which `former` had in the last snapshot, or zero.

@@ -60,7 +60,8 @@ enum : TableId {
   kFreeTable25,
   // id -> encode(Node): directories for the next round (walk/rounds.h).
   kNextRoundTable,
-  kFreeTable27,
+  // A blind place's id, noteKey() -> encode(Note) (seal/blind_places.h).
+  kBlindTable,
   // id -> (empty): directories that the rounds so far have listed.
   kEnteredTable,
   // These two are the audit's (catalog/reach.h).

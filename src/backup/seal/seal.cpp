@@ -9,6 +9,7 @@
 #include "backup/night/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/run/filter.h"
+#include "backup/seal/blind_places.h"
 #include "backup/walk/sightings.h"
 #include "base/fiber.h"
 #include "engine/partition.h"
@@ -90,6 +91,7 @@ void mergeForSnapshot(Planner& run) {
 
 void planAudit(Planner& run) {
   run.stage.tables.erase(kPackUsesTable);
+  run.stage.tables.erase(kBlindTable);
   run.state.before_audit = run.stage.counters;
   run.stage.tasks = makeAuditor(run.context, run.stage, run.state).tasks();
   run.partition(inputOf(kNotesTable), sifting(run.context));
@@ -198,6 +200,7 @@ void stageSnapshot(Planner& run) {
   describePending(run, snapshot, resume);
   if (!salvaged) describeList(run, snapshot);
   if (!resume.logs.empty()) snapshot.facts.log_seen = seenInLogs(state);
+  snapshot.facts.doubts = doubtsAfter(run, snapshot.info);
   snapshot.resume = encode(resume);
   // What is carried over serves only a run that starts from the log, or from a list.
   const TableId end = !resume.logs.empty() ? kFirstScratchTable
@@ -318,6 +321,7 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
     // An older release stored it as no error.
     if (note.isOutOfReach()) note.is_error.reset();
     putNote(step, note);
+    markIfBlind(note, record, context_.source.info().trust, step);
     if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
     step.count(note.isOutOfReach() ? kOutOfReach : note.isError() ? kErrors : kSkipped);
     if (!record || !explainsSkip(note.reason)) return;

@@ -132,6 +132,8 @@ SnapshotInfo lastBefore(Session& session, const std::string& date, const std::st
        snapshotsOf(session, newest.source, {}, [](const Error& error) { warn(error.what()); })) {
     // One that was imported with --time may be older than those before it.
     if (info.time() >= limit || (found && info.time() < found->time())) continue;
+    // In a copy, what came later under an earlier date must not take the place of what was there.
+    if (found && info.arrival && info.arrival->dated > info.nightTime()) continue;
     const bool is_named = !is_day && info.time().seconds + 1 == limit.seconds && !info.newest_time;
     const Reading reading = is_named ? Reading::kEnded : readingAt(session.repository(), info, limit);
     (reading == Reading::kEnded ? found : passed) = info;

@@ -74,6 +74,7 @@ void print(const Session& session, const ForgetReport& report, bool dry_run) {
                {"forgotten", forgotten},
                {"kept", kept},
                {"problems", report.problems.size()},
+               {"overdue", report.overdue.size()},
                {"dry_run", dry_run}});
   } else {
     fmt::print("Snapshots {}: {}.\n", dry_run ? "that would be forgotten" : "forgotten", forgotten);
@@ -81,6 +82,7 @@ void print(const Session& session, const ForgetReport& report, bool dry_run) {
   for (const SnapshotInfo& newest : report.accepted_falls)
     warn(fmt::format("the fall of {} to {} files is accepted", newest.source, newest.files));
   for (const std::string& problem : report.problems) warn(problem);
+  for (const std::string& overdue : report.overdue) warn(overdue);
 }
 
 // The names that were typed for this configuration's backups of its source. Their location alone could be another
@@ -123,14 +125,15 @@ Exit forgetChosen(Session& session, const Options& options) {
   }
   const ForgetReport report = forget(session.repository(), chosen);
   print(session, report, chosen.dry_run);
-  return report.problems.empty() ? Exit::kComplete : Exit::kFailed;
+  if (!report.problems.empty()) return Exit::kFailed;
+  return report.overdue.empty() ? Exit::kComplete : Exit::kPartial;
 }
 
 Exit run(Session& session, const Options& options) {
   const Exit forgot = session.slot == Session::Slot::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
   const bool prunes = options.prune && !options.forget.dry_run && session.slot != Session::Slot::kOneOfSeveral;
   const Exit pruned = prunes ? runPrune(session, options.pruning) : Exit::kComplete;
-  return forgot == Exit::kComplete ? pruned : forgot;
+  return forgot == Exit::kFailed || pruned == Exit::kComplete ? forgot : pruned;
 }
 
 const Command kCommand("forget", "Take snapshots off the list, by name or by a policy", [](CLI::App& app) -> Action {

@@ -111,7 +111,6 @@ class CopyProgram final : public Program {
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
         auto snapshot = decode<Snapshot>(*manifest);
         snapshot.info = arrived(original, state.bases[original.source], now);
-        snapshot.facts.first_sequence = firstSequenceOf(origin_.store(), snapshot).value_or(0);
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }
@@ -225,14 +224,6 @@ class CopyProgram final : public Program {
 };
 
 }  // namespace
-
-std::optional<uint64_t> firstSequenceOf(Store& store, const Snapshot& snapshot) {
-  if (snapshot.facts.first_sequence != 0) return snapshot.facts.first_sequence;
-  // A run's timeline is not copied.
-  bool made_here = false;
-  tolerate(Fault::kDamaged, [&] { made_here = !listKeys(store, stored::kHistories.folder(snapshot.info.id)).empty(); });
-  return made_here ? std::optional(snapshot.info.sequence) : std::nullopt;
-}
 
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key) {
   auto origin =

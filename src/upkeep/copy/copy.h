@@ -51,7 +51,4 @@ std::string copyHolder(const Repository& destination);
 // The destination's holds that an administrator has placed. The conclusion adds those of the origin.
 size_t countLastingHolds(Repository& destination);
 
-// The snapshot's number where it was made, since a copy numbers them anew. Release 0.3.0 copied them without it.
-std::optional<uint64_t> firstSequenceOf(Store& store, const Snapshot& snapshot);
-
 }  // namespace sheaf

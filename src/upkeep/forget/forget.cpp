@@ -21,6 +21,7 @@ using Decision = ForgetReport::Decision;
 
 // A source has had a sharp fall if it once had more than this many times its present files.
 constexpr uint64_t kSharpFall = 2;
+constexpr int64_t kDaysOfDoubt = 30;
 constexpr size_t kForgottenAtOnce = 16;
 
 // An empty object "accepted/<source>/<sequence>-<writer>" says that the snapshots before that one no
@@ -112,6 +113,38 @@ void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& dec
   }
 }
 
+// The newest manifest has all that are open. If it is damaged, the last that can be read is in doubt itself.
+std::vector<Doubt> readDoubts(Repository& repository, const std::vector<Decision>& decisions) {
+  for (size_t i = decisions.size(); i-- > 0;) {
+    std::vector<Doubt> doubts;
+    const auto read = [&] { doubts = repository.load(decisions[i].info).facts.doubts; };
+    if (damageIn([&] { tolerate(Fault::kNotFound, read); })) continue;
+    if (i + 1 < decisions.size() && decisions.back().info.errors > 0)
+      doubts.push_back({.snapshot = decisions[i].info.id, .since = wallClock(), .anywhere = true});
+    return doubts;
+  }
+  return {};
+}
+
+void keepWhatIsInDoubt(Repository& repository, std::vector<Decision>& decisions, bool force, ForgetReport& report) {
+  std::vector<std::string> overdue;
+  for (const Doubt& doubt : readDoubts(repository, decisions)) {
+    const auto doubted =
+        std::ranges::find(decisions, doubt.snapshot, [](const Decision& each) { return each.info.id; });
+    if (!doubt.hasPlaces() || doubted == decisions.end() || !doubted->reasons.empty()) continue;
+    const bool is_overdue = doubt.since.seconds < wallClock().seconds - kDaysOfDoubt * (24h / 1s);
+    if (is_overdue && force) continue;
+    doubted->reasons.emplace_back("has what may have moved out of sight");
+    if (is_overdue) overdue.push_back(doubt.snapshot);
+  }
+  if (overdue.empty()) return;
+  report.overdue.push_back(fmt::format(
+      "what went from {0} over {1} days ago may only have moved to where no backup has looked since, so these "
+      "snapshots stay: {2}. `sheaf skipped latest --source {0}` lists such places. Let a backup read them, or run this "
+      "once with --force --source {0}",
+      decisions.back().info.source, kDaysOfDoubt, fmt::join(overdue, ", ")));
+}
+
 std::string describeHolds(Repository& repository, const Listed& listed) {
   std::string text = "held";
   for (const Hold& hold : readHolds(repository, listed)) {
@@ -145,6 +178,7 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
       if (!listed.holds.empty()) decisions.back().reasons.push_back(describeHolds(repository, listed));
     }
     keepLastOfEachFilesystem(repository, decisions, report);
+    keepWhatIsInDoubt(repository, decisions, options.force, report);
     guardAgainstFall(repository.store(), decisions, options, report);
     report.decisions.insert(report.decisions.end(), decisions.begin(), decisions.end());
   }

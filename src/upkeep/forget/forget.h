@@ -13,7 +13,7 @@ struct ForgetOptions {
   std::vector<std::string> names;
   std::string source;  // empty for all
   bool dry_run = false;
-  // Accepts that a source now has far fewer files, for this and later calls.
+  // Accepts that a source now has far fewer files, for this and later calls, and gives up what is overdue.
   bool force = false;
   bool all = false;  // removes `source`
 };
@@ -25,9 +25,11 @@ struct ForgetReport {
   };
 
   std::vector<Decision> decisions;
-  // Each refusal kept all snapshots of one source, and each damaged entry its own.
   std::vector<SnapshotInfo> accepted_falls;  // the newest of each source whose fall `force` has accepted
+  // Each refusal kept all snapshots of one source, and each damaged entry its own.
   std::vector<std::string> problems;
+  // One for each source with snapshots that have long stayed only for a blind place.
+  std::vector<std::string> overdue;
 };
 
 // A held snapshot is never forgotten. Nor is the newest of a source, which backups build on, or its newest complete

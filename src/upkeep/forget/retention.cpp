@@ -56,6 +56,9 @@ Time before(Time time, const Age& age) {
 
 bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; }
 
+// What could not be read has kept its last version, so errors are no reason to keep more.
+bool counts(const SnapshotInfo& info) { return info.verdict != Verdict::kIncomplete; }
+
 bool tookOneNight(const SnapshotInfo& info) { return info.finished.seconds - timeOf(info).seconds <= kNightSeconds; }
 
 bool endedOnItsDay(const SnapshotInfo& info) {
@@ -148,12 +151,12 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
   Keeper keeper(policy, snapshots, now);
   const auto any = [](size_t) { return true; };
   const std::vector<size_t> complete = keeper.series([&](size_t place) { return isComplete(snapshots[place]); });
-  const std::vector<size_t> counted = keeper.series([&](size_t place) { return snapshots[place].isErrorFree(); });
-  const auto keepEarlierContents = [&](Period period, const std::set<size_t>& kept, bool error_free) {
+  const std::vector<size_t> counted = keeper.series([&](size_t place) { return counts(snapshots[place]); });
+  const auto keepEarlierContents = [&](Period period, const std::set<size_t>& kept, bool must_count) {
     const auto those = [&](bool (*ended_in_time)(const SnapshotInfo&)) {
       return keeper.series([&](size_t place) {
         const SnapshotInfo& info = snapshots[place];
-        return (!error_free || info.isErrorFree()) && (info.proof == Proof::kFrozen || ended_in_time(info));
+        return (!must_count || counts(info)) && (info.proof == Proof::kFrozen || ended_in_time(info));
       });
     };
     // One that was resumed days later has later contents.
@@ -175,12 +178,14 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
       if (served.contains(periodOf(period, snapshots[place]))) return false;
       return period != Period::kEach || policy.within[i] != Age{};
     });
-    std::erase_if(others, [&](size_t place) { return snapshots[place].isErrorFree(); });
+    std::erase_if(others, [&](size_t place) { return counts(snapshots[place]); });
     keepEarlierContents(period, others, false);
   }
   if (!complete.empty()) keeper.keep(std::ranges::max(complete), "newest complete");
-  if (after_counted < snapshots.size() && !counted.empty() && !isComplete(snapshots[after_counted - 1]))
-    keeper.keep(after_counted - 1, "newest without errors");
+  const std::vector<size_t> error_free = keeper.series([&](size_t place) { return snapshots[place].isErrorFree(); });
+  if (const size_t place = error_free.empty() ? snapshots.size() : std::ranges::max(error_free);
+      place + 1 < snapshots.size() && !isComplete(snapshots[place]))
+    keeper.keep(place, "newest without errors");
   if (!isComplete(snapshots.back())) keeper.keep(snapshots.size() - 1, "newest");
   return std::move(keeper).reasons();
 }
@@ -229,7 +234,7 @@ std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
   if (fell == snapshots.begin()) return reasons;
   uint64_t left = policy.counts.at(static_cast<size_t>(Period::kEach));
   for (size_t i = snapshots.size(); i-- > 0 && left > 0;) {
-    if (!snapshots[i].isErrorFree()) continue;
+    if (!counts(snapshots[i])) continue;
     if (reasons[i].empty()) reasons[i] = {"last made"};
     --left;
   }

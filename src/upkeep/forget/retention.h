@@ -37,11 +37,10 @@ struct RetentionPolicy {
 // "last" or "daily", and so on.
 const char* periodName(Period period);
 
-// For the snapshots of one source, oldest first: why each is kept, or nothing. A partial snapshot never
-// takes the place of a complete one: it stays only for a period that has no other, or while no complete
-// one has followed it. The newest snapshot and the newest complete one always stay. If the times fall back, it
-// is unknown which clock was right, so the policy is also applied to just the snapshots since then,
-// and the last N that were made stay.
+// For the snapshots of one source, oldest first: why each is kept, or nothing. A period that is kept also keeps its
+// newest complete one. One that was cut short stays only for a period that has no other, or while only such ones have
+// followed it. The newest snapshot and the newest complete one always stay. If the times fall back, it is unknown which
+// clock was right, so the policy is also applied to just the snapshots since then, and the last N that were made stay.
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now);
 

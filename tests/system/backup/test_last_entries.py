@@ -129,7 +129,6 @@ def test_a_run_that_was_given_a_time_goes_on_only_with_that(repo, owned):
     repo.backup(tree, "--time", "2020-01-01T12:00Z")
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: a subvolume that a view lacks inherits nothing")
 def test_a_subvolume_that_the_first_view_lacks_keeps_its_copy_without_crossing(repo, owned):
     home = owned(Local, "btrfs").path / "home"
     for subvolume in (home, home / "nested"):
@@ -138,8 +137,10 @@ def test_a_subvolume_that_the_first_view_lacks_keeps_its_copy_without_crossing(r
     repo.backup(home, *FEW)
     assert b"nested/file" in repo.paths()
     repo.backup(home, *FEW, *by_view(home), code=3)
-    if b"nested/file" not in repo.paths():
-        raise KeyError("nested/file")
+    assert b"nested/file" in repo.paths()
+    repo.backup(home, *FEW, *by_view(home), code=3)
+    assert b"nested/file" in repo.paths()
+    repo("check")
 
 
 @pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: it is listed as hidden for one night")

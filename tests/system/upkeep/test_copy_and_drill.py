@@ -84,6 +84,18 @@ def test_a_copy_asks_no_ledger_that_its_origin_names(sheaf, etcd, tree, tmp_path
     assert pulled.summary["snapshots"] == 1 and not pulled.stderr
 
 
+def test_a_flood_of_backdated_snapshots_takes_no_day_of_the_copy(owned, repo, tmp_path):
+    copy = owned(Sheaf, tmp_path / "copy")
+    copy("init")
+    for second, text in enumerate((b"good", b"junk")):
+        for day in (1, 2, 3):
+            repo.backup(write(tmp_path / "one/file", text).parent, "--time", f"2026-01-0{day} 01:00:0{second}", *SMALL)
+        repo("copy", "--to", copy.path, *SMALL)
+    assert copy("dump", "2026-01-02", "file").out == b"good"
+    copy("forget", "--keep-daily", 3)
+    assert ids(copy)[:2] == ids(repo)[:2]
+
+
 def test_a_source_that_is_refused_holds_up_no_other(owned, repo, tree, tmp_path):
     copy = owned(Sheaf, tmp_path / "copy")
     repo.backup(tree, "--name", "one", *SMALL)

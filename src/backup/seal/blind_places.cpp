@@ -1,0 +1,121 @@
+#include "backup/seal/blind_places.h"
+
+#include <algorithm>
+
+#include "backup/run/orphans.h"
+#include "backup/walk/sightings.h"
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+// Of one doubt, which every later manifest carries.
+constexpr size_t kMostPlaces = 256;
+
+Snapshot lastSnapshot(Planner& run) {
+  if (run.state.base) return run.context.base(run.state);
+  Repository& repository = run.context.repository;
+  const std::optional<SnapshotInfo> head = repository.head(run.context.parameters.name);
+  Snapshot last;
+  if (head) tolerate(Fault::kDamaged, [&] { last = repository.load(*head); });
+  return last;
+}
+
+// Tonight's blind places, beside those of the last snapshot.
+class Comparison {
+ public:
+  Comparison(Planner& run, const Snapshot& last)
+      : blind_(run.cache, tableOf(run.stage.tables, kBlindTable)),
+        tonight_(run.cache, run.stage.tables, run.context.source.info().root.id),
+        last_(run.cache, last.tables, last.root),
+        last_notes_(run.cache, tableOf(last.tables, kNotesTable)) {}
+
+  bool hasBlindPlace() { return blind_.scan({}).row() != nullptr; }
+  bool isBlind(ObjectId id) { return blind_.scan(prefixRange(idKey(id))).row() != nullptr; }
+
+  // A move in or out changes a directory's ctime.
+  bool hasChanged(ObjectId id) {
+    const std::optional<ObjectRecord> now = tonight_.record(id);
+    std::optional<ObjectRecord> before;
+    tolerate(Fault::kDamaged, [&] { before = last_.record(id); });
+    return !now || !before || now->attributes.ctime != before->attributes.ctime;
+  }
+
+  // Those that are new or have changed, until there are too many. A file that was never read may be a moved one too.
+  std::vector<ObjectId> stirred(bool files_too) {
+    std::vector<ObjectId> places;
+    for (Cursor rows = blind_.scan({}); rows.row() && places.size() <= kMostPlaces; rows.next(), yieldIfBusy()) {
+      const ObjectId id = keyId(rows.row()->key);
+      const auto note = decode<Note>(rows.row()->value);
+      if ((!places.empty() && places.back() == id) || (note.reason == Note::kUnreadable && !files_too)) continue;
+      if (isNew(note) || (note.reason == Note::kUnlisted && hasChanged(id))) places.push_back(id);
+    }
+    return places;
+  }
+
+ private:
+  bool isNew(const Note& note) {
+    std::optional<Bytes> before;
+    tolerate(Fault::kDamaged, [&] { before = last_notes_.get(noteKey(note)); });
+    return !before || decode<Note>(*before).isPending();
+  }
+
+  TableReader blind_;
+  CatalogView tonight_;
+  CatalogView last_;
+  TableReader last_notes_;
+};
+
+void addPlaces(Doubt& doubt, const std::vector<ObjectId>& more) {
+  const std::vector<ObjectId> earlier = std::exchange(doubt.places, {});
+  std::ranges::set_union(earlier, more, std::back_inserter(doubt.places));
+  doubt.anywhere |= doubt.places.size() > kMostPlaces;
+  if (doubt.anywhere) doubt.places.clear();
+}
+
+}  // namespace
+
+void markIfBlind(const Note& note, const std::optional<ObjectRecord>& record, const Trust& trust, Step& step) {
+  const bool directory = record && record->attributes.type == FileType::kDirectory;
+  const bool covered = directory && (note.reason == Note::kMountPoint || note.reason == Note::kHidden);
+  const bool never_read = note.reason == Note::kUnreadable && record && record->data == ObjectRecord::kMissing;
+  const bool failed = note.reason == Note::kUnlisted || note.reason == Note::kLookupFailed || never_read;
+  const ObjectId place = note.reason == Note::kLookupFailed ? note.place.parent : note.id;
+  if (place && ((failed && note.isError()) || (covered && !trust.opensById())))
+    step.put(kBlindTable, idKey(place) + noteKey(note), encode(note));
+}
+
+std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
+  const Counters& counters = run.stage.counters;
+  // Then a moved file is not known again, and a new one may take its id, so that nothing counts as dropped.
+  const bool by_path = !run.state.base || run.context.source.info().trust.ids == Trust::Ids::kByPath ||
+                       counter(counters, kByPathCounter) > 0;
+  const bool cut = tonight.verdict == Verdict::kIncomplete;
+  const Snapshot last = lastSnapshot(run);
+  Comparison places(run, last);
+
+  std::vector<Doubt> doubts = last.facts.doubts;
+  if (!doubts.empty()) {
+    const std::set<std::string> forgotten = forgottenIds(run.context.repository);
+    std::erase_if(doubts, [&](const Doubt& doubt) { return forgotten.contains(doubt.snapshot); });
+  }
+  const std::vector<ObjectId> stirred = doubts.empty() ? std::vector<ObjectId>() : places.stirred(/*files_too=*/true);
+  const auto isListed = [&](ObjectId id) { return !cut && !places.isBlind(id); };
+  const auto mayHaveLetGo = [&](ObjectId id) { return !places.isBlind(id) || places.hasChanged(id); };
+  for (Doubt& doubt : doubts) {
+    // What was hidden may lie deeper, or have moved on.
+    if (doubt.awaits_look || std::ranges::any_of(doubt.places, mayHaveLetGo)) addPlaces(doubt, stirred);
+    std::erase_if(doubt.places, isListed);
+    doubt.anywhere = doubt.anywhere && (cut || places.hasBlindPlace());
+    doubt.awaits_look = doubt.awaits_look && cut;
+  }
+
+  if (!last.info.id.empty() && (by_path || counter(counters, kDroppedObjectsCounter) > 0)) {
+    doubts.push_back({.snapshot = last.info.id, .since = tonight.nightTime(), .awaits_look = cut});
+    addPlaces(doubts.back(), places.stirred(by_path));
+  }
+  std::erase_if(doubts, [](const Doubt& doubt) { return !doubt.hasPlaces() && !doubt.awaits_look; });
+  return doubts;
+}
+
+}  // namespace sheaf

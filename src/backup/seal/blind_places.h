@@ -1,0 +1,18 @@
+#pragma once
+
+// A blind place is a directory that a run could not list or search, or a mount point where ids do not open. What moves
+// there looks deleted. So a night that has dropped something, and has a blind place that is new or has changed, is in
+// doubt: the night before may hold a last copy. Each manifest carries the doubts whose places have not been listed
+// since, and `forget` keeps their snapshots.
+
+#include "backup/run/planner.h"
+
+namespace sheaf {
+
+// For each note that the seal finds true. `record` is that of its object.
+void markIfBlind(const Note& note, const std::optional<ObjectRecord>& record, const Trust& trust, Step& step);
+
+// Once the audit has passed, and `tonight` has its verdict and its times.
+std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight);
+
+}  // namespace sheaf

@@ -1,0 +1,131 @@
+"""`forget` keeps the last copy of what may have moved to where a backup cannot look."""
+
+import datetime
+import os
+import shutil
+
+import pytest
+
+from mounts import NOBODY, Local, needs_root
+from trees import write
+
+pytestmark = needs_root
+
+SMALL = ("--jobs", 1, "--walkers", 1)
+PLAIN_USER = ["setpriv", "--bounding-set=-dac_read_search,-dac_override,-sys_admin"]
+
+
+class Site:
+    def __init__(self, repo, tree):
+        self.repo, self.tree = repo, tree
+        for name in ("project/thesis", "closed/a", "other/b", *(f"files/{number}" for number in range(9))):
+            write(tree / name, b"text")
+        repo.prefix = PLAIN_USER
+
+    def close(self, name, mode=0o700):
+        os.chown(self.tree / name, NOBODY, NOBODY)
+        (self.tree / name).chmod(mode)
+
+    def open(self, name):
+        (self.tree / name).chmod(0o755)
+
+    def move(self, name, to):
+        (self.tree / name).rename(self.tree / to)
+
+    def night(self, *options, code=3):
+        return self.repo.backup(self.tree, "--name", "home", *SMALL, *options, code=code)["snapshot"]
+
+    def forget(self, *options, code=0):
+        """Returns what stays beside the newest."""
+        lines = self.repo.json("forget", "--keep-last", 1, *options, code=code)
+        return [line["id"] for line in lines if line.get("action") == "keep"][:-1]
+
+
+@pytest.fixture
+def site(owned, repo):
+    site = Site(repo, owned(Local, "ext4").path / "tree")
+    site.close("closed")
+    site.close("other")
+    return site
+
+
+def days_ago(days):
+    return "--time", datetime.date.today() - datetime.timedelta(days)
+
+
+@pytest.mark.parametrize("way", ["changed", "new", "unsearchable", "full", "mount"])
+def test_the_night_before_stays_until_the_place_is_listed(owned, site, way):
+    before = site.night()
+    if way in ("changed", "full"):
+        place = "closed"
+    else:
+        place = "new"
+        (site.tree / place).mkdir()
+    site.move("project", f"{place}/project")
+    if way == "mount":
+        cover = owned(Local, "tmpfs", site.tree / place)
+    elif place == "new":
+        site.close(place, 0o744 if way == "unsearchable" else 0o700)
+    for _ in range(2):
+        site.night(*["--full"] * (way == "full"))
+        assert site.forget() == [before]
+    cover.stop() if way == "mount" else site.open(place)
+    site.night()
+    assert site.forget() == []
+    assert site.repo("dump", "latest", f"{place}/project/thesis").out == b"text"
+
+
+@pytest.mark.parametrize("way", ["deeper", "onwards", "with its place"])
+def test_the_doubt_follows_to_the_next_blind_place(site, way):
+    before = site.night()
+    site.move("project", "closed/project")
+    site.night()
+    if way == "deeper":
+        site.close("closed/project")
+    site.open("closed")
+    if way != "deeper":
+        site.move("closed/project" if way == "onwards" else "closed", "other/moved")
+    site.night()
+    assert before in site.forget()
+
+
+def test_a_blind_place_that_stands_still_keeps_nothing(owned, site):
+    mounted = owned(Local, "tmpfs", site.tree / "mounted").path
+    site.night()
+    shutil.rmtree(site.tree / "project")
+    write(mounted / "new")
+    site.close(write(site.tree / "unreadable").name)
+    site.night()
+    assert site.forget() == []
+    write(site.tree / "closed/new")
+    site.night()
+    assert site.forget() == []
+
+
+def test_too_many_blind_places_to_name_keep_it_until_none_is_left(site):
+    before = site.night()
+    site.move("project", "closed/project")
+    for number in range(300):
+        (site.tree / "many" / str(number)).mkdir(parents=True)
+        site.close(f"many/{number}")
+    site.night()
+    shutil.rmtree(site.tree / "many")
+    site.night()
+    assert site.forget() == [before]
+    site.open("closed")
+    site.open("other")
+    site.night(code=0)
+    assert site.forget() == []
+
+
+def test_after_30_days_forget_asks_to_be_forced(site):
+    old = site.night(*days_ago(40))
+    site.move("project", "closed/project")
+    young = site.night(*days_ago(32))
+    site.move("files/0", "closed/0")
+    site.night(*days_ago(28))
+    assert site.forget(code=3) == [old, young]
+    assert "--force --source home" in site.repo("forget", "--keep-last", 1, "--prune", code=3).stderr
+    assert site.forget("--force", "--source", "home") == [young]
+    site.night()
+    assert site.forget() == [young]
