@@ -11,6 +11,8 @@ constexpr size_t kLookUpsAtOnce = 16;
 // In the note on a directory that has lost names though its ctime stands.
 constexpr int kLostNames = EUCLEAN;
 
+Time startOf(const SnapshotInfo& night) { return std::min(night.started, night.contents_time.value_or(night.started)); }
+
 bool hadLostNames(Walk& walk, ObjectId id) {
   for (Cursor rows = walk.table(kNotesTable).scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
     const Note note = decode<Note>(rows.row()->value);
@@ -29,19 +31,21 @@ bool wasReached(CatalogView& catalog, ObjectId id) {
   return false;
 }
 
-// Whether the directory must still have every name that the last snapshot has in it.
-bool keepsItsNames(Walk& walk, const Capture& now) {
-  if (!walk.state.base || !now.dates_names) return false;
-  const ObjectId id = now.handle.id;
-  const std::optional<ObjectRecord> record = walk.base().record(id);
-  if (!record || record->old || !record->settled || record->attributes.ctime != now.attributes.ctime) return false;
-  if (hadLostNames(walk, id)) return true;
+// Whether the last snapshot has the directory's names from a listing that came after `time`.
+bool wasListedAfter(Walk& walk, ObjectId id, Time time) {
   // Other snapshots may have names that no listing of that night has shown.
   const SnapshotInfo& last = *walk.state.base;
   const bool listed_all = (last.mode == BackupMode::kFull || last.mode == BackupMode::kRescan) && last.pending == 0 &&
                           last.unproved == 0 && walk.baseRevision() >= kNamesRevision;
-  const Time began = std::min(last.started, last.contents_time.value_or(last.started));
-  return listed_all && now.attributes.ctime < began && wasReached(walk.base(), id);
+  return listed_all && time < startOf(last) && wasReached(walk.base(), id);
+}
+
+// Whether the directory must still have every name that the last snapshot has in it.
+bool keepsItsNames(Walk& walk, const Capture& now) {
+  const ObjectId id = now.handle.id;
+  const std::optional<ObjectRecord> record = walk.base().record(id);
+  if (!record || record->old || !record->settled || record->attributes.ctime != now.attributes.ctime) return false;
+  return hadLostNames(walk, id) || wasListedAfter(walk, id, now.attributes.ctime);
 }
 
 // A snapshot also has names that a run has made up, or has only kept.
@@ -52,15 +56,33 @@ bool wasListed(CatalogView& catalog, ObjectId directory, const Entry& entry) {
   return record && !record->old;
 }
 
-// To lose a name moves a file's ctime.
-bool livesUntouched(Walk& walk, ObjectId directory, const Entry& entry) {
-  if (!walk.state.base || !walk.source.info().trust.opensById() || entry.held->type != FileType::kRegular) return false;
-  if (!wasListed(walk.base(), directory, entry)) return false;
-  const Time ctime = walk.base().record(entry.held->id)->attributes.ctime;
+// To lose a name moves an object's ctime. That is not sure of a btrfs subvolume, which has no number.
+bool livesUntouched(Walk& walk, const NameRow& held) {
+  const ObjectRecord record = walk.base().record(held.id).value();
+  const Time ctime = record.attributes.ctime;
+  if (ctime >= startOf(*walk.state.base) || walk.source.numberOf(held.id) == 0) return false;
+  // A change within the same whole second would not show.
+  if (ctime.nanoseconds == 0 && ctime.seconds == startOf(*walk.state.base).seconds) return false;
   Capture now;
-  return ctime < walk.state.base->time() &&
-         walk.source.capture({entry.held->id}, FileType::kRegular, {.status_only = true}, now).ok() &&
-         now.attributes.links > 0 && now.attributes.ctime == ctime;
+  const CaptureRequest request{.known_version = record.version, .status_only = true};
+  return walk.source.capture({held.id}, held.type, request, now).ok() && now.attributes.ctime == ctime;
+}
+
+// Whether one of the names that no lookup finds cannot have been taken away.
+bool deniesNames(Walk& walk, ObjectId id, const std::vector<Entry>& lacking) {
+  const SnapshotInfo& last = *walk.state.base;
+  // Any other snapshot may have a file as it is now, under a name that it had lost by then.
+  const bool true_names = last.mode != BackupMode::kList && last.pending == 0 && last.unproved == 0 &&
+                          walk.baseRevision() >= kNamesRevision;
+  if (!walk.source.info().trust.opensById()) return false;
+  bool denies = false;
+  parallelFor(lacking.size(), kLookUpsAtOnce, [&](size_t i) {
+    const Entry& entry = lacking[i];
+    if (denies || entry.held->excluded || entry.listed.type != FileType::kUnknown) return;
+    if (!wasListed(walk.base(), id, entry) || !livesUntouched(walk, *entry.held)) return;
+    if (hadLostNames(walk, id) || (true_names && wasReached(walk.base(), id))) denies = true;
+  });
+  return denies;
 }
 
 bool isError(Outcome outcome) { return outcome.code == Outcome::kFailed && !isPostponed(outcome); }
@@ -86,7 +108,6 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
     const Outcome outcome = opened->lookUp(entry.listed.name, handle, type);
     if (isError(outcome)) error = outcome.error;
     if (outcome.ok() && handle.id == entry.held->id) entry.listed.type = type;
-    if (outcome.gone() && livesUntouched(walk, id, entry)) error = EIO;
   });
   if (error == kLostNames) error = EIO;
 
@@ -96,7 +117,10 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
   if (opening.ok() && captureById(walk, directory.handle, FileType::kDirectory, {.status_only = true}, now).ok()) {
     // A disk lists truly to one who may not search. sshfs leaves out each name whose status it cannot get.
     if (error == EACCES && now.dates_names) error = 0;
-    if (keepsItsNames(walk, now) && std::ranges::any_of(lacking, was_listed)) error = kLostNames;
+    if (walk.state.base && now.dates_names &&
+        ((keepsItsNames(walk, now) && std::ranges::any_of(lacking, was_listed)) || deniesNames(walk, id, lacking))) {
+      error = kLostNames;
+    }
     // Else the name may have left for a moment.
     const bool still = now.settled && now.attributes.ctime < walk.state.walk_began;
     if (error == 0 && still && now.dates_names && std::ranges::any_of(lacking, is_there)) error = EIO;

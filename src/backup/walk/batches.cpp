@@ -151,7 +151,7 @@ void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) 
   const bool in_waves = batch.directory.policy == kFirstWalk && walk.source.info().captures_together;
   EntryTaker taker(walk, directory, batch.directory, step);
   const size_t next = in_waves ? takeInWaves(walk, directory, batch, taker) : takeOnFibers(walk, batch, taker);
-  taker.chase();
+  taker.finish();
   if (next == entries.size()) return finishBatch(batch, step);
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
   spawnBatch(walk, batch, step);

@@ -2,12 +2,15 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
 
+constexpr size_t kRetriesAtOnce = 16;
 constexpr int kChases = 16;
 constexpr size_t kChasePage = 256;
 // In a larger directory the next pass finds it sooner.
@@ -15,16 +18,64 @@ constexpr size_t kMostChasedEntries = 65536;
 
 }  // namespace
 
-size_t EntryTaker::take(const Entry& entry, const Prefetched& prefetched) {
-  Facts facts = listedFacts(walk_.source, walk_.filter, parent_, entry);
+Decision EntryTaker::decideOn(Facts& facts, const Prefetched& prefetched) {
   for (;;) {
     const auto next = decide(parent_.policy, walk_.source.info().trust, facts);
-    if (const Decision* decision = std::get_if<Decision>(&next)) {
-      if (decision->chase && walk_.relists) missed_.insert(entry.listed.number);
-      return write(walk_, parent_, facts, *decision, step_);
-    }
+    if (const Decision* decision = std::get_if<Decision>(&next)) return *decision;
     observe(std::get<Need>(next), walk_, directory_, parent_, prefetched, facts);
   }
+}
+
+size_t EntryTaker::carryOut(Facts& facts, const Decision& decision) {
+  if (decision.chase && walk_.relists) missed_.insert(facts.entry->listed.number);
+  return write(walk_, parent_, facts, decision, step_);
+}
+
+bool EntryTaker::isDoubtful(const Facts& facts) const {
+  if (!facts.captured || !facts.captured->gone() || !walk_.source.info().listings_may_be_short) return false;
+  const Entry& entry = *facts.entry;
+  if (!entry.shown && (!entry.held || entry.held->excluded)) return false;
+  // Its type may never be known, and a pattern must still be able to leave it out.
+  const FileType type = facts.type == FileType::kUnknown ? FileType::kDirectory : facts.type;
+  return !walk_.filter.match(parent_, entry.listed.name, type, {});
+}
+
+size_t EntryTaker::take(const Entry& entry, const Prefetched& prefetched) {
+  Facts facts = listedFacts(walk_.source, walk_.filter, parent_, entry);
+  const Decision decision = decideOn(facts, prefetched);
+  if (!isDoubtful(facts)) return carryOut(facts, decision);
+  doubts_.insert({entry.listed.name, {entry, *facts.captured}});
+  return 0;
+}
+
+void EntryTaker::finish() {
+  settleDoubts();
+  chase();
+}
+
+void EntryTaker::settleDoubts() {
+  if (doubts_.empty()) return;
+  const auto retry = [&](Names& names) {
+    const std::vector each(names.begin(), names.end());
+    parallelFor(each.size(), kRetriesAtOnce, [&](size_t i) { take(doubts_.extract(each[i]).mapped().entry); });
+    std::erase_if(names, [&](const Bytes& name) { return !doubts_.contains(name); });
+  };
+  const auto names = std::views::keys(doubts_);
+  const Unfound unfound = confirmUnfound(walk_, parent_.handle, directory_, {names.begin(), names.end()}, retry);
+  for (const auto& [name, doubt] : std::exchange(doubts_, {})) {
+    if (unfound.names.contains(name)) {
+      failListedEntry(walk_, parent_, doubt.entry, unfound.outcome, step_);
+    } else {
+      EntryCapture gone{.outcome = doubt.outcome};
+      takeAsCaptured(doubt.entry, gone);
+    }
+  }
+}
+
+void EntryTaker::takeAsCaptured(const Entry& entry, EntryCapture& capture) {
+  Facts facts = listedFacts(walk_.source, walk_.filter, parent_, entry);
+  const Decision decision = decideOn(facts, {.capture = &capture});
+  carryOut(facts, decision);
 }
 
 void EntryTaker::chase() {
@@ -53,7 +104,7 @@ std::set<uint64_t> EntryTaker::catchSome(const std::set<uint64_t>& wanted) {
     }
     directory_.captureAll({}, captures);
     for (EntryCapture& each : captures) {
-      take({*each.entry, walk_.catalog.name({parent_.handle.id, each.entry->name})}, {.capture = &each});
+      takeAsCaptured({*each.entry, walk_.catalog.name({parent_.handle.id, each.entry->name})}, each);
     }
   }
   return missed_;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "backup/walk/observe.h"
+#include "backup/walk/unfound.h"
 
 namespace sheaf {
 
@@ -16,16 +17,30 @@ class EntryTaker {
 
   // Observes until decide() has enough, and writes. Returns the bytes of rows and contents that it cost.
   size_t take(const Entry& entry, const Prefetched& prefetched = {});
-  // After the last entry. Where there is no log, looks for the subdirectories that had left their names.
-  void chase();
+  // After the last entry.
+  void finish();
 
  private:
+  // An entry that was not found, and is not written until that is confirmed.
+  struct Doubt {
+    Entry entry;
+    Outcome outcome;
+  };
+
+  Decision decideOn(Facts& facts, const Prefetched& prefetched);
+  size_t carryOut(Facts& facts, const Decision& decision);
+  bool isDoubtful(const Facts& facts) const;
+  void settleDoubts();
+  void takeAsCaptured(const Entry& entry, EntryCapture& capture);
+  // Where there is no log, looks for the subdirectories that had left their names.
+  void chase();
   std::set<uint64_t> catchSome(const std::set<uint64_t>& wanted);
 
   Walk& walk_;
   Directory& directory_;
   const Node& parent_;
   Step& step_;
+  std::map<Bytes, Doubt> doubts_;
   std::set<uint64_t> missed_;  // DirectoryEntry::number
 };
 

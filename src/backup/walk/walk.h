@@ -84,12 +84,14 @@ class Walk {
   const Tables& tables;
   const bool relists;  // passes follow the walk (backup/walk/sightings.h)
   const bool crosses_mounts;
+  const bool follows_changes;  // the next run may look only at what a log or a list names
   const bool has_losses = hasRows(tables, kLossesTable);
   const int64_t known_until;  // what the catalog holds was true at this second, or later
   const Filter& filter;
   CatalogView catalog;
   ContentWriter contents;
   FoundDirectories found_directories;
+  std::map<ObjectId, bool> lists_unfound;  // of large directories (backup/walk/unfound.h)
 
   Budget requests;
   // For the rows and contents of the entries that tasks have under way, by `entry_bytes`.

@@ -29,6 +29,8 @@ void listNewlyCovered(const Place& place, Step& step);
 void listAgainLater(Node directory, Step& step);
 // An entry of which not even the id or the type could be learnt.
 void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step);
+// The same for a fault that only a listing of its directory will show again.
+void failListedEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step);
 
 // Does what follows from a capture of `file`, whose outcome is not gone(): writes its record, or leaves
 // that to later tasks. Returns the bytes that it cost.

@@ -211,4 +211,13 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
   }
 }
 
+void failListedEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step) {
+  if (!walk.follows_changes || isPostponed(outcome)) {
+    if (!isCutReview(parent.policy, outcome)) failEntry(walk, parent, entry, outcome, step);
+    return;
+  }
+  putLookupFailed(step, {parent.handle.id, entry.listed.name}, outcome.error);
+  putUnlisted(step, parent.handle.id, outcome.error);
+}
+
 }  // namespace sheaf

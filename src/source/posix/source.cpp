@@ -133,7 +133,9 @@ class PosixDirectory : public Directory {
     source_.outlastCache(found_.parts->traits());
     const Budget::Lease permit = listing_permit_.take();
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
-      listing_.list(cookie, most, page);
+      const Outcome listed = Dispatcher::guarded([&] { listing_.list(cookie, most, page); });
+      if (listed.gone() && !found_.parts->traits().local && Tree::stillHasStatus(found_)) refuseErrno(ENOENT);
+      if (!listed.ok()) throw Refusal{listed};
       // The key may have been taken away since the directory was opened.
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
       if (cookie == 0 && page.entries.empty()) requireSearchable();

@@ -21,12 +21,13 @@ constexpr size_t kLongestTrail = kKiB;
 // Names the subvolumes that a view lacks, as a hash names a crossed mount. It is part of their ids.
 constexpr uint64_t kLiveSubvolumes = 0x6c69'7665'7375'6276;
 
-// Whatever keeps an object from being read, it can still be located.
+// Whatever keeps an object from being read, it can still be located. That goes even for ENOENT, which a client gives if
+// it has the status from a listing, and its server does not know the name.
 template <typename Open>
-Node openAs(Opening opening, int gone_error, Open open) {
+Node openAs(Opening opening, Open open, int gone_error = 0) {
   if (!opening.locate_only && (opening.type == FileType::kRegular || opening.type == FileType::kDirectory)) {
     Node node = openQuietly(opening.type == FileType::kDirectory ? O_RDONLY | O_DIRECTORY : O_RDONLY, open);
-    if (node || errno == gone_error || errno == ENOENT) return node;
+    if (node || errno == gone_error) return node;
   }
   return open(O_PATH);
 }
@@ -121,7 +122,7 @@ Found Tree::find(const Found& directory, const Bytes& name, Opening opening) con
 Found Tree::findIn(const Node& directory, const Bytes& name, Trail trail, Opening opening) const {
   if (!isPlainName(name)) refuse(Outcome::kAbsent);
   // A mount is only located at first: opening it could hang on its server, or set off an automount.
-  Node node = openAs(opening, ENOENT, [&](int flags) {
+  Node node = openAs(opening, [&](int flags) {
     return directory.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
   });
   if (!node && errno == ENOENT) {
@@ -150,7 +151,7 @@ Found Tree::findById(const Handle& handle, Opening opening) const {
 
   // An inode that the kernel has cached opens, and only its status is stale.
   const auto open = [&] {
-    Node node = openAs(opening, ESTALE, [&](int flags) { return identity.openDetached(handle.id, flags); });
+    Node node = openAs(opening, [&](int flags) { return identity.openDetached(handle.id, flags); }, ESTALE);
     found = describe(checked(std::move(node)), hint.trail, /*by_name=*/false);
   };
   Outcome outcome = Dispatcher::guarded(open);
@@ -205,7 +206,7 @@ Found Tree::findByHint(const Handle& handle, Opening opening) const {
          "the run opens files by their ids, which this process may not: go on as the user who began it");
   }
   if (!hint.handle.bytes.empty()) {
-    if (Node node = openAs(opening, ESTALE, [&](int flags) { return openByHandle(root_.node, hint.handle, flags); })) {
+    if (Node node = openAs(opening, [&](int flags) { return openByHandle(root_.node, hint.handle, flags); }, ESTALE)) {
       Found found;
       const Outcome outcome =
           Dispatcher::guarded([&] { found = describe(std::move(node), hint.trail, /*by_name=*/false); });
@@ -223,7 +224,7 @@ Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
     if (top.node && partsOf(top, /*by_name=*/true) == nullptr && point != trail.path)
       return follow(root_.node, trail, id, opening);
   }
-  Node node = openAs(opening, ENOENT, [&](int flags) { return topFor(trail.path).openBeneath(trail.path, flags); });
+  Node node = openAs(opening, [&](int flags) { return topFor(trail.path).openBeneath(trail.path, flags); });
   if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
   if (node) {
     Found found = describe(std::move(node), trail, /*by_name=*/true);
@@ -354,6 +355,14 @@ void Tree::makeReadable(Found& found) {
   Node node = openQuietly(O_RDONLY, [&](int flags) { return found.node.reopen(flags); });
   found.unreadable = node ? 0 : errno;
   if (node) found.node = std::move(node);
+  if (found.unreadable == ENOENT && !stillHasStatus(found)) refuse(Outcome::kAbsent);
+}
+
+bool Tree::stillHasStatus(const Found& found) {
+  Status now{};
+  const auto ask = [&] { now = found.node.status(AT_STATX_FORCE_SYNC); };
+  return found.parts->traits().stale_for == 0s && Dispatcher::guarded(ask).ok() &&
+         versionOf(now) == versionOf(found.status);
 }
 
 Node Tree::quietSymlink(const Found& found) const {

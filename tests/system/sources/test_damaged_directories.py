@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from mounts import Bound, Local, needs_root
+from mounts import LOCAL_KINDS, Bound, Local, needs_root
 from odd_sources import BY_PATHS, FEW, Quirky, fill, held_at, listed
 from programs import BIN, run, wait_until
 from trees import write
@@ -59,10 +59,28 @@ def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned, prefix):
     assert repo.backup(tree, *FEW)["files"] == len(os.listdir(tree / "wide"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: damage that looks like deletions")
 def test_a_damaged_directory_that_has_changed_and_denies_its_names_loses_no_file(repo, owned):
     tree = back_up_and_damage(repo, owned(Local, "ext4"), traceless=True)
-    assert repo.backup(tree, *FEW, code=None)["files"] == FILES
+    for _ in range(2):
+        assert repo.backup(tree, *FEW, code=3)["files"] == FILES
+        assert listed(repo) == {b"wide"}
+        os.utime(tree / "wide")
+
+
+@pytest.mark.parametrize("kind", LOCAL_KINDS)
+def test_what_has_moved_out_of_the_tree_is_no_damage(repo, owned, kind):
+    disk = owned(Local, kind).path
+    tree = fill(disk / "tree/directory").parent
+    os.link(write(tree / "file", b"text"), disk / "other link")
+    (tree / "symlink").symlink_to("file")
+    if kind == "btrfs":
+        run("btrfs", "subvolume", "create", tree / "subvolume")
+    names = os.listdir(tree)
+    write(tree / "stays")
+    repo.backup(tree, *FEW)
+    for name in names:
+        (tree / name).rename(disk / name)
+    assert repo.backup(tree, *FEW)["files"] == 1
 
 
 def test_a_name_that_a_lookup_finds_stays(repo, owned):
