@@ -26,6 +26,7 @@
 #include "backup/walk/deferred.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
+#include "backup/walk/shared_ids.h"
 #include "backup/walk/unseen.h"
 
 namespace sheaf {
@@ -243,7 +244,8 @@ const Row kStages[] = {
   {.id = "relist/report",       .shown = "settling", .due = has<kLossesTable>, .reads = {kCatalog, kLossesTable},
                                 .plan = planReport},
   {.id = "relist/settle",       .shown = "settling", .due = has<kContestedTable>, .reads = {kCatalog, kVisitsTable},
-                                .drains = {kContestedTable}, .plan = planArbitration},
+                                .drains = {kContestedTable}, .plan = planArbitration, .finish = endCheckingMeetings,
+                                .jumps = {{sealFailed, "open/after the seal"}}},
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
                                 .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
                                 .jumps = {{isRepairing, "seal/unproved"}}},

@@ -63,6 +63,10 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
     text.meaning = note.reason == Note::kHidden ? "is locked" : "is held by another program's lease";
   if (note.isNotInView()) text.meaning = "is a subvolume that the view lacks; --cross-mounts reads it live";
   if (note.wasCovered()) text.meaning = "was covered by a mount during the run";
+  if (note.sharesId()) {
+    text = {"shared_id", note.id ? "is saved, but another object has the same inode number"
+                                 : "could not be saved, since another object has the same inode number"};
+  }
   if (note.keepsUnseenTree()) {
     text.meaning = "was not found, and is kept as it was, since it may only have moved";
     kept = "old";
@@ -115,7 +119,7 @@ std::optional<Note> nearestNoteAbove(SnapshotReader& snapshot, ObjectId director
 }  // namespace
 
 std::string causeOf(const Note& note) {
-  if (note.error == 0 || note.reason == Note::kUnproved || note.isOutOfReach()) return {};
+  if (note.error == 0 || note.reason == Note::kUnproved || note.isOutOfReach() || note.sharesId()) return {};
   if (note.reason == Note::kLacksAttributes && note.error == EOVERFLOW)
     return "its owner is not mapped in this user namespace";
   return std::generic_category().message(note.error);

@@ -117,6 +117,8 @@ struct Note {
            isNotInView();
   }
   bool isNotInView() const { return reason == kMountPoint && error == EXDEV; }
+  // Two objects have one id. With kLookupFailed this one is not saved, and with kRenamed it is the one that is.
+  bool sharesId() const { return error == ENOTUNIQ; }
   bool keepsUnseenTree() const { return reason == kUnproved && error == ENOENT; }
   // A crossed mount came to this name during the run, over what may never have been saved.
   bool wasCovered() const { return reason == kHidden && !id && is_error.value_or(false); }

@@ -18,7 +18,7 @@ void forEachNote(JoinCursor& notes, const Bytes& prefix, const std::function<voi
 void remarkIfAltered(const Note& note, const Place& place, Step& step) {
   if (note.reason == Note::kLacksAttributes) {
     remark(step, {RestoreRemark::kInexact, place, "attributes that the snapshot's run could not save"});
-  } else if (note.reason == Note::kRenamed) {
+  } else if (note.reason == Note::kRenamed && !note.sharesId()) {
     remark(step, {RestoreRemark::kInexact, place, "name"});
   } else if (note.reason == Note::kWrittenInView) {
     remark(step, {RestoreRemark::kInexact, place, "contents, perhaps: it was written while the view was made"});

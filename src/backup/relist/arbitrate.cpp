@@ -14,6 +14,7 @@
 #include "backup/keep/names.h"
 #include "backup/relist/tasks.h"
 #include "backup/run/orphans.h"
+#include "backup/walk/shared_ids.h"
 
 namespace sheaf {
 namespace {
@@ -229,6 +230,19 @@ void lose(Walk& walk, const Claim& claim, Step& step) {
   }
 }
 
+// Places that are too many for one object may be those of two.
+void checkPlaces(Walk& walk, ObjectId id, Step& step) {
+  constexpr size_t kMostPlaces = 16;
+  const std::vector<Place> places = walk.catalog.places(id, kMostPlaces);
+  if (places.size() < 2) return;
+  std::vector<Meeting> meetings;
+  for (const Place& place : places) {
+    Meeting& meeting = meetings.emplace_back(Meeting{place});
+    for (const DirectoryVisit& visit : visitsOf(walk, place.parent)) meeting.directories.push_back(visit.node.handle);
+  }
+  checkMeetings(walk, id, meetings, step);
+}
+
 }  // namespace
 
 void runArbitration(Walk& walk, const KeyRange& range, Step& step) {
@@ -237,6 +251,7 @@ void runArbitration(Walk& walk, const KeyRange& range, Step& step) {
             [&](ObjectId id, auto marks) {
               std::optional<ObjectRecord> record = walk.catalog.record(id);
               if (!record || dropIfLeftItsPath(walk, id, step)) return;
+              checkPlaces(walk, id, step);
               if (record->attributes.type == FileType::kDirectory)
                 return arbitrateDirectory(walk, judge, id, marks, step);
               arbitrateFile(walk, judge, id, std::move(*record), marks, step);

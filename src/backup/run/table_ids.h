@@ -51,7 +51,8 @@ enum : TableId {
   kDefectsTable,
   // Objects that may have lost their last name, or hold chunks that nothing refers to (run/orphans.h).
   kOrphanTable,
-  kFreeTable21,
+  // id -> the name that keeps an id which two objects have (walk/shared_ids.h).
+  kSharedIdsTable,
   // An earlier objects table, whose contents serve for files that the catalog does not know.
   kReusableTable,
   kFreeTable23,

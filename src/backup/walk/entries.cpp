@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "backup/walk/shared_ids.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
@@ -27,6 +28,13 @@ Decision EntryTaker::decideOn(Facts& facts, const Prefetched& prefetched) {
 }
 
 size_t EntryTaker::carryOut(Facts& facts, const Decision& decision) {
+  const bool is_named = decision.name == Decision::Name::kPut || decision.name == Decision::Name::kPutKnown;
+  const bool is_roots = decision.name == Decision::Name::kLookupFailed && facts.captured->error == kSharedId.error;
+  if (is_roots || (is_named && hasIdOfAnother(walk_, parent_, facts))) {
+    failListedEntry(walk_, parent_, *facts.entry, kSharedId, step_);
+    listOwnerOfId(is_roots ? walk_.catalog.root : facts.id, step_);
+    return 0;
+  }
   if (decision.chase && walk_.relists) missed_.insert(facts.entry->listed.number);
   return write(walk_, parent_, facts, decision, step_);
 }

@@ -190,7 +190,8 @@ void learnFromCapture(const Filter& filter, const Node& parent, Outcome outcome,
   if (outcome.code == Outcome::kMountPoint)
     capture.handle.id = mountPointId(parent.handle.id, facts.entry->listed.name);
   if (!capture.handle.id) capture.handle.id = facts.id;
-  const FileType type = capture.attributes.type;
+  // What has the root's id is a directory, which a pattern may leave out.
+  const FileType type = outcome.error == ENOTUNIQ ? FileType::kDirectory : capture.attributes.type;
   identify(filter, parent, capture.handle.id, type != FileType::kUnknown ? type : facts.type, facts);
 }
 

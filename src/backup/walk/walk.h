@@ -86,6 +86,7 @@ class Walk {
   const bool crosses_mounts;
   const bool follows_changes;  // the next run may look only at what a log or a list names
   const bool has_losses = hasRows(tables, kLossesTable);
+  const bool has_shared_ids = hasRows(tables, kSharedIdsTable);
   const int64_t known_until;  // what the catalog holds was true at this second, or later
   const Filter& filter;
   CatalogView catalog;

@@ -115,6 +115,8 @@ Trail Tree::trailTo(const Found& directory, ByteView name) const {
 
 Found Tree::find(const Found& directory, const Bytes& name, Opening opening) const {
   Found found = findIn(directory.node, name, trailTo(directory, name), opening);
+  // Its handle would lead to the root, and a walk would never end.
+  if (found.handle.id == root_.handle.id && !opens_by_id_) refuseErrno(ENOTUNIQ);
   if (opens_by_id_) found.handle.hint = encode(Hint{directory.handle.id, found.trail});
   return found;
 }
