@@ -61,6 +61,7 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   }
   if (note.isOutOfReach() && note.reason != Note::kOffline)
     text.meaning = note.reason == Note::kHidden ? "is locked" : "is held by another program's lease";
+  if (note.isBehindMount()) text.meaning = "is hidden behind a mount now; exclude it, or give --cross-mounts";
   if (note.isNotInView()) text.meaning = "is a subvolume that the view lacks; --cross-mounts reads it live";
   if (note.wasCovered()) text.meaning = "was covered by a mount during the run";
   if (note.sharesId()) {

@@ -111,11 +111,12 @@ struct Note {
 
   // Whether it makes a snapshot incomplete.
   bool isPending() const { return reason == kPending || error == kPostponedErrno; }
-  // Nothing is broken, but the present contents are not stored: they are on tape, locked, leased, or not in the view.
+  // Nothing is broken, but the present contents are not stored: they are on tape, locked, leased, behind a mount, or not in the view.
   bool isOutOfReach() const {
     return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK) ||
-           isNotInView();
+           isNotInView() || isBehindMount();
   }
+  bool isBehindMount() const { return reason == kHidden && error == EXDEV; }
   bool isNotInView() const { return reason == kMountPoint && error == EXDEV; }
   // Two objects have one id. With kLookupFailed this one is not saved, and with kRenamed it is the one that is.
   bool sharesId() const { return error == ENOTUNIQ; }

@@ -56,6 +56,12 @@ uint64_t uniqueMountIdAt(const std::string& path) {
   return told && (status.stx_mask & kUniqueMountId) != 0 ? status.stx_mnt_id : 0;
 }
 
+bool showsSameAs(const Mount& mount, const Mount& above) {
+  if (mount.number != above.number || mount.maps_owners != above.maps_owners) return false;
+  const std::optional<ByteView> path = pathBelow(above.root, mount.root);
+  return path && path == pathBelow(above.point, mount.point);
+}
+
 std::string firstLine(const std::string& path) {
   std::string line;
   std::getline(std::ifstream(path), line);

@@ -23,6 +23,8 @@ struct Mount {
 
 std::vector<Mount> listMounts();
 Mount mountOf(const Status& status);
+// Whether `mount` shows the very thing that `above` has at its place, as a directory that is bound onto itself does.
+bool showsSameAs(const Mount& mount, const Mount& above);
 // Of the mount that shows at `path`. Unlike Mount::id it is never used again. Zero before Linux 6.8, and if there is no
 // such path. It does not ask that mount's server.
 uint64_t uniqueMountIdAt(const std::string& path);

@@ -25,6 +25,9 @@ inline bool isTopOfMount(ObjectId id, ObjectId parent) {
   return id.high >> 63 != 0 && id.high >> 32 != parent.high >> 32;
 }
 
+// A mount that is not crossed is in the way.
+constexpr Outcome kCovered{Outcome::kHidden, EXDEV};
+
 // The mounts at one place.
 struct MountMark {
   uint64_t top = 0;  // a hash of what shows there

@@ -103,7 +103,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   if (outcome.ok() && tools.walk.source.isMountPoint(handle.id)) {
     // No record tells when it goes.
     carryPlace(step, dirty.place);
-    if (coversSaved(tools, dirty.old)) outcome = {Outcome::kHidden};
+    if (coversSaved(tools, dirty.old)) outcome = kCovered;
   }
   std::optional<NameRow> row;
   if (parent.unseen) {

@@ -99,7 +99,7 @@ void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& st
   if (walk.last().names.scan(names).row() == nullptr) return;
   if (note.reason == Note::kMountPoint) {
     step.erase(kNotesTable, noteKey(note));
-    putNote(step, {.reason = Note::kHidden, .id = id});
+    putNote(step, {.reason = Note::kHidden, .id = id, .error = kCovered.error});
   }
   if (walk.state.logged) step.put(kRevisitTable, idKey(id), encode(FileType::kDirectory));
   // A name that is pending stays so, since no later night could look for a stand-in.

@@ -153,7 +153,7 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
   // Nothing was saved under this name, so nothing is hidden there, unless it has been renamed to it.
   if (!hasEntries(walk.catalog, capture.covered)) return outcome;
   capture.handle = {capture.covered};
-  return {Outcome::kHidden};
+  return kCovered;
 }
 
 void capture(Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched, Facts& facts) {

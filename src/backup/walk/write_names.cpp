@@ -111,6 +111,12 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
   return takeObject(walk, std::move(file), *facts.captured, facts.capture, facts.previous, step);
 }
 
+// A subvolume that a view lacks has a note of its own.
+Outcome whatHides(const Facts& facts) {
+  const bool by_mount = facts.captured->code == Outcome::kMountPoint && !facts.capture.not_in_view;
+  return by_mount ? kCovered : Outcome{Outcome::kHidden, facts.captured->error};
+}
+
 // If so, a note on the held object does not do for the name: it follows that object to wherever the run meets it.
 bool mayHaveNewHolder(const Walk& walk, const Entry& entry) {
   const DirectoryEntry& listed = entry.listed;
@@ -152,7 +158,7 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
       break;
     case Object::kHideHeld:
       skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type},
-                 {Outcome::kHidden, facts.captured->error}, {}, step);
+                 whatHides(facts), {}, step);
       break;
   }
   return 0;

@@ -118,7 +118,9 @@ void Crossings::refresh() const {
 void Crossings::readTable() const {
   mounted_.clear();
   const std::vector<Mount> mounts = listMounts();
-  if (std::ranges::count(mounts, root_mount_, &Mount::id) != 0) {
+  // One that has been unmounted lazily may still be open here, and its id is not used again before it is closed.
+  for (const Mount& mount : mounts) self_bound_.erase(mount.id);
+  if (const auto own = std::ranges::find(mounts, root_mount_, &Mount::id); own != mounts.end()) {
     attached_ = true;
     root_path_ = root_.realPath();
     const std::vector<Bytes> points = pointsBelow(root_path_, mounts);
@@ -130,6 +132,7 @@ void Crossings::readTable() const {
       const bool is_own = mount.id == root_mount_;
       if ((is_own || !path.empty()) && !(hasLastingNumbers(traits) && (is_own || traits.local)))
         unsteady_.emplace(path);
+      if (!path.empty() && showsSameAs(mount, *own)) self_bound_.emplace(mount.id, path);
     }
     marks_.clear();
     markMountsBelow(root_path_, mounts, marks_);
@@ -172,6 +175,17 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
   lock.lock();
   const Parts& parts = crossed_.try_emplace({hash, mount.type, mount.device}, top, mount, hash, recall_).first->second;
   return *(mounted_[mount.id] = &parts);
+}
+
+bool Crossings::isSelfBound(uint64_t mount) const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  return self_bound_.contains(mount);
+}
+
+bool Crossings::passesSelfBound(ByteView path) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(self_bound_, [&](const auto& mount) { return pathBelow(mount.second, path).has_value(); });
 }
 
 Bytes Crossings::pathOf(ByteView absolute_path) const {

@@ -31,6 +31,10 @@ class Crossings {
   // Of the mount that `node` is on, which is not the root's. Refuses with kMountGone if that has been unmounted,
   // and with ETIMEDOUT if it hangs.
   const Parts& partsOf(const Node& node, const Status& status, const IdAt& id_at) const;
+  // Whether that mount only shows what the root's own has at its place. Unless mounts are crossed, it counts as none.
+  bool isSelfBound(uint64_t mount) const;
+  // Whether the path leads through such a mount, as of the last look at the table.
+  bool passesSelfBound(ByteView path) const;
   // From the root.
   Bytes pathOf(ByteView absolute_path) const;
   // Where the mounts below the root are, also those that another one covers.
@@ -65,6 +69,7 @@ class Crossings {
   mutable std::mutex mutex_;
   mutable std::string root_path_;
   mutable std::set<Bytes, std::less<>> points_;
+  mutable std::map<uint64_t, Bytes> self_bound_;  // their paths, by the kernel's id
   // Those that can hang, or whose inode numbers do not last. The root's is among them if its numbers do not.
   mutable std::set<Bytes, std::less<>> unsteady_;
   mutable MountMarks marks_;  // without their holders

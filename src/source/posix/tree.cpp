@@ -149,6 +149,12 @@ Found Tree::findById(const Handle& handle, Opening opening) const {
   const Identity& identity = *own_->identity;
   const Hint hint = handle.hint.empty() ? Hint() : decode<Hint>(handle.hint);
   Found found;
+  // What is opened by its id lies on the root's mount, which may have other mounts below it than the path shows.
+  if (opening.type == FileType::kDirectory && hint.trail.start == root_.handle.id &&
+      crossings_->passesSelfBound(hint.trail.path) &&
+      Dispatcher::guarded([&] { found = findByPath(handle.id, hint.trail, opening); }).ok()) {
+    return found;
+  }
   if (hint.parent && opening.type == FileType::kDirectory && findAt(hint, handle.id, opening, found).ok()) return found;
 
   // An inode that the kernel has cached opens, and only its status is stale.
@@ -180,7 +186,7 @@ Outcome Tree::findAt(const Hint& hint, ObjectId id, Opening opening, Found& foun
   if (const Node& parent = directory(*hint.parent)) {
     const Bytes name(splitPath(hint.trail.path).second);
     const Outcome outcome = Dispatcher::guarded([&] { found = findIn(parent, name, hint.trail, opening); });
-    if (outcome.ok() && found.parts == nullptr) return {Outcome::kHidden};
+    if (outcome.ok() && found.parts == nullptr) return kCovered;
     if (outcome.gone() || (outcome.ok() && found.handle.id != id)) return {Outcome::kDeleted};
     if (!mayBeGone(outcome) || hint.trail.start == hint.parent) return outcome;
   }
@@ -198,7 +204,7 @@ Found Tree::findMountPoint(ObjectId id) const {
   for (const Bytes& point : crossings_->points()) {
     if (mountPointId(point) == id) return findByPath(id, {.path = point}, FileType::kUnknown);
   }
-  refuse(id == makeId(volumeOf(id), 0, 0) ? Outcome::kAbsent : Outcome::kHidden);
+  throw Refusal{id == makeId(volumeOf(id), 0, 0) ? Outcome{Outcome::kAbsent} : kCovered};
 }
 
 Found Tree::findByHint(const Handle& handle, Opening opening) const {
@@ -263,6 +269,7 @@ Found Tree::follow(const Node& start, const Trail& trail, ObjectId id, Opening o
   if (hidden && cross_mounts_ && found.trail.path.size() >= trail.mount_end && found.trail.mount_end < trail.mount_end)
     refuseErrno(kMountGone);
   if (hidden && cross_mounts_ && opening.type == FileType::kRegular) refuseErrno(kMountCame);
+  if (hidden && !cross_mounts_) throw Refusal{kCovered};
   refuse(hidden ? Outcome::kHidden : Outcome::kAbsent);
 }
 
@@ -339,8 +346,9 @@ const Parts* Tree::partsOf(Found& found, bool by_name) const {
   if (cross_mounts_ && found.status.stx_mnt_id == root_.status.stx_mnt_id && left_out_->holds(found.trail.path))
     return nullptr;
   const Parts* parts = root_.parts;
-  if (found.status.stx_mnt_id != root_.status.stx_mnt_id) {
-    if (!cross_mounts_) return nullptr;
+  const bool on_other_mount = found.status.stx_mnt_id != root_.status.stx_mnt_id;
+  if (on_other_mount && !cross_mounts_ && !crossings_->isSelfBound(found.status.stx_mnt_id)) return nullptr;
+  if (on_other_mount && cross_mounts_) {
     parts = &crossings_->partsOf(found.node, found.status, [&](const Bytes& path) {
       return describe(checked(topFor(path).openBeneath(path, O_PATH)), {.path = path}, /*by_name=*/false).handle.id;
     });

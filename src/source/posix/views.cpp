@@ -90,9 +90,7 @@ Node openDirectory(const std::string& path) {
 // Whether the mount shows the very thing that it covers.
 bool isBoundToItself(const Mount& mount, const std::vector<Mount>& mounts) {
   const auto parent = std::ranges::find(mounts, mount.parent, &Mount::id);
-  if (parent == mounts.end() || parent->number != mount.number) return false;
-  const std::optional<ByteView> path = pathBelow(parent->root, mount.root);
-  return path && path == pathBelow(parent->point, mount.point);
+  return parent != mounts.end() && showsSameAs(mount, *parent);
 }
 
 // Whether the view has what the mount shows, and not only what it covers, such as a stray file.
