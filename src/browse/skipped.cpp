@@ -122,7 +122,7 @@ std::optional<Note> nearestNoteAbove(SnapshotReader& snapshot, ObjectId director
 std::string causeOf(const Note& note) {
   if (note.error == 0 || note.reason == Note::kUnproved || note.isOutOfReach() || note.sharesId()) return {};
   if (note.reason == Note::kLacksAttributes && note.error == EOVERFLOW)
-    return "its owner is not mapped in this user namespace";
+    return "its owner may not be mapped on the machine, or in the user namespace, that read it";
   return std::generic_category().message(note.error);
 }
 

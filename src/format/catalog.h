@@ -111,7 +111,8 @@ struct Note {
 
   // Whether it makes a snapshot incomplete.
   bool isPending() const { return reason == kPending || error == kPostponedErrno; }
-  // Nothing is broken, but the present contents are not stored: they are on tape, locked, leased, behind a mount, or not in the view.
+  // Nothing is broken, but the present contents are not stored: they are on tape, locked, leased, behind a mount, or
+  // not in the view.
   bool isOutOfReach() const {
     return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK) ||
            isNotInView() || isBehindMount();

@@ -2,9 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <libmount.h>
+#include <linux/magic.h>
 #include <poll.h>
+#include <sys/statfs.h>
 
 #include <fstream>
+#include <map>
 
 namespace sheaf::posix {
 namespace {
@@ -14,6 +17,22 @@ constexpr const char* kTable = "/proc/self/mountinfo";
 std::string text(const char* field) { return field != nullptr ? field : ""; }
 
 bool hasOption(libmnt_fs* entry, const char* name) { return mnt_fs_get_option(entry, name, nullptr, nullptr) == 0; }
+
+// The table leaves out an option that is the module's default.
+bool splitsFiles(libmnt_fs* entry) {
+  if (text(mnt_fs_get_fstype(entry)) != "overlay") return false;
+  if (hasOption(entry, "metacopy")) return mnt_fs_match_options(entry, "metacopy=on") != 0;
+  return firstLine("/sys/module/overlay/parameters/metacopy") != "N";
+}
+
+// Only the types that need nothing else from the table.
+std::string typeOfMagic(uint32_t magic) {
+  static const std::map<uint32_t, std::string> kTypes{
+      {EXT4_SUPER_MAGIC, "ext4"}, {XFS_SUPER_MAGIC, "xfs"}, {BTRFS_SUPER_MAGIC, "btrfs"}, {TMPFS_MAGIC, "tmpfs"},
+      {NFS_SUPER_MAGIC, "nfs"},   {0x2fc12fc1, "zfs"},      {0x47504653, "gpfs"}};
+  const auto found = kTypes.find(magic);
+  return found != kTypes.end() ? found->second : "";
+}
 
 }  // namespace
 
@@ -36,7 +55,8 @@ std::vector<Mount> listMounts() {
                       .parent = static_cast<uint64_t>(mnt_fs_get_parent_id(entry)),
                       .number = mnt_fs_get_devno(entry),
                       .takes_no_writes = text(mnt_fs_get_fs_options(entry)).starts_with("ro"),
-                      .read_only = hasOption(entry, "ro") || text(mnt_fs_get_fs_options(entry)).starts_with("ro")});
+                      .read_only = hasOption(entry, "ro") || text(mnt_fs_get_fs_options(entry)).starts_with("ro"),
+                      .splits_files = splitsFiles(entry)});
   }
   return mounts;
 }
@@ -54,6 +74,13 @@ uint64_t uniqueMountIdAt(const std::string& path) {
   const int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
   const bool told = ::statx(AT_FDCWD, path.c_str(), flags, kUniqueMountId, &status) == 0;
   return told && (status.stx_mask & kUniqueMountId) != 0 ? status.stx_mnt_id : 0;
+}
+
+Mount mountOf(const Node& node) {
+  Mount mount = mountOf(node.status());
+  if (struct statfs about{}; mount.type.empty() && ::fstatfs(node.fd(), &about) == 0)
+    mount.type = typeOfMagic(about.f_type);
+  return mount;
 }
 
 bool showsSameAs(const Mount& mount, const Mount& above) {

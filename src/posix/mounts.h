@@ -19,10 +19,13 @@ struct Mount {
   uint64_t number = 0;           // of the device
   bool takes_no_writes = false;  // the filesystem, and not only this mount of it
   bool read_only = false;        // either
+  bool splits_files = false;     // an overlay on which a file's attributes and its bytes may lie in two layers
 };
 
 std::vector<Mount> listMounts();
 Mount mountOf(const Status& status);
+// This also finds the type of a mount that the table lacks, as it does the one that holds a chroot.
+Mount mountOf(const Node& node);
 // Whether `mount` shows the very thing that `above` has at its place, as a directory that is bound onto itself does.
 bool showsSameAs(const Mount& mount, const Mount& above);
 // Of the mount that shows at `path`. Unlike Mount::id it is never used again. Zero before Linux 6.8, and if there is no

@@ -62,6 +62,12 @@ Field exchangeVantage(const std::string& kind, Bytes& parameters, const Bytes& v
 
 Field fieldOf(const std::string& kind, Bytes parameters) { return exchangeVantage(kind, parameters, {}); }
 
+Bytes asInJoiner(ByteView encoded) {
+  auto parameters = decode<BackupParameters>(encoded);
+  parameters.in_joiner = true;
+  return encode(parameters);
+}
+
 bool isExcluded(const ExcludeRules& rules, const std::filesystem::path& place) {
   Bytes state = rules.rootState();
   for (const std::filesystem::path& name : place) {
@@ -295,7 +301,8 @@ std::unique_ptr<Target> openTargetOfRun(const RestoreParameters& parameters) {
 
 ProgramFactory comparingVantage(ProgramFactory factory, bool joins) {
   return [factory = std::move(factory), joins](const std::string& kind, ByteView parameters, Services& services) {
-    return std::make_unique<ComparingProgram>(factory(kind, parameters, services), kind, parameters, joins);
+    const Bytes own = joins && kind == kBackupKind ? asInJoiner(parameters) : Bytes(parameters);
+    return std::make_unique<ComparingProgram>(factory(kind, own, services), kind, parameters, joins);
   };
 }
 

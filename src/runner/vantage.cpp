@@ -16,6 +16,7 @@
 #include "posix/dispatcher.h"
 #include "posix/rights.h"
 #include "posix/traits.h"
+#include "source/source.h"
 
 namespace sheaf {
 namespace {
@@ -26,7 +27,6 @@ using posix::Mount;
 constexpr uint32_t kReadsAll = CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH);
 constexpr uint32_t kFileCapabilities = kReadsAll | CAP_TO_MASK(CAP_CHOWN) | CAP_TO_MASK(CAP_FOWNER) |
                                        CAP_TO_MASK(CAP_FSETID) | CAP_TO_MASK(CAP_MKNOD) | CAP_TO_MASK(CAP_SETFCAP);
-constexpr uint32_t kNobody = 65534;
 constexpr size_t kAskedAtOnce = 16;
 constexpr Duration kPatienceWithMount = 3s;
 
@@ -151,6 +151,9 @@ std::map<Bytes, Vantage::Filesystem> mountsBelow(const std::vector<Mount>& table
   return shown;
 }
 
+// A disk of this machine shows the same to all of its processes, and asking an automounter would make it mount.
+bool isAsked(const Vantage::Filesystem& mount) { return !mount.idle && mount.device == 0 && mount.name != "autofs"; }
+
 bool isSameMachine(const Vantage::Machine& one, const Vantage::Machine& other, bool resumes) {
   if (one.hardware != other.hardware) return false;
   // A container has a new name each time.
@@ -183,11 +186,10 @@ Vantage vantageOn(const std::string& directory) {
   return vantage;
 }
 
-// A disk of this machine shows the same to all of its processes, and asking an automounter would make it mount.
 void askLowerMounts(const std::string& directory, Vantage& vantage) {
   std::vector<std::pair<std::string, Vantage::Filesystem*>> asked;
   for (auto& [place, mount] : vantage.mounts) {
-    if (!mount.idle && mount.device == 0 && mount.name != "autofs") asked.emplace_back(directory + '/' + place, &mount);
+    if (isAsked(mount)) asked.emplace_back(directory + '/' + place, &mount);
   }
   parallelFor(asked.size(), kAskedAtOnce, [&](size_t i) {
     const auto ask = [path = asked[i].first] { return accessTo(path, /*local=*/false); };
@@ -214,7 +216,10 @@ void hearWitnesses(const std::string& directory, const Vantage* opener, Vantage&
       std::ignore = posix::Dispatcher::guarded([&] { heard = picked ? lookAgain(top, *picked) : pickWitnesses(top); });
       return heard;
     };
-    offload([&] { own.witnesses = answerWithin(kPatienceWithMount, hear).value_or(Witnesses()); });
+    std::optional<Witnesses> heard;
+    offload([&] { heard = answerWithin(kPatienceWithMount, hear); });
+    own.witnesses = heard.value_or(Witnesses());
+    if (!heard && &own != &vantage.root) own.access.reset();
   });
 }
 
@@ -232,9 +237,6 @@ std::optional<std::string> compareRights(const Vantage& opener, const Vantage& h
   for (const auto& [place, mount] : opener.mounts) {
     const auto same = here.mounts.find(place);
     if (same == here.mounts.end()) continue;
-    const bool is_asked = !mount.idle && mount.device == 0 && mount.name != "autofs";
-    if (how.crosses && !how.resumes && is_asked && !mount.access)
-      return fmt::format("{} did not answer as the run began, so it cannot be compared", place);
     if (const auto difference = compareAccess(mount, same->second)) return fmt::format("{}: {}", place, *difference);
   }
   if (how.writes && own.largest_file < begun.largest_file) return "the run began with a higher `ulimit -f`";
@@ -271,6 +273,10 @@ std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& h
     if (own == here.mounts.end())
       return fmt::format("{} was a mount point when the run began: is it mounted here?", path);
     if (auto difference = how.crosses ? compare(path, begun, own->second, true) : std::nullopt) return difference;
+    // The opener's own mount needs no comparing.
+    if (!how.crosses || how.resumes || at_home || !isAsked(begun)) continue;
+    if (!begun.access) return fmt::format("{} did not answer as the run began, so it cannot be compared", path);
+    if (!own->second.access) return fmt::format("{} does not answer here, so it cannot be compared", path);
   }
   for (const auto& [place, own] : here.mounts) {
     if (at_home || opener.mounts.contains(place)) continue;

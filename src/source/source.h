@@ -25,6 +25,9 @@ inline bool isTopOfMount(ObjectId id, ObjectId parent) {
   return id.high >> 63 != 0 && id.high >> 32 != parent.high >> 32;
 }
 
+// The owner or group that a mount shows for one that it does not know.
+constexpr uint32_t kNobody = 65534;
+
 // A mount that is not crossed is in the way.
 constexpr Outcome kCovered{Outcome::kHidden, EXDEV};
 
@@ -45,6 +48,7 @@ struct CaptureRequest {
   // The version that it had when it was last saved, settled or not; 0 if it is new since the last snapshot. A file with
   // another has changed lately, whatever its server's clock says.
   std::optional<uint64_t> last_version;
+  Duration last_version_age{};  // it was seen at least so long ago
   // They are not read if the file has several links.
   bool skip_linked = false;
   // The caller also has the attributes that go with `known_version`, so the source may answer `unchanged`.
@@ -218,9 +222,10 @@ class Source {
 struct SourceOptions {
   std::string location;  // an absolute path, or simfs://host:port/path
   bool cross_mounts = false;
-  bool recall = false;       // read files that are on tape
-  View view;                 // is read in the place of `location`
-  bool reads_holes = false;  // Source::read() takes no hole on trust
+  bool recall = false;         // read files that are on tape
+  View view;                   // is read in the place of `location`
+  bool reads_holes = false;    // Source::read() takes no hole on trust
+  bool doubts_nobody = false;  // on a server's mount, the owner 65534 may be one that this machine does not know
 };
 
 // Throws an Error that names the cause if there is no such directory.

@@ -1,7 +1,5 @@
 // Mounts whose ids stand for paths.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/watch.h"
 
 namespace sheaf {
@@ -106,21 +104,25 @@ TEST(ByPath, ACacheIsOutlastedBetweenTheLevelsOfTheLastCheck) {
   });
 }
 
-TEST(ByPath, ADeepTreeDoesNotWaitForTheCacheAtEachLevel) {
-  onSite(1, {.logged = false, .stale_for = 21s}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    Twins twins(site);
-    ObjectId directory = kRoot;
-    for (int depth = 0; depth < 100; ++depth) directory = makeFiles(filesystem, {directory, "d"}, 0);
-    sleepFor(1h);
-    std::map<size_t, Instant> last_asked;
-    twins.quirks.before_open = [&](ByteView path) { last_asked[std::ranges::count(path, '/')] = now(); };
-    const Instant began = now();
-    EXPECT_EQ(site.backUp().info.verdict, Verdict::kComplete);
-    EXPECT_LT(now() - began, 5min);
-    EXPECT_GE(last_asked.at(7) - last_asked.at(8), 21s);
-    // A known issue: further down, two exchanges of twins could pass.
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(last_asked.at(8) - last_asked.at(9), 21s), "last_asked");
-  });
+TEST(ByPath, ADeepTreeWaitsForTheCacheAtEachLevelOrStaysUnproved) {
+  for (const size_t levels : {30, 100}) {
+    onSite(1, {.logged = false, .stale_for = 21s}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      Twins twins(site);
+      ObjectId directory = kRoot;
+      for (size_t depth = 0; depth < levels; ++depth) directory = makeFiles(filesystem, {directory, "d"}, 0);
+      sleepFor(1h);
+      std::map<size_t, Instant> last_asked;
+      twins.quirks.before_open = [&](ByteView path) { last_asked[std::ranges::count(path, '/')] = now(); };
+      const Instant began = now();
+      const SnapshotInfo night = site.backUp().info;
+      EXPECT_LT(now() - began, 15min);
+      EXPECT_EQ(night.directories, levels);
+      EXPECT_EQ(night.errors, 0);
+      EXPECT_EQ(night.unproved > 0, levels == 100);
+      for (size_t depth = 1; night.unproved == 0 && depth < levels; ++depth)
+        EXPECT_GE(last_asked.at(depth - 1) - last_asked.at(depth), 21s);
+    });
+  }
 }
 
 }  // namespace

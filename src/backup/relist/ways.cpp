@@ -1,7 +1,7 @@
 // Where ids stand for paths, a directory's stamp is asked for by its path, and another directory with equal times may
 // have answered. It has not if each directory above it was still unchanged afterwards. That goes for those too, so they
 // are asked level by level, from the deepest up. An answer from a cache may be older than those for the level below, so
-// the cache is outlasted before the first level, and before each of the top ones.
+// the cache is outlasted before each level.
 
 #include "backup/night/closing.h"
 #include "backup/relist/proof_tasks.h"
@@ -9,8 +9,8 @@
 namespace sheaf {
 namespace {
 
-// More would let one user's deep tree cost every night hours.
-constexpr uint64_t kLevelsThatWait = 8;
+// Through a cache, a deeper tree stays unproved. Else one user could make every night wait for hours.
+constexpr uint64_t kMostCachedLevels = 32;
 
 // A key of kWaysTable starts with this, and ends with a directory's id.
 Bytes levelKey(uint64_t depth) {
@@ -35,9 +35,15 @@ std::optional<uint64_t> depthOf(Walk& walk, ObjectId id) {
   return passed.size();
 }
 
-void checkWay(Walk& walk, ObjectId id, Step& step) {
+bool isTooDeep(Walk& walk, ByteView key) {
+  return key < levelKey(kMostCachedLevels) && walk.table(kRestedTable).get(idKey({}));
+}
+
+void checkWay(Walk& walk, ByteView key, Step& step) {
+  const ObjectId id = keyId(key.substr(levelKey(0).size()));
   const std::vector<DirectoryVisit> visits = visitsOf(walk, id);
   if (visits.empty() || !goesByPath(walk, visits.back())) return;
+  if (isTooDeep(walk, key)) return spoil(visits.back().node, Unrest::kChanged, step);
   DirectoryVisit met;
   const Outcome outcome = meet(walk, visits.back().node, met);
   if (isExcused(walk, id, outcome) || (outcome.ok() && provesListing(visits, met))) return;
@@ -62,11 +68,9 @@ void planCheckingWays(Planner& run) {
   const Cursor rows = ways.scan({run.state.relist.next_level, {}});
   if (rows.row() == nullptr || run.added(kSpoiledCounter) > 0) return;
   const Bytes level(rows.row()->key.substr(0, levelKey(0).size()));
-  const bool waits = run.state.relist.next_level.empty() || level > levelKey(kLevelsThatWait);
-  const BackupTask kind = waits ? BackupTask::kCheckLevel : BackupTask::kCheckWays;
   // No id is all ones.
   run.state.relist.next_level = level + Bytes(kIdBytes, '\xff');
-  run.stage.tasks.push_back(makeTask(kind, KeyRange{level, run.state.relist.next_level}));
+  run.stage.tasks.push_back(makeTask(BackupTask::kCheckLevel, KeyRange{level, run.state.relist.next_level}));
 }
 
 void endCheckingWays(Planner& run) {
@@ -83,7 +87,7 @@ void runFindWays(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void runCheckLevel(Walk& walk, const KeyRange& range, Step& step) {
-  runOutlastCache(walk, {}, step);
+  if (!isTooDeep(walk, range.from)) runOutlastCache(walk, {}, step);
   step.spawn(makeTask(BackupTask::kCheckWays, range));
 }
 
@@ -91,10 +95,9 @@ void runCheckWays(Walk& walk, const KeyRange& range, Step& step) {
   Partitioning how = partitioningOf(BackupTask::kCheckWays, walk.source.info().width);
   how.group_bytes = 0;
   if (spawnPartitions(walk.table(kWaysTable), range, how, step)) return;
-  std::vector<ObjectId> ids;
-  for (Cursor rows = walk.table(kWaysTable).scan(range); rows.row(); rows.next())
-    ids.push_back(keyId(rows.row()->key.substr(levelKey(0).size())));
-  parallelFor(ids.size(), kRelistConcurrency, [&](size_t i) { checkWay(walk, ids[i], step); });
+  std::vector<Bytes> keys;
+  for (Cursor rows = walk.table(kWaysTable).scan(range); rows.row(); rows.next()) keys.emplace_back(rows.row()->key);
+  parallelFor(keys.size(), kRelistConcurrency, [&](size_t i) { checkWay(walk, keys[i], step); });
 }
 
 }  // namespace sheaf

@@ -52,6 +52,7 @@ struct BackupParameters {
   bool without_source = false;  // only in the jobs of `abort --keep`
   Bytes vantage;                // what the opening command saw (runner/vantage.h)
   Bytes landmarks;              // Source::landmarks()
+  bool in_joiner = false;       // only in the processes of `join`
 };
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.

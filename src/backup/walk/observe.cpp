@@ -216,13 +216,17 @@ void observe(Need need, Walk& walk, Directory& directory, const Node& parent, co
   }
 }
 
-CaptureRequest requestFor(const Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit) {
+CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit) {
   CaptureRequest request{.read_limit = read_limit, .skip_linked = true};
   // What earlier nights have left pending is not new.
   if (walk.state.base && walk.state.base->pending == 0) request.last_version = 0;
   if (!previous) return request;
   const ObjectRecord& record = previous->record;
   if (record.data != ObjectRecord::kMissing) request.last_version = record.version;
+  if (walk.state.base && record.attributes.type == FileType::kRegular && !previous->contents_valid &&
+      walk.base().record(previous->id).value_or(ObjectRecord{}).version == record.version) {
+    request.last_version_age = std::chrono::seconds(wallClock().seconds - walk.state.base->finished.seconds);
+  }
   if (previous->contents_valid && !previous->reread) request.known_version = record.version;
   if (record.attributes.type != FileType::kDirectory) return request;
   request.known_id = previous->id;

@@ -22,6 +22,6 @@ void observe(Need need, Walk& walk, Directory& directory, const Node& parent, co
              Facts& facts);
 
 // The request points into `previous`.
-CaptureRequest requestFor(const Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit);
+CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit);
 
 }  // namespace sheaf

@@ -38,7 +38,8 @@ class Witness {
   bool isListed() {
     Names names{name_};
     size_t listed = 0;
-    return keepListed(*directory_, names, kMostEntriesListed, listed).ok() && (!names.empty() || listed >= kMostEntriesListed);
+    return keepListed(*directory_, names, kMostEntriesListed, listed).ok() &&
+           (!names.empty() || listed >= kMostEntriesListed);
   }
 
  private:
@@ -83,13 +84,14 @@ std::optional<LiveName> ownerOf(Walk& walk, const Facts& facts) {
   if (const auto row = walk.has_shared_ids ? walk.table(kSharedIdsTable).get(idKey(facts.id)) : std::nullopt)
     return decode<LiveName>(*row);
   const std::optional<NameRow>& held = facts.entry->held;
-  const bool has_moved = facts.recalled == facts.id && facts.previous && !facts.previous->detached &&
-                         (!held || held->id != facts.id);
+  const bool has_moved =
+      facts.recalled == facts.id && facts.previous && !facts.previous->detached && (!held || held->id != facts.id);
   if (!has_moved) return std::nullopt;
   // A new link of a file that is as it was saved costs no call.
   const Attributes& saved = facts.previous->record.attributes;
   const Attributes& now = facts.capture.attributes;
-  if (now.type != FileType::kDirectory && now.links > 1 && now.mtime == saved.mtime && now.size == saved.size) return {};
+  if (now.type != FileType::kDirectory && now.links > 1 && now.mtime == saved.mtime && now.size == saved.size)
+    return {};
   const std::vector<Place> places = walk.catalog.places(facts.id, 1);
   return places.empty() ? std::nullopt : liveNameOf(walk, places[0]);
 }
@@ -115,7 +117,8 @@ void checkMeetings(Walk& walk, ObjectId id, const std::vector<Meeting>& meetings
     if (const auto live = directories.empty() ? liveNameOf(walk, place) : std::nullopt) names.push_back(*live);
     if (names.size() >= kMostNamesCompared) break;
   }
-  const auto owner = std::ranges::find_if(names, [&](const LiveName& each) { return Witness(walk, id, each).ask().has_value(); });
+  const auto owner =
+      std::ranges::find_if(names, [&](const LiveName& each) { return Witness(walk, id, each).ask().has_value(); });
   const auto is_another = [&](const LiveName& each) {
     const bool elsewhere = each.directory.id != owner->directory.id || each.name != owner->name;
     return elsewhere && areTwoObjects(walk, id, *owner, each);

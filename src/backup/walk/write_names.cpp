@@ -157,8 +157,7 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
       spawnRevisit(walk, visitOf(childOf(walk, parent, facts), facts.capture), step);
       break;
     case Object::kHideHeld:
-      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type},
-                 whatHides(facts), {}, step);
+      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type}, whatHides(facts), {}, step);
       break;
   }
   return 0;

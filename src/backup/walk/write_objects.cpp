@@ -102,6 +102,13 @@ bool isYoungerThan(const Previous& previous, const FileTask& file) {
          !isCopyOfAnother(record) && record.attributes.ctime < file.born;
 }
 
+// A change of owner would have moved the ctime.
+void keepHiddenOwner(const Attributes& last, Attributes& attributes) {
+  if (last.ctime != attributes.ctime) return;
+  if (attributes.uid == kNobody) attributes.uid = last.uid;
+  if (attributes.gid == kNobody) attributes.gid = last.gid;
+}
+
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
   return previous && previous->record.unfinished && !canGoOn(*previous->record.unfinished, capture);
 }
@@ -306,6 +313,8 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   }
   if (previous && previous->id == id && !walk.source.info().trust.all_xattrs)
     keepHiddenXattrs(previous->record, attributes);
+  if (previous && previous->id == id && capture.lacks == EOVERFLOW)
+    keepHiddenOwner(previous->record.attributes, attributes);
   listIfLacking(id, file.type, capture, step);
   if (capture.watched && walk.state.logged) revisitNextRun(id, file.type, step);
   if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});

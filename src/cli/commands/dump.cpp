@@ -114,7 +114,7 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
 bool differsFromSource(const SkippedName& skipped) {
   const Note::Reason reason = skipped.note.reason;
   return skipped.leaves_gap || skipped.kept == "old" || leavesTreeStale(skipped.note) || reason == Note::kPrefix ||
-         reason == Note::kLacksAttributes || (reason == Note::kRenamed && !note.sharesId());
+         reason == Note::kLacksAttributes || (reason == Note::kRenamed && !skipped.note.sharesId());
 }
 
 // As a restore would remark on them.

@@ -166,6 +166,8 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
     capture.born = std::min(timeOf(found.status.stx_btime), attributes.ctime);
   capture.stale_for = parts.traits().stale_for;
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
+  const bool shows_nobody = attributes.uid == kNobody || attributes.gid == kNobody;
+  if (shows_nobody && tree.doubtsNobody() && !parts.traits().local) capture.lacks = EOVERFLOW;
   if (attributes.type == FileType::kDirectory) {
     // It is not waited for: one that is not settled is only listed again.
     takeDirectory(tree, found, moment, request, capture);
@@ -179,9 +181,11 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   const auto known = request.known_version ? std::optional(*request.known_version ^ mark) : std::nullopt;
   Version version = online ? versions.of(found.node, found.status, moment, known)
                            : versions.ofOffline(found.node, found.status, moment, known);
-  if (!known && online && request.last_version && *request.last_version != (version.number ^ mark) &&
-      attributes.type == FileType::kRegular && goesByServersClock(parts)) {
-    version = versions.of(found.node, found.status, moment, *request.last_version ^ mark);
+  if (!known && online && request.last_version && attributes.type == FileType::kRegular && goesByServersClock(parts)) {
+    const uint64_t last = *request.last_version ^ mark;
+    if (last == version.number) moment.stood_for = request.last_version_age;
+    version =
+        versions.of(found.node, found.status, moment, last == version.number ? std::nullopt : std::optional(last));
   }
   copyStatus(found.status, attributes);
   capture.version = version.number ^ mark;

@@ -84,11 +84,12 @@ struct Tree::Hint {
   FileHandle handle;
 };
 
-Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(options.cross_mounts) {
+Tree::Tree(const SourceOptions& options, const Traits* traits)
+    : cross_mounts_(options.cross_mounts), doubts_nobody_(options.doubts_nobody) {
   root_.node = checked(Node(::open(options.location.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY));
   const Node& node = root_.node;
   root_.status = node.status();
-  const Mount mount = mountOf(root_.status);
+  const Mount mount = mountOf(node);
   crossings_.emplace(node, options);
   left_out_.emplace(node, options.view);
   root_.parts = &own_.emplace(node, mount, traits != nullptr ? *traits : traitsOf(mount.type), options);

@@ -48,6 +48,7 @@ class Tree {
   const Parts& parts() const { return *root_.parts; }
   bool opensById() const { return opens_by_id_; }
   bool crossesMounts() const { return cross_mounts_; }
+  bool doubtsNobody() const { return doubts_nobody_; }
   const LeftOut& leftOut() const { return *left_out_; }
   const Crossings& crossings() const { return *crossings_; }
 
@@ -91,6 +92,7 @@ class Tree {
   const Parts* partsOf(Found& found, bool by_name) const;
 
   bool cross_mounts_;
+  bool doubts_nobody_;
   bool opens_handles_ = false;
   bool opens_by_id_ = false;
   Found root_;

@@ -83,7 +83,7 @@ bool matches(const Node& file, Span range, const std::vector<Piece>& pieces) {
 }
 
 // An overlay does not tell what lies beneath a file, but passes this question on. Disks' filesystems answer it. So does
-// EROFS, but it calls all of its files immutable.
+// EROFS, but it calls all of its files immutable. That flag is lost where the attributes alone are copied up.
 bool isOnDisk(const Node& file, const Status& status) {
   if ((status.stx_attributes & STATX_ATTR_IMMUTABLE) != 0) return false;
   fiemap extents{.fm_length = 1};
@@ -186,7 +186,7 @@ class HashedVersions : public TimeVersions {
 
   bool isHashed(const Node& node, const Status& status) const {
     return S_ISREG(status.stx_mode) && !node.pathOnly() &&
-           (traits_.handles != Traits::kOverlay || !isOnDisk(node, status));
+           (traits_.handles != Traits::kOverlay || mount_.splits_files || !isOnDisk(node, status));
   }
 
   const Mount& mount_;

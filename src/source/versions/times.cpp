@@ -73,8 +73,8 @@ void TimeVersions::judgeRemote(const Status& status, Moment moment, bool changed
   // Where the ctime may be the mtime, which anybody can set, one file's tells nothing of the server's clock.
   const bool unbounded = !traits_.known && (age < kWorstClockError || changed);
   if (!version.settled || unbounded) version.stand_still = kStandStill;
-  // The newest files of a quiet server always seem that young to its own clock.
-  const bool may_be_young = least_age < kLongestRemoteWrite;
+  // The newest files of a quiet server always seem that young to its own clock, until a later run finds them the same.
+  const bool may_be_young = std::max(least_age, moment.stood_for) < kLongestRemoteWrite;
   version.second_read = age < kLongestRemoteWrite || may_be_young || unbounded;
 }
 

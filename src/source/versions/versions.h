@@ -15,6 +15,7 @@ namespace sheaf::posix {
 struct Moment {
   Time wall = wallClock();
   Instant steady = now();
+  Duration stood_for{};  // the object is known to have had that status for so long
 };
 
 struct Version {

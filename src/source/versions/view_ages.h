@@ -17,8 +17,8 @@ class ViewAges {
     Duration margin = tickOf(ctime);
     if (S_ISREG(status.stx_mode)) margin += making_.watched ? kLongestLocalWrite : kLongestRemoteWrite;
     version.settled &= age > margin;
-    // btrfs writes a file out page by page while its writers go on.
-    version.written_in_view = making_.watched && age < tickOf(ctime);
+    // btrfs writes a file out page by page while its writers go on. It tells only when the making ended.
+    version.written_in_view = making_.ended && age < tickOf(ctime) + (making_.watched ? 0s : kLongestLocalWrite);
     if (making_.ended || age >= kWorstClockError) return;
     // The command may only have picked an older snapshot, and the clock may be a server's. That clock had at least
     // reached the latest ctime in the snapshot.

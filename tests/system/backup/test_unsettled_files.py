@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from conftest import require
 from mounts import AS_NOBODY, NOBODY, Local, Overlay, needs_root
 from odd_sources import FEW, Quirky, held_at, listed, saved
 from programs import BIN, Sheaf, run
@@ -118,9 +119,9 @@ def test_one_descriptor_that_ends_too_soon_does_not_shorten_a_file(repo, owned, 
 
 @pytest.mark.xfail(strict=True, reason="known issue: a change that leaves the whole status as it was is not seen")
 def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
-    mock = owned(Quirky, "old-pages")
+    mock, then = owned(Quirky, "lookup-numbers"), (time.time() - 3 * 86400,) * 2
     for text in (b"old", b"new"):
-        write(mock.shown / "file", text)
+        os.utime(write(mock.shown / "file", text), then)
         repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == b"new"
 
@@ -145,8 +146,7 @@ def test_a_second_reading_counts_against_the_cap(repo, owned):
     assert time.monotonic() - began > 5
 
 
-@pytest.mark.parametrize("nights_before", [1, pytest.param(0, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a first run cannot tell a server that is days behind"))])
+@pytest.mark.parametrize("nights_before", [0, 1])
 def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned, nights_before):
     mock = owned(Quirky, "lookup-numbers")
     for _ in range(nights_before):
@@ -155,8 +155,22 @@ def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned,
     for text in (b"old", b"new"):
         # The second is a store into a page that is still dirty, which moves no time.
         os.utime(write(mock.shown / "file", text), then)
+        if nights_before == 0:
+            os.utime(mock.shown, then)
         repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == b"new"
+
+
+def test_the_newest_file_of_a_quiet_server_is_not_read_every_night(repo, owned):
+    require("faketime", "it is in Debian's faketime")
+    mock, then = owned(Quirky, "lookup-numbers"), (time.time() - 9 * 86400,) * 2
+    for path in (write(mock.shown / "file", b"text"), mock.shown):
+        os.utime(path, then)
+    read = []
+    for days_ago in (2, 1, 0):
+        repo.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", f"-{days_ago}d"]
+        read.append(repo.backup(mock.path, *FEW)["files_read"])
+    assert read == [1, 1, 0]
 
 
 @pytest.mark.parametrize("changes", [1, 2])

@@ -182,8 +182,8 @@ def test_a_machine_whose_mount_shows_less_takes_no_work(repo, owned, tmp_path, c
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a mount that is silent is not compared")
-def test_a_mount_that_was_silent_as_the_run_began_is_compared_too(repo, owned, tmp_path):
+@pytest.mark.parametrize("reason", ["did not answer as the run began", "does not answer here"])
+def test_a_mount_that_is_silent_is_not_taken_for_equal(repo, owned, tmp_path, reason):
     rich, poor = owned(Quirky), owned(Quirky, "nobody")
     poor.stop()
     poor.shown = rich.shown
@@ -192,12 +192,18 @@ def test_a_mount_that_was_silent_as_the_run_began_is_compared_too(repo, owned, t
     point = tmp_path.joinpath("tree", *["down"] * 60)
     point.mkdir(parents=True)
     owned(Bound, rich.path, point)
-    rich.daemon.signal_all(signal.SIGSTOP)
+    script = f"mount --bind {poor.path} {point}"
+    if reason.endswith("here"):
+        script += f"; kill -STOP {poor.daemon.process.pid}"
+    else:
+        rich.daemon.signal_all(signal.SIGSTOP)
     try:
         stop_early(repo, "backup", tmp_path / "tree", "--cross-mounts")
-    finally:
         rich.daemon.signal_all(signal.SIGCONT)
-    assert_turned_away(repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {point}")), "the owner 65534")
+        assert_turned_away(repo.start("join", *ONE, prefix=machine(script)), reason)
+    finally:
+        for mock in (rich, poor):
+            mock.daemon.signal_all(signal.SIGCONT)
 
 
 @needs_root
@@ -309,7 +315,7 @@ def test_a_mount_that_shows_several_owners_as_one_resumes_nothing(repo, owned):
 
 
 @pytest.fixture
-def saved_without_one_user(repo, owned, tmp_path):
+def saved_without_one_user(repo, owned, request):
     """A joiner whose mount knows all users but one has done a whole run. That one's file lies beyond the sample."""
     rich, poor = owned(Quirky), owned(Quirky, "no-1042")
     poor.stop()
@@ -319,13 +325,21 @@ def saved_without_one_user(repo, owned, tmp_path):
         fill(rich.shown / str(directory), 16)
     fill(rich.shown / "0/a/b", 1)
     os.chown(rich.shown / "0/a/b/0", 1042, 0)
+    for _ in range(getattr(request, "param", 0)):
+        repo.backup(rich.path, *ONE)
     stop_early(repo, "backup", rich.path)
     repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {rich.path}")).wait()
     return rich.path
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: owners are compared on a sample")
+def test_a_machine_that_lacks_one_user_lists_a_new_file_as_lacking_its_owner(repo, saved_without_one_user):
+    lines = [line for line in repo.json("skipped", "latest") if "reason" in line]
+    assert [(line["path"], line["reason"]) for line in lines] == [("0/a/b/0", "lacks_attributes")]
+
+
+@needs_root
+@pytest.mark.parametrize("saved_without_one_user", [1], ids=["after-a-night"], indirect=True)
 def test_a_machine_that_lacks_one_user_saves_no_wrong_owner(repo, saved_without_one_user):
     assert b"0/a/b/0" in repo("find", "latest", "--owner", 1042).out
 

@@ -7,7 +7,7 @@ import pytest
 from conftest import require
 from mounts import Local, Overlay, needs_root, unmount
 from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
-from programs import run
+from programs import BIN, run
 from trees import MIB, write
 
 pytestmark = needs_root
@@ -277,3 +277,37 @@ def test_an_unreadable_file_that_an_overlay_has_copied_up_keeps_its_copy(repo, o
     (tree / "second").chmod(0)
     repo.start("backup", tree, *FEW, prefix=["setpriv", "--bounding-set=-dac_read_search,-dac_override"]).wait(3)
     assert repo("dump", "latest", "second", code=None).stdout == "text"
+
+
+def test_an_overlay_with_metacopy_sees_a_rebuilt_image(repo, owned, tmp_path):
+    require("mkfs.erofs", "it is in Debian's erofs-utils")
+    repo.env["LD_PRELOAD"] = str(BIN / "old_ctimes.so")
+    layers, image, lower, top = owned(Local, "ext4").path, tmp_path / "image", tmp_path / "lower", tmp_path / "top"
+    for directory in (layers / "upper", layers / "work", lower, top):
+        directory.mkdir()
+    for text in (b"old", b"new"):
+        files = write(tmp_path / "files/file", text).parent
+        run("mkfs.erofs", "-T", 1000, "-U", "00000000-0000-0000-0000-000000000001", image, files)
+        try:
+            run("mount", image, lower)
+            run("mount", "-t", "overlay", "overlay", top,
+                "-o", f"lowerdir={lower},upperdir={layers}/upper,workdir={layers}/work,metacopy=on")
+            if text == b"old":
+                (top / "file").chmod(0o600)
+            repo.backup(top, *FEW)
+        finally:
+            run("umount", top, lower, code=None)
+    assert saved(repo, "file") == b"new"
+
+
+@pytest.mark.parametrize("kind", ["tmpfs", "ext4"])
+def test_hard_links_stay_linked_in_a_chroot_that_is_no_mount_point(repo, owned, tmp_path, kind):
+    jail = owned(Local, kind).path / "jail"
+    os.link(write(jail / "tree/one", b"text"), jail / "tree/two")
+    tops = {"usr", "etc", "dev", "proc", "bin", "lib", "lib64", BIN.resolve().parts[1], tmp_path.parts[1]}
+    script = "".join(f"mkdir {jail}/{top}; mount --rbind /{top} {jail}/{top}; " for top in tops & set(os.listdir("/")))
+    repo.prefix = ["unshare", "--mount", "sh", "-ec", f'{script} exec chroot {jail} "$@"', "sh"]
+    assert repo.backup("/tree", *FEW)["ids"] == "openable"
+    repo.prefix = []
+    repo("restore", "latest", tmp_path / "copy", *FEW)
+    assert (tmp_path / "copy/one").samefile(tmp_path / "copy/two")

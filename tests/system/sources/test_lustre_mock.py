@@ -33,11 +33,17 @@ class Mock:
             run("mount", "-t", "tmpfs", name, point)
         run("cp", "-a", "/dev/null", "/dev/urandom", self.devices)
         self.log = write(self.devices / "changelog-mock-MDT0000")
-        repo.prefix = ["unshare", "--mount", "sh", "-c", f'mount --bind {self.devices} /dev && exec "$@"', "sh", "env",
+        self.server = self.devices / "imports/lustre/mdc/mock-MDT0000-mdc-ffff0001/import"
+        self.start_server(7)
+        mounts = f"mount --bind {self.devices}/imports /proc/fs && mount --bind {self.devices} /dev"
+        repo.prefix = ["unshare", "--mount", "sh", "-c", f'{mounts} && exec "$@"', "sh", "env",
                        f"LD_PRELOAD={BIN / 'as_lustre.so'}", f"LUSTRE_DEVICE={self.path.stat().st_dev}"]
         for name in ("one", "two"):
             (self.path / name).mkdir()
             self.record(MKDIR, fid(self.path / name), fid(self.path), name)
+
+    def start_server(self, instance):
+        write(self.server, b"import:\n    connect_data:\n       flags: 0x1\n       instance: %d\n" % instance)
 
     def record(self, kind, target, parent=bytes(16), name="", flags=0, source=b""):
         room = RECORD_BYTES - 64 - len(source)
@@ -108,15 +114,18 @@ def test_a_file_is_watched_from_its_logged_open_to_its_close(repo, lustre):
     assert saved(repo, "results") == file.read_bytes()
 
 
+def test_a_client_that_cannot_tell_of_a_new_start_follows_no_log(lustre):
+    lustre.night()
+    lustre.server.unlink()
+    night = lustre.night()
+    assert (night["mode"], night["proof"]) == ("rescan", "relisting") and "debugfs" in night["rescan_reason"]
+
+
 def test_a_server_that_starts_again_during_the_run_has_the_tree_walked_again(repo, lustre):
-    imports = lustre.devices / "imports"
-    state = "import:\n    connect_data:\n       flags: 0x1\n       instance: %d\n"
-    own = write(imports / "lustre/mdc/mock-MDT0000-mdc-ffff0001/import", (state % 7).encode())
-    repo.prefix[4] = f"mount --bind {imports} /proc/fs && {repo.prefix[4]}"
     undone = write(lustre.path / "undone", b"text")
     with held_at(undone, repo, lustre.path, "--changelog-user", "cl1", reads=0) as backup:
         undone.rename(lustre.path / "file")
-        own.write_text(state % 8)
+        lustre.start_server(8)
     assert backup.wait().summary["proof"] == "log"
     assert repo.paths() == [b"file", b"one", b"two"]
 

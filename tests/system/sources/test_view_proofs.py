@@ -275,3 +275,12 @@ def test_a_subvolume_that_the_view_lacks_counts_also_if_it_cannot_be_opened(repo
     for options in ((), ("--cross-mounts",)):
         repo.backup(home, "--make-view", f"echo {view}", *options, *FEW, code=3)
         assert listed(repo) == {b"private"}
+
+
+@pytest.mark.parametrize("young", [True, False])
+def test_what_changed_just_before_a_snapshot_that_sheaf_did_not_make_is_listed(repo, home, young):
+    view = home.with_name("view")
+    run("btrfs", "subvolume", "snapshot", "-r", home, view)
+    repo.backup(view, *FEW, env={"LD_PRELOAD": None if young else str(BIN / "old_ctimes.so")})
+    reasons = [line["reason"] for line in repo.json("skipped", "latest") if "reason" in line]
+    assert reasons == ["written_in_view"] * 3 * young
