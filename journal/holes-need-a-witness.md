@@ -14,10 +14,14 @@ A refused seek means data. A hole in a large file must also begin with a block o
 | A fixed allowance of spare blocks | A small file could lose that much, though reading its holes costs next to nothing. |
 | Never seek within a chunk, only between chunks | Simple, and drills would need no switch. But each small extent would cost a read of 4 MiB in place of 128 KiB. |
 
-So the allowance has two bounds: what bookkeeping can explain (64 KiB for the file and for each stretch of data, and 1/64 of the data), and 1/65,536 of the holes. One spare block has up to 256 MiB read.
+So the allowance has two bounds: what bookkeeping can explain (64 KiB for each stretch of data, and 1/64 of the data), and 1/65,536 of the holes. One spare block has up to 256 MiB read.
 
 **Blocks that are only reserved.** `fallocate` leaves blocks that count and hold no data. On a local disk `FIEMAP` tells them apart, and the holes are believed if no written extent lies in one. tmpfs has no such map,
-and there holes of over 1 GiB are believed. On a server nothing tells, and the same goes for replicas and parity: such a file is read whole, which costs time and no answer.
+and there holes of over 1 GiB are believed. On a server nothing tells, and the same goes for replicas and parity: such a file is read whole.
+
+**Two wrong guesses, which tests of the first form showed.** Reading was thought to cost only time. But 10 MiB reserved in a file of 2 TiB held up the night, and any user can make a far larger one. Now holes
+of over 16 GiB plus 64 times the blocks are skipped, and the file is saved and listed as out of reach, night after night. To refuse it would have taken the backup from a file that is almost surely sound.
+And 64 KiB were allowed even to a file with no data, so one of 10 GiB lost its only page. It now gets less than a block.
 
 **The survey** takes in the whole file, and each chunk would ask for it, so a process remembers the answer for each version. It is made only once a seek has claimed a hole, so a dense file pays nothing.
 

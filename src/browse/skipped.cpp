@@ -64,6 +64,8 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   if (note.isBehindMount()) text.meaning = "is hidden behind a mount now; exclude it, or give --cross-mounts";
   if (note.isNotInView()) text.meaning = "is a subvolume that the view lacks; --cross-mounts reads it live";
   if (note.wasCovered()) text.meaning = "was covered by a mount during the run";
+  if (note.hasUnprovedHoles())
+    text = {"unproved_holes", "is saved, but has more blocks than data, and its holes are too large to read"};
   if (note.sharesId()) {
     text = {"shared_id", note.id ? "is saved, but another object has the same inode number"
                                  : "could not be saved, since another object has the same inode number"};

@@ -115,9 +115,10 @@ struct Note {
   // not in the view.
   bool isOutOfReach() const {
     return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK) ||
-           isNotInView() || isBehindMount();
+           isNotInView() || isBehindMount() || hasUnprovedHoles();
   }
   bool isBehindMount() const { return reason == kHidden && error == EXDEV; }
+  bool hasUnprovedHoles() const { return reason == kLacksAttributes && error == EFBIG; }
   bool isNotInView() const { return reason == kMountPoint && error == EXDEV; }
   // Two objects have one id. With kLookupFailed this one is not saved, and with kRenamed it is the one that is.
   bool sharesId() const { return error == ENOTUNIQ; }

@@ -16,7 +16,9 @@ void forEachNote(JoinCursor& notes, const Bytes& prefix, const std::function<voi
 }
 
 void remarkIfAltered(const Note& note, const Place& place, Step& step) {
-  if (note.reason == Note::kLacksAttributes) {
+  if (note.hasUnprovedHoles()) {
+    remark(step, {RestoreRemark::kInexact, place, "contents, perhaps: its holes were too large to read"});
+  } else if (note.reason == Note::kLacksAttributes) {
     remark(step, {RestoreRemark::kInexact, place, "attributes that the snapshot's run could not save"});
   } else if (note.reason == Note::kRenamed && !note.sharesId()) {
     remark(step, {RestoreRemark::kInexact, place, "name"});

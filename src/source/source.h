@@ -87,7 +87,8 @@ struct Capture {
   // The entry's object still has the known version and attributes. Only the handle and the version are filled.
   bool unchanged = false;
   // An errno if some attributes are missing: xattrs that are refused or too large, or an owner that cannot be seen
-  // (EOVERFLOW). Such an object is never `unchanged`, so every run meets this again until it is mended.
+  // (EOVERFLOW). Or the proof of a file's holes is (EFBIG). Such an object is never `unchanged`, so every run meets
+  // this again until it is mended.
   int lacks = 0;
   // This name showed another filesystem last time (`known_id`). If it has no entries or bytes now, the outcome is
   // kHidden.

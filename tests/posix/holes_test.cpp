@@ -19,6 +19,8 @@ TEST(Holes, AreBelievedOnlyIfTheDataAccountsForTheBlocks) {
       {"small, with one spare block", {64 * kMiB, kMiB + 4 * kKiB, kMiB, 3}, false},
       {"dense, and nothing found", {9 * kMiB, 9 * kMiB, 0, 0}, false},
       {"compressed, and nothing found", {9 * kMiB, 4 * kKiB, 0, 0}, false},
+      {"huge, and its only block missed", {kHuge, 4 * kKiB, 0, 0}, false},
+      {"all hole, with a sector for its inode", {kHuge, 512, 0, 0}, true},
       {"huge, and a stretch missed", {kHuge, 2 * kMiB, kMiB, 1}, false},
       {"huge and dense, and its end missed", {kHuge, kHuge, kHuge - 4 * kKiB, 1}, false},
   };

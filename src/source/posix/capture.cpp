@@ -7,6 +7,7 @@
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
+#include "source/posix/holes.h"
 #include "source/posix/tiers.h"
 
 namespace sheaf::posix {
@@ -176,6 +177,8 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
 
   noticeOtherMount(tree, found, request, capture);
   const bool online = readAttributes(tree, found, capture);
+  const bool is_read = attributes.type == FileType::kRegular && online && !found.node.pathOnly();
+  if (is_read && hasUnprovedHoles(found.node, found.status, parts.traits())) capture.lacks = EFBIG;
   const Versions& versions = *parts.versions;
   const uint64_t mark = capture.lacks != 0 && versions.trust() != Trust::Versions::kExact ? kLacking : 0;
   const auto known = request.known_version ? std::optional(*request.known_version ^ mark) : std::nullopt;

@@ -15,11 +15,14 @@ namespace sheaf::posix {
 namespace {
 
 constexpr uint64_t kBlock = 4 * kKiB;
-// Blocks also hold xattrs, and the map of the data. This much is allowed for the file and for each stretch.
+// Blocks also hold xattrs, and the map of the data. This much is allowed for each stretch.
 constexpr uint64_t kBookkeeping = 64 * kKiB;
 constexpr uint64_t kDataPerBookkeepingByte = 64;
 // But only where it is dear to find out: a spare block of 4 KiB has up to 256 MiB of holes read.
 constexpr uint64_t kHolesReadPerSpareByte = 65536;
+// Anybody can reserve a few blocks in a file of petabytes, which no night could read.
+constexpr uint64_t kMostHolesRead = 16 * kGiB;
+constexpr uint64_t kMostHolesReadPerByteOfBlocks = 64;
 // On a server each costs two requests.
 constexpr uint64_t kMostRemoteStretches = 16384;
 // tmpfs counts what is only reserved, and has no map that tells.
@@ -36,7 +39,9 @@ std::optional<HoleSurvey> surveyOf(const Node& file, const Status& status, uint6
   for (uint64_t at = 0; at < survey.size && survey.data < survey.allocated;) {
     const uint64_t start = seek(file, at, SEEK_DATA);
     if (start == UINT64_MAX && errno == ENXIO) break;
-    if (start < at || start >= survey.size || ++survey.stretches > most_stretches) return std::nullopt;
+    if (start < at || start >= survey.size) return std::nullopt;
+    // What it has found so far then excuses nothing.
+    if (++survey.stretches > most_stretches) return HoleSurvey{survey.size, survey.allocated};
     at = seek(file, start, SEEK_HOLE);
     if (at <= start || at == UINT64_MAX) return std::nullopt;
     survey.data += (std::min(at, survey.size) - start + kBlock - 1) / kBlock * kBlock;
@@ -75,17 +80,8 @@ bool examine(const Node& file, const Status& status, const Traits& traits) {
   return traits.local && extentsAgree(file, survey->size);
 }
 
-}  // namespace
-
-bool blocksAgree(const HoleSurvey& survey) {
-  const uint64_t spare = survey.allocated - std::min(survey.data, survey.allocated);
-  const uint64_t holes = survey.size - std::min(survey.data, survey.size);
-  const uint64_t bookkeeping = (1 + survey.stretches) * kBookkeeping + survey.data / kDataPerBookkeepingByte;
-  return spare <= std::min(bookkeeping, holes / kHolesReadPerSpareByte);
-}
-
 // Each chunk of a large file asks, and a survey takes in the whole file.
-bool mayBelieveHoles(const Node& file, const Status& status, const Traits& traits) {
+bool areProved(const Node& file, const Status& status, const Traits& traits) {
   using Key = std::tuple<uint64_t, uint64_t, uint64_t>;
   static std::mutex mutex;
   static auto& answers = *new std::map<Key, bool>;  // a thread may be here as the process ends
@@ -97,6 +93,30 @@ bool mayBelieveHoles(const Node& file, const Status& status, const Traits& trait
   lock.lock();
   if (answers.size() >= kFilesRemembered) answers.clear();
   return answers[key] = believed;
+}
+
+bool areTooLargeToRead(const Status& status) {
+  return status.stx_size > kMostHolesRead &&
+         (status.stx_size - kMostHolesRead) / kMostHolesReadPerByteOfBlocks > status.stx_blocks * 512;
+}
+
+}  // namespace
+
+bool blocksAgree(const HoleSurvey& survey) {
+  const uint64_t spare = survey.allocated - std::min(survey.data, survey.allocated);
+  const uint64_t holes = survey.size - std::min(survey.data, survey.size);
+  const uint64_t bookkeeping = kBlock - 1 + survey.stretches * kBookkeeping + survey.data / kDataPerBookkeepingByte;
+  return spare <= std::min(bookkeeping, holes / kHolesReadPerSpareByte);
+}
+
+bool maySkipHoles(const Node& file, const Status& status, const Traits& traits) {
+  return areTooLargeToRead(status) || areProved(file, status, traits);
+}
+
+bool hasUnprovedHoles(const Node& file, const Status& status, const Traits& traits) {
+  // Where seeking is refused or finds no hole, none is skipped.
+  return areTooLargeToRead(status) && (nextData(file, 0) > 0 || seek(file, 0, SEEK_HOLE) < status.stx_size) &&
+         !areProved(file, status, traits);
 }
 
 }  // namespace sheaf::posix

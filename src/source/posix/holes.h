@@ -19,7 +19,9 @@ struct HoleSurvey {
 // Whether the data accounts for the blocks. Fewer blocks than data are no sign of anything: that is compression.
 bool blocksAgree(const HoleSurvey& survey);
 
-// It blocks, and may be called from any thread. The answer for one version of a file is remembered for a while.
-bool mayBelieveHoles(const Node& file, const Status& status, const Traits& traits);
+// These block, and may be called from any thread. The survey of one version of a file is remembered for a while.
+bool maySkipHoles(const Node& file, const Status& status, const Traits& traits);
+// Whether they are skipped only since they are too large to read.
+bool hasUnprovedHoles(const Node& file, const Status& status, const Traits& traits);
 
 }  // namespace sheaf::posix

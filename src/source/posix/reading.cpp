@@ -66,7 +66,7 @@ Contents readSpans(const Node& file, std::vector<Span> spans) {
 // The first offset from `at` on that has to be read.
 uint64_t pastHole(const Found& file, uint64_t at) {
   const uint64_t data = nextData(file.node, at);
-  return data > at && mayBelieveHoles(file.node, file.status, file.parts->traits()) ? data : at;
+  return data > at && maySkipHoles(file.node, file.status, file.parts->traits()) ? data : at;
 }
 
 // Seeking for a hole scans the file as far as the next one, which for every range of a large file would
@@ -134,7 +134,7 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
   if (traits.local && range.size == size && holes == Holes::kSought) {
     std::vector<Span> spans = dataSpans(file.node, range);
     const bool has_holes = spans.size() != 1 || spans[0] != range;
-    if (!has_holes || mayBelieveHoles(file.node, file.status, traits)) return readSpans(file.node, std::move(spans));
+    if (!has_holes || maySkipHoles(file.node, file.status, traits)) return readSpans(file.node, std::move(spans));
   }
   if (!traits.local && !traits.coherent) bypassCache(file.node, range, size);
   // Seeking would go by the size that is shown.

@@ -45,6 +45,17 @@ def test_true_holes_on_a_server_are_not_read(repo, owned, blocks):
     assert repo.backup(mock.path, *FEW, timeout=60)["bytes"] == HUGE
 
 
+def test_a_huge_file_whose_blocks_a_server_does_not_explain_is_saved_and_listed(repo, owned, tmp_path):
+    mock = owned(Quirky, "stable-ids", "blocks=900", "old-files")
+    write_sparse(mock.shown / "huge", HUGE, [0, HUGE // 2])
+    for read in (1, 0):
+        night = repo.backup(mock.path, *FEW, code=3, timeout=60)
+        assert (night["out_of_reach"], night["errors"], night["files_read"]) == (1, 0, read)
+        assert "huge: is saved, but has more blocks than data" in repo("skipped", "latest").stdout
+    repo("restore", "latest", tmp_path / "copy", *FEW, code=3)
+    assert 2 * 65536 <= allocated(tmp_path / "copy/huge") < MIB
+
+
 @pytest.mark.parametrize("kind", LOCAL_KINDS)
 def test_reserved_blocks_do_not_have_a_huge_hole_read(repo, owned, kind):
     disk = owned(Local, kind).path
