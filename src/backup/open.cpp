@@ -28,8 +28,8 @@ std::optional<std::string> reasonToWalk(const BackupParameters& parameters, cons
 
 void startFromBase(Planner& run) {
   std::erase_if(run.stage.tables, [](const auto& table) {
-    const std::initializer_list<TableId> kept{kReusableTable, kDamagedTable, kPackPlacesTable, kFormerNamesTable,
-                                              kFormerObjectsTable, kSharedIdsTable};
+    const std::initializer_list<TableId> kept{kReusableTable,    kDamagedTable,       kPackPlacesTable,
+                                              kFormerNamesTable, kFormerObjectsTable, kSharedIdsTable};
     return std::ranges::count(kept, table.first) == 0;
   });
   // Even a rescan needs the notes, for what lies below a directory that it cannot list.

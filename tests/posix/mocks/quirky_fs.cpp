@@ -155,7 +155,12 @@ int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fus
     names = namesIn(below(path));
     until = Clock::now() + (quirks.contains("sshfs") ? kSshfsCache : std::chrono::seconds());
   }
-  for (const std::string& name : names) add(out, name.c_str(), nullptr, 0, {});
+  for (const std::string& name : names) {
+    struct stat status{};
+    if (quirks.contains("stable-ids") && name != "..")
+      getStatus((std::filesystem::path(path) / name).c_str(), &status, nullptr);
+    add(out, name.c_str(), status.st_ino != 0 ? &status : nullptr, 0, {});
+  }
   return names.empty() ? -errno : 0;
 }
 

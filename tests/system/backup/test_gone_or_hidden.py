@@ -67,7 +67,7 @@ def test_a_night_from_the_log_keeps_what_a_mount_covers(repo, owned, simfs_up):
     repo.backup(root, *FEW)
     owned(Local, "tmpfs", (root / "data").rename(root / "away").rename(root / "data"))
     for _ in range(2):
-        assert repo.backup(root, *FEW, "--rescan-every", 0)["mode"] == "log"
+        assert repo.backup(root, *FEW, "--rescan-every", 0, code=3)["mode"] == "log"
         assert files(repo) == ["data/f0", "data/f1"] and listed(repo)
 
 
@@ -78,7 +78,7 @@ def test_a_mount_that_arrives_during_the_run_hides_what_it_covers(repo, owned, t
     repo.backup(tree, *options, *FEW)
     with held_at(tree / "data", repo, tree, *options) as backup:
         owned(Local, "tmpfs", tree / "data")
-    backup.wait(3 if options else 0)
+    backup.wait(3)
     assert files(repo) == [f"data/project/f{number}" for number in range(3)]
     assert listed(repo)
 
@@ -117,7 +117,7 @@ def test_a_mount_that_is_no_longer_crossed_keeps_its_last_version(repo, owned, t
     fill(owned(Local, "ext4", tree / "inner").path / "project")
     repo.backup(tree, "--cross-mounts", *FEW)
     before = repo.paths()
-    repo.backup(tree, *FEW)
+    repo.backup(tree, *FEW, code=3)
     assert (repo.paths(), listed(repo)) == (before, {b"inner"})
 
 
@@ -140,7 +140,7 @@ def test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version(rep
     repo.backup(tree, *FEW)
     owned(Local, "tmpfs", (tree / "data").rename(tree / "projects"))
     for _ in range(2):
-        repo.backup(tree, *FEW)
+        repo.backup(tree, *FEW, code=3)
         assert (files(repo), listed(repo)) == (["projects/f0"], {b"projects"})
 
 
@@ -148,7 +148,7 @@ def test_a_file_that_a_device_covers_keeps_its_last_version(repo, owned, tree):
     file = write(tree / "secret", b"text")
     repo.backup(tree, *FEW)
     owned(Bound, "/dev/null", file)
-    repo.backup(tree, *FEW)
+    repo.backup(tree, *FEW, code=3)
     assert (saved(repo, "secret", 3), listed(repo)) == (b"text", {b"secret"})
 
 

@@ -62,7 +62,7 @@ def test_a_directory_with_the_number_of_one_above_it_ends_the_walk(repo, mock, a
         fill(mock.shown / name, 1)
     share_number(mock.shown / above, mock.shown / "a/b/c")
     assert repo.backup(mock.path, *FEW, code=3, timeout=60)["errors"] == 1
-    assert listed(repo) == {above.encode() or b".", b"a/b/c"}
+    assert listed(repo) == {above.encode(), b"a/b/c"}
     assert restored_files(repo, mock) == {"a/f0", "a/b/f0"}
     repo.backup(mock.path, *FEW, "--exclude", "c/")
 
