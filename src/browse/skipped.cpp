@@ -67,8 +67,9 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   if (note.hasUnprovedHoles())
     text = {"unproved_holes", "is saved, but has more blocks than data, and its holes are too large to read"};
   if (note.sharesId()) {
-    text = {"shared_id", note.id ? "is saved, but another object has the same inode number"
-                                 : "could not be saved, since another object has the same inode number"};
+    text = {"shared_id", note.reason == Note::kRenamed
+                             ? "is saved, but another object has the same inode number"
+                             : "could not be saved, since another object has the same inode number"};
   }
   if (note.keepsUnseenTree()) {
     text.meaning = "was not found, and is kept as it was, since it may only have moved";
