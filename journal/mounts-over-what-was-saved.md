@@ -13,7 +13,7 @@ was `complete` and every metric green. Release 0.3.0 had read them.
 | Look beneath the mount, and compare inodes | Only root can. |
 | Read what any mount covers, as root | Users see and write what is on top. The backup would be of files that nobody uses. |
 | Count it as an error | Nothing is broken, and an error would fail the service each night. A lock and a tape are out of reach too, and have an alert of their own. |
-| Treat it as none under `--cross-mounts` too | It is read there already, and its files would get new ids. |
+| Leave `--cross-mounts` alone, which reads it already | Each coming and going of the mount gave its files new ids, and a restore a false remark. |
 
 **A trap.** A directory that is opened by its id lies on the root's mount, and misses the mounts that were made on the bound one. So below such a mount, a directory is first sought by its path.
 

@@ -31,7 +31,7 @@ class Crossings {
   // Of the mount that `node` is on, which is not the root's. Refuses with kMountGone if that has been unmounted,
   // and with ETIMEDOUT if it hangs.
   const Parts& partsOf(const Node& node, const Status& status, const IdAt& id_at) const;
-  // Whether that mount only shows what the root's own has at its place. Unless mounts are crossed, it counts as none.
+  // Whether that mount only shows what the root's own has at its place. It then counts as none.
   bool isSelfBound(uint64_t mount) const;
   // Whether the path leads through such a mount, as of the last look at the table.
   bool passesSelfBound(ByteView path) const;

@@ -133,8 +133,11 @@ class PosixDirectory : public Directory {
     source_.outlastCache(found_.parts->traits());
     const Budget::Lease permit = listing_permit_.take();
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
-      const Outcome listed = Dispatcher::guarded([&] { listing_.list(cookie, most, page); });
-      if (listed.gone() && !found_.parts->traits().local && Tree::stillHasStatus(found_)) refuseErrno(ENOENT);
+      const Outcome listed = Tree::insist(found_, [&] {
+        const Outcome each = Dispatcher::guarded([&] { listing_.list(cookie, most, page); });
+        if (!each.ok() && (!each.gone() || cookie != 0)) throw Refusal{each};
+        return each.ok();
+      });
       if (!listed.ok()) throw Refusal{listed};
       // The key may have been taken away since the directory was opened.
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);

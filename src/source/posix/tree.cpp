@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <thread>
 
 #include "base/codec.h"
 #include "posix/dispatcher.h"
@@ -347,9 +348,8 @@ const Parts* Tree::partsOf(Found& found, bool by_name) const {
   if (cross_mounts_ && found.status.stx_mnt_id == root_.status.stx_mnt_id && left_out_->holds(found.trail.path))
     return nullptr;
   const Parts* parts = root_.parts;
-  const bool on_other_mount = found.status.stx_mnt_id != root_.status.stx_mnt_id;
-  if (on_other_mount && !cross_mounts_ && !crossings_->isSelfBound(found.status.stx_mnt_id)) return nullptr;
-  if (on_other_mount && cross_mounts_) {
+  if (found.status.stx_mnt_id != root_.status.stx_mnt_id && !crossings_->isSelfBound(found.status.stx_mnt_id)) {
+    if (!cross_mounts_) return nullptr;
     parts = &crossings_->partsOf(found.node, found.status, [&](const Bytes& path) {
       return describe(checked(topFor(path).openBeneath(path, O_PATH)), {.path = path}, /*by_name=*/false).handle.id;
     });
@@ -363,17 +363,28 @@ bool Tree::isOfLiveSubvolume(ObjectId id) {
 
 void Tree::makeReadable(Found& found) {
   if (!found.node.pathOnly()) return;
-  Node node = openQuietly(O_RDONLY, [&](int flags) { return found.node.reopen(flags); });
-  found.unreadable = node ? 0 : errno;
-  if (node) found.node = std::move(node);
-  if (found.unreadable == ENOENT && !stillHasStatus(found)) refuse(Outcome::kAbsent);
+  const auto open = [&] {
+    Node node = openQuietly(O_RDONLY, [&](int flags) { return found.node.reopen(flags); });
+    found.unreadable = node ? 0 : errno;
+    if (node) found.node = std::move(node);
+    return found.unreadable != ENOENT;
+  };
+  if (insist(found, open).gone()) refuse(Outcome::kAbsent);
 }
 
-bool Tree::stillHasStatus(const Found& found) {
-  Status now{};
-  const auto ask = [&] { now = found.node.status(AT_STATX_FORCE_SYNC); };
-  return found.parts->traits().stale_for == 0s && Dispatcher::guarded(ask).ok() &&
-         versionOf(now) == versionOf(found.status);
+// A client that goes by paths also says ENOENT while the object is elsewhere for a moment.
+Outcome Tree::insist(const Found& found, const std::function<bool()>& finds) {
+  constexpr int kTries = 24;
+  constexpr uint64_t kLongestPauseMicroseconds = 1000;
+  for (int tries = 0; tries < kTries; ++tries) {
+    if (finds()) return {};
+    Status now{};
+    const bool has_status = Dispatcher::guarded([&] { now = found.node.status(AT_STATX_FORCE_SYNC); }).ok();
+    const bool unchanged = has_status && now.stx_nlink > 0 && versionOf(now) == versionOf(found.status);
+    if (!unchanged || found.parts->traits().stale_for > 0s) return {Outcome::kAbsent};
+    std::this_thread::sleep_for(randomNumber() % kLongestPauseMicroseconds * 1us);
+  }
+  return {Outcome::kFailed, ENOENT};
 }
 
 Node Tree::quietSymlink(const Found& found) const {

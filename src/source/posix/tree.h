@@ -62,8 +62,8 @@ class Tree {
 
   // Opens for reading what was only located.
   static void makeReadable(Found& found);
-  // Whether its server shows it unchanged, so that ENOENT from another call is an error, and no deletion.
-  static bool stillHasStatus(const Found& found);
+  // `finds` makes a call on it, and is false for ENOENT. That is an error if it lasts while the status stands.
+  static Outcome insist(const Found& found, const std::function<bool()>& finds);
   // Whether it was read beside a view. Such an id looks like that of a mount, though there was none.
   static bool isOfLiveSubvolume(ObjectId id);
   // The same symlink, where reading it leaves its atime alone; empty if that can't be had.

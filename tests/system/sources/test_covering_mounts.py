@@ -22,13 +22,14 @@ def tree(repo, owned, prefix):
 
 
 @pytest.mark.parametrize("places", [["a"], ["a", "a/b", "a/b"], ["a/b/f0"]], ids=" ".join)
-def test_what_is_bound_onto_itself_is_read(repo, owned, tree, places):
+@pytest.mark.parametrize("options", [[], ["--cross-mounts"]], ids=["", "crossing"])
+def test_what_is_bound_onto_itself_is_read(repo, owned, tree, places, options):
     for place in places:
         owned(Bound, tree / place, tree / place)
     write(tree / "a/b/f0", b"changed")
     write(tree / "a/b/c/new", b"new")
     (tree / "a/b/f1").unlink()
-    assert repo.backup(tree, *FEW)["skipped"] == 0
+    assert repo.backup(tree, *FEW, *options)["skipped"] == 0
     assert_restores_as(repo, tree)
 
 
