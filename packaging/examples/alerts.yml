@@ -25,7 +25,7 @@ groups:
       - alert: SheafOutOfReach
         expr: sheaf_last_snapshot_out_of_reach > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} entries of {{ $labels.source }} are on tape, locked or leased, and not saved"}
+        annotations: {summary: "{{ $value }} entries of {{ $labels.source }} are on tape, locked, leased or behind a mount"}
       - alert: SheafMuchSkipped
         expr: sheaf_last_snapshot_skipped_bytes > 0.01 * sheaf_last_snapshot_bytes
         labels: {severity: warning}

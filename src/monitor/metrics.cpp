@@ -50,7 +50,8 @@ void describeSource(Gauges& gauges, const std::string& name, const std::vector<S
   gauges.set("last_snapshot_errors", "What it could not read", source, last.errors);
   gauges.set("last_snapshot_unproved", "Its directories that did not hold still, or were not found", source,
              last.unproved);
-  gauges.set("last_snapshot_out_of_reach", "Its entries that were on tape, locked, leased or not in the view", source,
+  gauges.set("last_snapshot_out_of_reach",
+             "Its entries that were on tape, locked, leased, behind a mount or not in the view", source,
              last.out_of_reach);
 
   const auto sound = std::ranges::find_if(snapshots.rbegin(), snapshots.rend(), &SnapshotInfo::isErrorFree);

@@ -65,6 +65,10 @@ Vantage::Rights ownRights() {
 
 Vantage::Access accessTo(const std::string& path, bool local) {
   Vantage::Access access;
+  // Another user's private FUSE mount is never crossed, and says so without its server.
+  if (struct statx status{};
+      ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 && errno == EACCES)
+    return access;
   if (struct statfs about{}; !local && ::statfs(path.c_str(), &about) != 0)
     access.dead = errno == ENOTCONN || errno == ESHUTDOWN || errno == ESTALE || errno == EIO || errno == ECONNABORTED;
   if (::geteuid() == 0 && !local) {

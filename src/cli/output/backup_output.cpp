@@ -51,10 +51,9 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
   }
   if (info.out_of_reach > 0) {
     fmt::print(
-        "{} out of reach: on tape, locked, leased or not in the view, so their present contents may not be stored. See "
-        "`sheaf skipped "
-        "{}`\n"
-        "for a complete snapshot, give --recall, unlock them, or exclude them\n",
+        "{} out of reach: on tape, locked, leased, behind a mount, not in the view or with unproved holes, so their "
+        "present contents may not be stored. See `sheaf skipped {}`\n"
+        "for a complete snapshot, give --recall or --cross-mounts, unlock them, or exclude them\n",
         info.out_of_reach, info.id);
   }
   if (info.pending > 0) {

@@ -74,12 +74,6 @@ class LustreLog : public ChangeLog {
         return fmt::format("{} is no user of the change log of {}. {}", *userOf(reader, log), target,
                            howToRegister(target, "its server"));
       }
-      if (life(log) == 0) {
-        return fmt::format(
-            "this client does not tell when {} starts again, which can undo changes with no record. "
-            "Mount debugfs on /sys/kernel/debug",
-            target);
-      }
       if (scan.end.index < kLeastPosition) {
         return fmt::format(
             "the change log of {} has no records, so Sheaf cannot tell that it works. Make two, on a client: `lfs "

@@ -110,7 +110,9 @@ std::unique_ptr<LustreDevices> openLustreDevices(const Mount& mount) {
   const std::string path = mount.device.substr(mount.device.find(":/") + 2);
   const std::string filesystem = path.substr(0, path.find('/'));
   if (::access(deviceOf(filesystem + "-MDT0000").c_str(), R_OK | W_OK) != 0) return nullptr;
-  return std::make_unique<Devices>(filesystem);
+  auto devices = std::make_unique<Devices>(filesystem);
+  // Without its import, nothing tells of a crash that undoes changes together with their records.
+  return devices->instance(filesystem + "-MDT0000") != 0 ? std::move(devices) : nullptr;
 }
 
 }  // namespace sheaf::posix

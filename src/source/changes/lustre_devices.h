@@ -33,7 +33,7 @@ class LustreDevices {
   virtual uint64_t instance(const Bytes& target) = 0;
 };
 
-// Null if this process may not use the devices of the mount's filesystem.
+// Null if this process may not use the devices of the mount's filesystem, or cannot read its instances.
 std::unique_ptr<LustreDevices> openLustreDevices(const Mount& mount);
 
 }  // namespace sheaf::posix

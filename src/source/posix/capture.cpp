@@ -8,6 +8,7 @@
 #include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/posix/holes.h"
+#include "source/posix/subvolumes.h"
 #include "source/posix/tiers.h"
 
 namespace sheaf::posix {
@@ -120,6 +121,14 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
       version.settled && (capture.lacks == 0 || (capture.lacks == EOVERFLOW && capture.attributes.xattrs.empty()));
 }
 
+// Where the start of a view's making is not known, most files that changed near its end are sound. One page is written
+// out whole.
+bool mayBeTorn(const Found& file) {
+  const Parts& parts = *file.parts;
+  if (parts.view->making.watched) return true;
+  return file.status.stx_size > 4 * kKiB && !isAsInOrigin(parts.volume, file.node, file.status);
+}
+
 Version takeContents(Found& file, Moment moment, const CaptureRequest& request, Version version, Capture& capture) {
   const Parts& parts = *file.parts;
   parts.versions->beforeReading(file.node, file.status, moment, version);
@@ -131,7 +140,7 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
     version.second_read = true;
   }
   capture.settled = version.settled;
-  capture.written_in_view = version.written_in_view && size > 0;
+  capture.written_in_view = version.written_in_view && size > 0 && mayBeTorn(file);
   if (request.read_limit == 0 || size > request.read_limit) {
     capture.needs_second_read = version.second_read;
     capture.lasting_bits = version.lasting_bits;

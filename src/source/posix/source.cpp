@@ -264,7 +264,9 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
     fail(Fault::kUnavailable, "cannot reach the source {}: {}", options.location,
          std::generic_category().message(outcome.error));
   if (!log_ && first_->parts().traits().handles == Traits::kLustre) {
-    info_.log_needs = "Lustre's change log needs root, the devices /dev/changelog-*, and no --cross-mounts";
+    info_.log_needs =
+        "Lustre's change log needs root, the devices /dev/changelog-*, from 2.17 a mounted debugfs, and no "
+        "--cross-mounts";
   }
 }
 

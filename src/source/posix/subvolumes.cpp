@@ -5,7 +5,10 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
+
+#include "source/versions/versions.h"
 
 namespace sheaf::posix {
 namespace {
@@ -49,7 +52,46 @@ fs::path topOf(fs::path path) {
   return path;
 }
 
+// The number of the subvolume with that UUID, as the 8 bytes that a file handle has for it. Empty if it is not told.
+Bytes numberOfUuid(const Node& any, ByteView uuid) {
+  if (uuid.size() != BTRFS_UUID_SIZE) return {};
+  btrfs_ioctl_search_args search{.key = {.tree_id = BTRFS_UUID_TREE_OBJECTID,
+                                         .max_transid = UINT64_MAX,
+                                         .min_type = BTRFS_UUID_KEY_SUBVOL,
+                                         .max_type = BTRFS_UUID_KEY_SUBVOL,
+                                         .nr_items = 1}};
+  std::memcpy(&search.key.min_objectid, uuid.data(), sizeof(uint64_t));
+  std::memcpy(&search.key.min_offset, uuid.data() + sizeof(uint64_t), sizeof(uint64_t));
+  search.key.max_objectid = search.key.min_objectid;
+  search.key.max_offset = search.key.min_offset;
+  if (::ioctl(any.fd(), BTRFS_IOC_TREE_SEARCH, &search) != 0 || search.key.nr_items == 0) return {};
+  return {search.buf + sizeof(btrfs_ioctl_search_header), sizeof(uint64_t)};
+}
+
 }  // namespace
+
+bool isAsInOrigin(const Volume& volume, const Node& file, const Status& status) {
+  constexpr uint64_t kLargestCompared = 256 * kMiB;
+  constexpr size_t kSubvolumeInHandle = 8;
+  if (status.stx_size > kLargestCompared) return false;
+  const Bytes origin = numberOfUuid(file, subvolumeOf(file).value_or(Subvolume{}).origin);
+  FileHandle handle;
+  volume.identify(file, status, handle);
+  if (origin.empty() || handle.bytes.empty()) return false;
+  handle.bytes.replace(kSubvolumeInHandle, origin.size(), origin);
+  const Node live = openByHandle(file, handle, O_RDONLY | O_NOATIME);
+  const auto is_unchanged = [&] { return timeOf(live.status().stx_ctime) == timeOf(status.stx_ctime); };
+  if (!live || !is_unchanged()) return false;
+  Bytes ours;
+  Bytes theirs;
+  for (uint64_t at = 0; at < status.stx_size && ours == theirs; at += ours.size()) {
+    ours.resize(std::min<uint64_t>(kMiB, status.stx_size - at));
+    theirs.resize(ours.size());
+    if (!file.readAt(at, ours.data(), ours.size()) || !live.readAt(at, theirs.data(), theirs.size())) return false;
+    bytesOfProofs() += 2 * ours.size();
+  }
+  return ours == theirs && is_unchanged();
+}
 
 std::optional<Subvolume> subvolumeOf(const Node& directory) {
   btrfs_ioctl_get_subvol_info_args info{};

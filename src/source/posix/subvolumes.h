@@ -1,8 +1,8 @@
 #pragma once
 
-// btrfs's subvolumes. Calls block. None needs any rights but those to read the directory.
+// btrfs's subvolumes. Calls block. Unless it says so, none needs any rights but those to read the directory.
 
-#include "posix/node.h"
+#include "posix/volume.h"
 
 namespace sheaf::posix {
 
@@ -21,6 +21,10 @@ std::optional<Subvolume> subvolumeOf(const Node& directory);
 // All that lie below it, at any depth, and that this user can reach, in the order of their paths. `closed` gets the
 // paths of those that it may not open.
 std::vector<Subvolume> subvolumesBelow(const Node& directory, std::vector<Bytes>* closed = nullptr);
+
+// For a file in a snapshot: whether the subvolume that it was taken of still has it, with the same ctime and bytes.
+// Only root can ask, and a huge file is not compared.
+bool isAsInOrigin(const Volume& volume, const Node& file, const Status& status);
 
 // Where the directory at `live` shows in the snapshot that `source` lies in, if that is one of its subvolume.
 // Both are absolute paths.

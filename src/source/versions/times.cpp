@@ -74,7 +74,9 @@ void TimeVersions::judgeRemote(const Status& status, Moment moment, bool changed
   const bool unbounded = !traits_.known && (age < kWorstClockError || changed);
   if (!version.settled || unbounded) version.stand_still = kStandStill;
   // The newest files of a quiet server always seem that young to its own clock, until a later run finds them the same.
-  const bool may_be_young = std::max(least_age, moment.stood_for) < kLongestRemoteWrite;
+  // On Lustre the clients stamp, so there is no such clock to be days behind.
+  const bool may_be_young = std::max(least_age, moment.stood_for) < kLongestRemoteWrite &&
+                            (!traits_.data_versions || age < kWorstClockError || changed);
   version.second_read = age < kLongestRemoteWrite || may_be_young || unbounded;
 }
 

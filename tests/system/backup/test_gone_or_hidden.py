@@ -232,6 +232,6 @@ def test_a_mount_that_hangs_costs_only_what_lies_on_it(repo, owned, tree, crosse
         owned(Bound, mock.path / "file", tree / "place")
     write(tree / "new", b"ours")
     mock.daemon.process.send_signal(signal.SIGSTOP)
-    repo.start("backup", tree, *options, *FEW).wait(3 if crossed else 0, 200)
+    repo.start("backup", tree, *options, *FEW).wait(3, 200)
     assert saved(repo, "new") == b"ours"
     assert saved(repo, "place/file" if crossed else "place", 3) == (b"theirs" if crossed else b"covered")

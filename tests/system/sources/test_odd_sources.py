@@ -235,7 +235,7 @@ def test_backup_and_restore_without_openat2(repo, owned):
 
 
 def test_refused_xattrs_are_listed_every_night_and_cost_no_reading(repo, owned):
-    mock = owned(Quirky, "no-xattrs", "old-pages")
+    mock = owned(Quirky, "no-xattrs", "old-files")
     write(mock.shown / "file", b"text")
     for reads in (1, 0):
         assert repo.backup(mock.path, *FEW)["files_read"] == reads

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from mounts import NOBODY, Bound, Local, needs_root, unmount
-from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
+from odd_sources import BY_PATHS, FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
 from programs import BIN, run
 from trees import MIB, settle, write
 
@@ -277,10 +277,14 @@ def test_a_subvolume_that_the_view_lacks_counts_also_if_it_cannot_be_opened(repo
         assert listed(repo) == {b"private"}
 
 
-@pytest.mark.parametrize("young", [True, False])
-def test_what_changed_just_before_a_snapshot_that_sheaf_did_not_make_is_listed(repo, home, young):
-    view = home.with_name("view")
-    run("btrfs", "subvolume", "snapshot", "-r", home, view)
-    repo.backup(view, *FEW, env={"LD_PRELOAD": None if young else str(BIN / "old_ctimes.so")})
-    reasons = [line["reason"] for line in repo.json("skipped", "latest") if "reason" in line]
-    assert reasons == ["written_in_view"] * 3 * young
+@pytest.mark.parametrize("preload, prefix, doubted", [
+    ("", [], {b"goes on"}), ("", BY_PATHS, {b"goes on", b"done"}), (BIN / "old_ctimes.so", [], set())],
+    ids=["root", "plain", "old"])
+def test_what_changed_just_before_anothers_snapshot_is_proved_or_listed(repo, home, preload, prefix, doubted):
+    for name in ("done", "goes on"):
+        write(home / name, os.urandom(MIB))
+    view = snapshot(home, home.with_name("view"), "-r")
+    write(home / "goes on", os.urandom(MIB))
+    repo.prefix = prefix
+    repo.backup(view, *FEW, env={"LD_PRELOAD": str(preload)})
+    assert listed(repo) == doubted
