@@ -15,30 +15,6 @@ namespace {
 constexpr size_t kNotesAtOnce = 64;
 constexpr size_t kNotesInBatch = 256;
 
-struct ReasonText {
-  const char* name;
-  const char* meaning;
-};
-
-constexpr std::array<ReasonText, 16> kReasons{{
-    {"busy", "kept changing while it was read"},
-    {"vanished", "was deleted or renamed before it was read"},
-    {"offline", "is on tape"},
-    {"mount_point", "is another filesystem"},
-    {"renamed", "is stored under this name, since its own was taken"},
-    {"still_changing", "was still changing at the end"},
-    {"unreadable", "could not be read"},
-    {"unlisted", "could not be listed in full"},
-    {"lookup_failed", "could not be looked up"},
-    {"slipped", "left this name during the run"},
-    {"hidden", "was saved before, and is hidden now"},
-    {"prefix", "kept growing, so only its start is saved"},
-    {"lacks_attributes", "is saved without some of its attributes"},
-    {"pending", "was not read before the run stopped"},
-    {"written_in_view", "was written while the view was made, so its copy may be of no one instant"},
-    {"unproved", "did not hold still, so what moved during the run may be missing"},
-}};
-
 std::string_view keptName(const std::optional<ObjectRecord>& record) {
   if (!record || record->data == ObjectRecord::kMissing) return "none";
   return record->old ? "old" : "current";
@@ -51,39 +27,26 @@ bool hasNothingSaved(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& 
 
 // One for each name that the note is about.
 std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
-  if (note.isPending()) note = {.reason = Note::kPending, .id = note.id, .place = note.place, .path = note.path};
-  ReasonText text = note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
+  if (lackOf(note).isPending())
+    note = {.reason = Note::kPending, .id = note.id, .place = note.place, .path = note.path};
+  const Lack lack = lackOf(note);
+  std::string_view meaning = lack.meaning;
   const std::optional<ObjectRecord> record = note.id ? snapshot.record(note.id) : std::nullopt;
   std::string_view kept = keptName(record);
   if (note.reason == Note::kHidden && record && hasNothingSaved(snapshot, note.id, *record)) {
-    text.meaning = "is hidden behind a mount";
+    if (lack.why != Lack::kOutOfReach) meaning = "is hidden behind a mount";
     kept = keptName(std::nullopt);
   }
-  if (note.isOutOfReach() && note.reason != Note::kOffline)
-    text.meaning = note.reason == Note::kHidden ? "is locked" : "is held by another program's lease";
-  if (note.isBehindMount()) text.meaning = "is hidden behind a mount now; exclude it, or give --cross-mounts";
-  if (note.isNotInView()) text.meaning = "is a subvolume that the view lacks; --cross-mounts reads it live";
-  if (note.wasCovered()) text.meaning = "was covered by a mount during the run";
-  if (note.hasUnprovedHoles())
-    text = {"unproved_holes", "is saved, but has more blocks than data, and its holes are too large to read"};
-  if (note.sharesId()) {
-    text = {"shared_id", note.reason == Note::kRenamed
-                             ? "is saved, but another object has the same inode number"
-                             : "could not be saved, since another object has the same inode number"};
-  }
-  if (note.keepsUnseenTree()) {
-    text.meaning = "was not found, and is kept as it was, since it may only have moved";
-    kept = "old";
-  }
+  if (lack.kept_unproved) kept = "old";
   const bool never_got =
-      !note.id ? leavesNameOpen(note) && !snapshot.lookUp(note.place.parent, note.place.name)
-               : record && (record->attributes.type == FileType::kDirectory ? leavesDirectoryOpen(note)
+      !note.id ? lack.leaves_name_open && !snapshot.lookUp(note.place.parent, note.place.name)
+               : record && (record->attributes.type == FileType::kDirectory ? lack.leaves_directory_open
                                                                             : record->data == ObjectRecord::kMissing);
   std::vector<SkippedName> names;
   const auto add = [&](const Place& place) {
     Bytes path = place.parent ? snapshot.pathOf(place) : snapshot.pathOf(note.id);
     if (path.starts_with('<') && !note.path.empty()) path = note.path;
-    names.push_back({note, place, std::move(path), text.name, text.meaning, kept, never_got || note.isPending()});
+    names.push_back({note, place, std::move(path), lack.word, meaning, kept, never_got || lack.isPending()});
     return true;
   };
   if (!note.place.parent && note.id) snapshot.forEachPlace(note.id, add);
@@ -122,36 +85,16 @@ std::optional<Note> nearestNoteAbove(SnapshotReader& snapshot, ObjectId director
 
 }  // namespace
 
-std::string causeOf(const Note& note) {
-  if (note.error == 0 || note.reason == Note::kUnproved || note.isOutOfReach() || note.sharesId()) return {};
-  if (note.reason == Note::kLacksAttributes && note.error == EOVERFLOW)
-    return "its owner may not be mapped on the machine, or in the user namespace, that read it";
-  return std::generic_category().message(note.error);
-}
-
 bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place) {
-  return findNote(snapshot, id, place, [](const Note& note) { return note.isPending(); }).has_value();
+  return findNote(snapshot, id, place, [](const Note& note) { return lackOf(note).isPending(); }).has_value();
 }
 
 bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory) {
-  return nearestNoteAbove(snapshot, directory, [](const Note& note) { return note.isPending(); }).has_value();
-}
-
-bool leavesTreeStale(const Note& note) {
-  return leavesDirectoryOpen(note) || note.isPending() || note.reason == Note::kLookupFailed ||
-         note.reason == Note::kHidden || note.keepsUnseenTree();
+  return nearestNoteAbove(snapshot, directory, [](const Note& note) { return lackOf(note).isPending(); }).has_value();
 }
 
 std::optional<Note> staleNoteAbove(SnapshotReader& snapshot, ObjectId directory) {
-  return nearestNoteAbove(snapshot, directory, leavesTreeStale);
-}
-
-bool leavesDirectoryOpen(const Note& note) {
-  return note.reason == Note::kUnlisted || note.reason == Note::kUnreadable || note.reason == Note::kPending;
-}
-
-bool leavesNameOpen(const Note& note) {
-  return leavesDirectoryOpen(note) || note.reason == Note::kLookupFailed || note.reason == Note::kBusy;
+  return nearestNoteAbove(snapshot, directory, [](const Note& note) { return lackOf(note).leaves_tree_stale; });
 }
 
 std::optional<SkippedName> firstNoteOn(SnapshotReader& snapshot, ObjectId id, const Place& place) {

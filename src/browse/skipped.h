@@ -1,6 +1,7 @@
 #pragma once
 
 #include "browse/snapshot_reader.h"
+#include "format/lack.h"
 
 namespace sheaf {
 
@@ -15,21 +16,12 @@ struct SkippedName {
   bool leaves_gap = false;   // the source has something there that no run has got, or may have
 };
 
-// Whether a directory with this note may hold more than the snapshot shows.
-bool leavesDirectoryOpen(const Note& note);
-// What its errno adds to its meaning, if anything.
-std::string causeOf(const Note& note);
-// For a note without an id: whether the source has something under that name.
-bool leavesNameOpen(const Note& note);
-
 // Whether the snapshot's run closed before it got to the object, or to that name of it.
 bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place = {});
 // The same of the directory or of any above it.
 bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory);
 
-// Whether what lies below a directory with this note, on it or on its name, may be as an earlier run left it.
-bool leavesTreeStale(const Note& note);
-// The nearest such note on the directory or on one above it.
+// The nearest note that leaves a tree stale, on the directory or on one above it.
 std::optional<Note> staleNoteAbove(SnapshotReader& snapshot, ObjectId directory);
 
 // A note on the object; or, with a zero id, on the name.

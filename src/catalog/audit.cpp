@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "format/lack.h"
 
 namespace sheaf {
 namespace {
@@ -206,7 +207,7 @@ bool hasMoreNamesThanLinks(const Object& object) {
 bool hasNote(TableReader& notes, ObjectId id, bool unlisted) {
   for (Cursor rows = notes.scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
     const Note::Reason reason = decode<Note>(rows.row()->value).reason;
-    if (unlisted ? reason == Note::kUnlisted : explainsSkip(reason)) return true;
+    if (unlisted ? reason == Note::kUnlisted : lackOf({.reason = reason}).explains_skip) return true;
   }
   return false;
 }

@@ -40,12 +40,6 @@ void putName(Step& step, const Place& place, const NameRow& row);
 void eraseName(Step& step, const Place& place, const NameRow& row);
 void putNote(Step& step, const Note& note);
 
-// Whether a note of this reason can say why an object's record is old or missing.
-inline bool explainsSkip(Note::Reason reason) {
-  return reason <= Note::kMountPoint || reason == Note::kUnreadable || reason == Note::kSlipped ||
-         reason == Note::kHidden;
-}
-
 // The keys of one part of an object's rows.
 KeyRange partRange(ObjectId id, ObjectPart part);
 

@@ -74,7 +74,7 @@ struct Chunk {
   void decodeFrom(Decoder& in);
 };
 
-// Something that `sheaf skipped` lists.
+// Something that `sheaf skipped` lists. format/lack.h says what it means.
 struct Note {
   // These values are stored: only append.
   enum Reason : uint8_t {
@@ -109,27 +109,6 @@ struct Note {
   // As an error, it means that the run closed before it got there.
   static constexpr int kPostponedErrno = ETIME;
 
-  // Whether it makes a snapshot incomplete.
-  bool isPending() const { return reason == kPending || error == kPostponedErrno; }
-  // Nothing is broken, but the present contents are not stored: they are on tape, locked, leased, behind a mount, or
-  // not in the view.
-  bool isOutOfReach() const {
-    return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK) ||
-           isNotInView() || isBehindMount() || hasUnprovedHoles();
-  }
-  bool isBehindMount() const { return reason == kHidden && error == EXDEV; }
-  bool hasUnprovedHoles() const { return reason == kLacksAttributes && error == EFBIG; }
-  bool isNotInView() const { return reason == kMountPoint && error == EXDEV; }
-  // Two objects have one id. With kLookupFailed this one is not saved, and with kRenamed it is the one that is.
-  bool sharesId() const { return error == ENOTUNIQ; }
-  bool keepsUnseenTree() const { return reason == kUnproved && error == ENOENT; }
-  // A crossed mount came to this name during the run, over what may never have been saved.
-  bool wasCovered() const { return reason == kHidden && !id && is_error.value_or(false); }
-  // Whether it makes a snapshot partial.
-  bool isError() const {
-    return !isPending() && is_error.value_or(reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed ||
-                                             reason == kUnproved || isOutOfReach());
-  }
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
 };

@@ -4,6 +4,7 @@
 // never change a field's type or default. Time, ObjectId, Place, Span and ContentRef are values, stored by position.
 
 #include "format/catalog.h"
+#include "format/lack.h"
 #include "format/pack_place.h"
 #include "format/snapshot.h"
 #include "format/tagged.h"
@@ -325,14 +326,14 @@ void Chunk::decodeFrom(Decoder& in) { getEitherFormat<v1::Chunk>(in, *this); }
 
 void Note::encodeTo(Encoder& out) const {
   Note stored = *this;
-  stored.is_error = isError();
+  stored.is_error = lackOf(*this).is_error;
   // Release 0.3.0 would refuse the whole snapshot for a reason that it does not know.
   if (reason == kUnproved) stored.reason = kStillChanging;
   tagged::put(out, stored);
 }
 void Note::decodeFrom(Decoder& in) {
   getEitherFormat<v1::Note>(in, *this);
-  if (reason == kStillChanging && isError()) reason = kUnproved;
+  if (reason == kStillChanging && lackOf(*this).is_error) reason = kUnproved;
 }
 
 void PackPlace::encodeTo(Encoder& out) const { tagged::put(out, *this); }

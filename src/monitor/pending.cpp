@@ -7,6 +7,7 @@
 #include "backup/run/tables.h"
 #include "browse/snapshot_reader.h"
 #include "engine/history.h"
+#include "format/lack.h"
 
 namespace sheaf {
 namespace {
@@ -51,7 +52,7 @@ std::vector<Note> everyNthPending(SnapshotReader& snapshot, uint64_t stride) {
   uint64_t seen = 0;
   for (Cursor cursor = snapshot.notes().scan({}); cursor.row() != nullptr; cursor.next()) {
     auto note = decode<Note>(cursor.row()->value);
-    if (note.isPending() && seen++ % stride == 0) notes.push_back(std::move(note));
+    if (lackOf(note).isPending() && seen++ % stride == 0) notes.push_back(std::move(note));
   }
   return notes;
 }

@@ -16,24 +16,17 @@ void forEachNote(JoinCursor& notes, const Bytes& prefix, const std::function<voi
 }
 
 void remarkIfAltered(const Note& note, const Place& place, Step& step) {
-  if (note.hasUnprovedHoles()) {
-    remark(step, {RestoreRemark::kInexact, place, "contents, perhaps: its holes were too large to read"});
-  } else if (note.reason == Note::kLacksAttributes) {
-    remark(step, {RestoreRemark::kInexact, place, "attributes that the snapshot's run could not save"});
-  } else if (note.reason == Note::kRenamed && !note.sharesId()) {
-    remark(step, {RestoreRemark::kInexact, place, "name"});
-  } else if (note.reason == Note::kWrittenInView) {
-    remark(step, {RestoreRemark::kInexact, place, "contents, perhaps: it was written while the view was made"});
-  } else if (note.reason == Note::kPrefix) {
-    remark(step, {RestoreRemark::kOld, place, "it kept growing, so only its start is saved"});
-  }
+  const Lack lack = lackOf(note);
+  if (lack.copy == Lack::kFaithful) return;
+  remark(step, {lack.copy == Lack::kStartOnly ? RestoreRemark::kOld : RestoreRemark::kInexact, place,
+                std::string(lack.flaw)});
 }
 
-// `note` is one that leavesTreeStale().
+// `note` is one that leaves a tree stale.
 RestoreRemark staleTree(const Note& note, const Place& place, const std::string& what) {
-  if (note.isPending()) return {RestoreRemark::kPending, place};
+  if (lackOf(note).isPending()) return {RestoreRemark::kPending, place};
   if (note.reason == Note::kHidden) return {RestoreRemark::kOld, place, "a mount or a lock hid " + what};
-  if (note.keepsUnseenTree()) return {RestoreRemark::kOld, place, "the snapshot's run did not find " + what};
+  if (lackOf(note).kept_unproved) return {RestoreRemark::kOld, place, "the snapshot's run did not find " + what};
   return {RestoreRemark::kMissing, place, "some of " + what};
 }
 
@@ -45,7 +38,7 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
     // One that was deleted under the run has made-up attributes.
     if (directory.whole && note.reason == Note::kVanished && !stale) stale = {RestoreRemark::kOld, directory.place};
     if (note.reason == Note::kHidden && substituteFor(context.snapshot, directory.id) != Substitute::kEarlier) return;
-    if (!leavesTreeStale(note) || (stale && stale->kind == RestoreRemark::kPending)) return;
+    if (!lackOf(note).leaves_tree_stale || (stale && stale->kind == RestoreRemark::kPending)) return;
     stale = staleTree(note, directory.place, "what is in this directory");
   });
   std::ignore = catchTrouble({}, [&] {
@@ -70,13 +63,14 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
 // What could not be looked up has no name in the catalog, or keeps the one that it had.
 void remarkOnName(Context& context, const DirectoryTask& directory, const Note& note, Step& step) {
   const Bytes key = nameKey(directory.id, note.place.name);
-  if (!(leavesNameOpen(note) || note.wasCovered()) || context.scope.leavesOut(directory.state, key, {})) return;
+  const Lack lack = lackOf(note);
+  if (!(lack.leaves_name_open || lack.was_covered) || context.scope.leavesOut(directory.state, key, {})) return;
   if (!directory.whole && !context.table(kChosen).get(key)) return;
-  if (note.wasCovered())
+  if (lack.was_covered)
     return remark(step, {RestoreRemark::kMissing, note.place, "perhaps what a mount covered during the run"});
   if (!context.snapshot.lookUp(directory.id, note.place.name))
     return remark(step, {RestoreRemark::kMissing, note.place});
-  if (leavesTreeStale(note) && !note.isPending())
+  if (lack.leaves_tree_stale && !lack.isPending())
     remark(step, {RestoreRemark::kOld, note.place, "its name could not be looked up"});
 }
 

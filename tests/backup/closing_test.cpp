@@ -31,7 +31,7 @@ class Untouched {
     for (const auto& [id, file] : files_) {
       if (!logged && file.ways.size() != file.first_ways) continue;
       const auto covers = [&](const Note& note) {
-        if (!note.isPending()) return false;
+        if (!lackOf(note).isPending()) return false;
         return note.id == id || std::ranges::any_of(file.ways, [&](const Place& place) {
                  return place.parent == note.id || place == note.place;
                });
@@ -71,7 +71,7 @@ class Untouched {
   // The name itself, or a directory above it in the snapshot.
   static bool isPending(const SnapshotRows& rows, const Place& place) {
     const auto covers = [&](const Note& note) {
-      return note.isPending() && (note.place == place || note.id == place.parent);
+      return lackOf(note).isPending() && (note.place == place || note.id == place.parent);
     };
     if (std::ranges::any_of(rows.notes, covers)) return true;
     return place.parent != rows.root && isPending(rows, *rows.backlinks.at(place.parent).begin());
@@ -131,7 +131,8 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     EXPECT_EQ(oracle.check(site.repository, info), "");
     EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
     const SnapshotRows rows(site.repository, info);
-    EXPECT_EQ(info.verdict == Verdict::kIncomplete, std::ranges::any_of(rows.notes, &Note::isPending));
+    EXPECT_EQ(info.verdict == Verdict::kIncomplete,
+              std::ranges::any_of(rows.notes, [](const Note& note) { return lackOf(note).isPending(); }));
     const bool logged = filesystem.options.logged && !goes_on;
     untouched.check(rows, logged);
     if (before) tonight.checkCopies(*before, rows, info, logged);

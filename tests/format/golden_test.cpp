@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "format/catalog.h"
+#include "format/lack.h"
 #include "format/pack_place.h"
 #include "format/tagged.h"
 #include "format/upkeep.h"
@@ -126,8 +127,8 @@ TEST(Golden, Note) {
   EXPECT_EQ(toHex(encode(note)), "000301060503020102070602020304016e08010a0a0201700d010100");
   EXPECT_EQ(toHex(noteKey(note)), "00000000000000010000000000000002000000000000000300000000000000046e0006");
   EXPECT_EQ(decode<Note>(encode(note)).is_error, true);
-  EXPECT_TRUE(decode<Note>(encode(Note{.reason = Note::kSlipped, .is_error = true})).isError());
-  EXPECT_FALSE(decode<Note>(encode(Note{.reason = Note::kUnreadable, .is_error = false})).isError());
+  EXPECT_TRUE(lackOf(decode<Note>(encode(Note{.reason = Note::kSlipped, .is_error = true}))).is_error);
+  EXPECT_FALSE(lackOf(decode<Note>(encode(Note{.reason = Note::kUnreadable, .is_error = false}))).is_error);
   EXPECT_EQ(Note::kPending, 13);
 }
 

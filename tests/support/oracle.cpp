@@ -4,6 +4,7 @@
 
 #include "backup/run/stand_ins.h"
 #include "base/codec.h"
+#include "format/lack.h"
 #include "repository/contents.h"
 #include "table/reader.h"
 
@@ -253,7 +254,8 @@ std::set<Place> Oracle::placesInside(ObjectId id) const {
 std::string Oracle::check(Repository& repository, const SnapshotInfo& info) const {
   SnapshotRows rows(repository, info);
   const bool complete = info.verdict == Verdict::kComplete;
-  if (complete == std::ranges::any_of(rows.notes, [](const Note& note) { return note.isError() || note.isPending(); }))
+  if (complete == std::ranges::any_of(
+                      rows.notes, [](const Note& note) { return lackOf(note).is_error || lackOf(note).isPending(); }))
     return "the verdict does not fit the notes";
   std::string broken = checkShape(rows, info);
   if (broken.empty()) broken = checkInheritedCopies(repository, info, rows);

@@ -14,7 +14,7 @@ Partitioning finding(size_t width) { return {BackupTask::kFindLastCopies, 512, k
 
 bool hasVanished(Walk& walk, ObjectId id) {
   const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp);
-  return skip && (skip->reason == Note::kVanished || skip->reason == Note::kSlipped);
+  return skip && lackOf(*skip).left_its_name;
 }
 
 // Whether `former` leaves its copy to the unread file that has taken its place.
@@ -59,14 +59,14 @@ void splitOff(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId form
   Note note = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp).value();
   note.id = stand_in;
   // No later night could look for a stand-in, so what is pending is its names.
-  if (!note.isPending()) putNote(step, note);
+  if (!lackOf(note).isPending()) putNote(step, note);
   for (const Place& place : file.places) {
     eraseName(step, place, {id, FileType::kRegular});
     putName(step, place, {stand_in, FileType::kRegular});
-    if (note.isPending()) putLookupFailed(step, place, note.error);
+    if (lackOf(note).isPending()) putLookupFailed(step, place, note.error);
     if (walk.state.logged) carryPlace(step, place);
   }
-  file.copy->old = !note.isPending();
+  file.copy->old = !lackOf(note).isPending();
   file.copy->attributes.links = file.places.size();
   predecessors.put(stand_in, former, std::move(*file.copy), step);
 }
@@ -104,7 +104,7 @@ void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {
   std::vector<ObjectId> ids;
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
     const auto note = decode<Note>(rows.row()->value);
-    if (note.id && explainsSkip(note.reason) && (ids.empty() || ids.back() != note.id)) ids.push_back(note.id);
+    if (note.id && lackOf(note).explains_skip && (ids.empty() || ids.back() != note.id)) ids.push_back(note.id);
   }
   Predecessors predecessors(walk);
   parallelFor(ids.size(), kAtOnce, [&](size_t i) { giveLastCopy(walk, predecessors, ids[i], step); });

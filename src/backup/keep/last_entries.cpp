@@ -80,7 +80,7 @@ bool hidesEntries(Walk& walk, const Note& note) {
 
 // A subvolume that a view lacks is noted only by its name. To its heir it is a mount point like any other.
 Note byId(Walk& walk, const Note& note) {
-  if (!note.isNotInView()) return note;
+  if (!lackOf(note).not_in_view) return note;
   return {.reason = Note::kMountPoint, .id = walk.catalog.name(note.place).value_or(NameRow{}).id};
 }
 
@@ -93,7 +93,7 @@ void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& st
   // One that lives on elsewhere has its entries there.
   if (!former || (walk.state.base && walk.catalog.record(former))) return;
   // What a short night has not come to keeps its last place, if its id may still turn up (backup/keep/last_places.h).
-  if (note.isPending() && walk.state.base && !isStandIn(former)) return;
+  if (lackOf(note).isPending() && walk.state.base && !isStandIn(former)) return;
   const Bytes from = one_name ? nameKey(former, note.place.name) : idKey(former);
   const KeyRange names = one_name ? KeyRange{from, from + '\0'} : prefixRange(from);
   if (walk.last().names.scan(names).row() == nullptr) return;
@@ -103,7 +103,7 @@ void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& st
   }
   if (walk.state.logged) step.put(kRevisitTable, idKey(id), encode(FileType::kDirectory));
   // A name that is pending stays so, since no later night could look for a stand-in.
-  const int error = one_name && !note.isPending() ? note.error : 0;
+  const int error = one_name && !lackOf(note).isPending() ? note.error : 0;
   inherit(walk, {{{id}, kRescan, walk.filter.stateAt(*walk.catalog.path(id))}, names, error}, step);
 }
 

@@ -164,7 +164,7 @@ void runFind(Walk& walk, const KeyRange& range, Step& step) {
 
 // A later try may have succeeded, or the directory may be gone.
 bool hidesNames(Walk& walk, const Note& note) {
-  if (!note.isError()) return false;
+  if (!lackOf(note).is_error) return false;
   if (note.reason == Note::kUnlisted) return walk.catalog.record(note.id) && !walk.catalog.fullyListed(note.id);
   return note.reason == Note::kLookupFailed && note.place.parent && walk.catalog.record(note.place.parent);
 }

@@ -41,12 +41,6 @@ bool inheritsLateToken(const Planner& run) {
          viewIsNoNewerThan(run, base->contents_time);
 }
 
-// The hints below such a directory have been used up.
-bool hidesHints(const Note& note) {
-  if (note.reason == Note::kUnproved) return note.error == ENOENT;
-  return note.reason == Note::kUnlisted || note.reason == Note::kLookupFailed || note.reason == Note::kHidden;
-}
-
 // Ids or notes: the last snapshot's for tonight, or tonight's failed directories for the next night.
 void runCarry(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& carried = walk.table(inputOf(kCarriedHintsTable));
@@ -61,7 +55,8 @@ void runCarry(Walk& walk, const KeyRange& range, Step& step) {
     if (rows.row()->key.size() > kIdBytes) {
       const auto note = decode<Note>(rows.row()->value);
       places.push_back(note.place);
-      if (hidesHints(note)) hint = Hint::kBelow;
+      // The hints below such a directory have been used up.
+      if (lackOf(note).extent == Lack::kBelow) hint = Hint::kBelow;
     }
     if (id == walk.catalog.root) step.put(hints, hintKey({}, hint), {});
     for (const Place& place : places) {

@@ -85,16 +85,17 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
   };
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
     const auto note = decode<Note>(rows.row()->value);
+    const Lack lack = lackOf(note);
     const bool kept = !note.id && hasRow(walk, kLastKeptNamesTable, nameKey(note.place.parent, note.place.name));
     if (const std::optional<NameRow> row = kept ? walk.catalog.name(note.place) : std::nullopt) {
       // The look has seen it gone. It is given back while names are pending.
       removeName(kRescan, note.place, *row, step);
-    } else if (!note.id && (note.isPending() || note.reason == Note::kSlipped)) {
+    } else if (!note.id && (lack.isPending() || note.reason == Note::kSlipped)) {
       // A name that was given up for another may be a true one.
       owe(note.place.parent);
-    } else if (!note.isPending()) {
-      if (!note.id || !explainsSkip(note.reason) || note.reason == Note::kHidden) putNote(step, note);
-    } else if (const auto record = note.reason == Note::kPending ? std::nullopt : walk.catalog.record(note.id)) {
+    } else if (!lack.isPending()) {
+      if (!note.id || !lack.explains_skip || note.reason == Note::kHidden) putNote(step, note);
+    } else if (const auto record = lack.extent == Lack::kAnywhere ? std::nullopt : walk.catalog.record(note.id)) {
       if (isTakenAlone(walk, note.id, *record)) {
         owe(note.id);
       } else {

@@ -29,7 +29,7 @@ std::optional<Note> reasonToSkip(TableReader& notes, ObjectId id, uint64_t base_
     Note note = decode<Note>(rows.row()->value);
     // A directory is also noted as hidden for some of its entries, which must not cover up its own error.
     const std::pair rank(rows.row()->stamp > base_stamp && note.reason != Note::kHidden, rows.row()->stamp);
-    if (!explainsSkip(note.reason) || rank < highest) continue;
+    if (!lackOf(note).explains_skip || rank < highest) continue;
     highest = rank;
     latest = std::move(note);
   }

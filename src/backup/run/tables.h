@@ -6,6 +6,7 @@
 #include "backup/run/state.h"
 #include "backup/run/table_ids.h"
 #include "catalog/view.h"
+#include "format/lack.h"
 #include "repository/bundles.h"
 
 namespace sheaf {

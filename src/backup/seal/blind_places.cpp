@@ -57,7 +57,7 @@ class Comparison {
   bool isNew(const Note& note) {
     std::optional<Bytes> before;
     tolerate(Fault::kDamaged, [&] { before = last_notes_.get(noteKey(note)); });
-    return !before || decode<Note>(*before).isPending();
+    return !before || lackOf(decode<Note>(*before)).isPending();
   }
 
   TableReader blind_;
@@ -81,7 +81,7 @@ void markIfBlind(const Note& note, const std::optional<ObjectRecord>& record, co
   const bool never_read = note.reason == Note::kUnreadable && record && record->data == ObjectRecord::kMissing;
   const bool failed = note.reason == Note::kUnlisted || note.reason == Note::kLookupFailed || never_read;
   const ObjectId place = note.reason == Note::kLookupFailed ? note.place.parent : note.id;
-  if (place && ((failed && note.isError()) || (covered && !trust.opensById())))
+  if (place && ((failed && lackOf(note).is_error) || (covered && !trust.opensById())))
     step.put(kBlindTable, idKey(place) + noteKey(note), encode(note));
 }
 

@@ -6,6 +6,7 @@
 #include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
+#include "backup/night/look.h"
 #include "backup/night/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/run/filter.h"
@@ -17,13 +18,6 @@
 namespace sheaf {
 namespace {
 
-constexpr std::string_view kSkipped = "audit_skipped";
-constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
-constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
-constexpr std::string_view kErrors = "audit_errors";
-constexpr std::string_view kOutOfReach = "audit_out_of_reach";
-constexpr std::string_view kUnproved = "audit_unproved";
-constexpr std::string_view kUnprovedRoot = "audit_unproved_root";  // several notes can become the root's one
 constexpr uint32_t kMostRepairs = 6;
 // Each note costs lookups at random places of the catalog.
 constexpr size_t kNotesAtOnce = 16;
@@ -32,12 +26,6 @@ uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.
 
 // The notes without an object all share one id, so no cut respects ids.
 Partitioning sifting(const BackupContext& context) { return {BackupTask::kSiftNotes, 256, 0, weightIn(context)}; }
-
-void countSkippedBytes(const ObjectRecord& record, Step& step) {
-  const ByteSum size = ByteSum::of(record.attributes.size);
-  step.count(kSkippedBytes, size.low);
-  step.count(kSkippedBytesHigh, size.high);
-}
 
 // Of one directory at or below `top`.
 struct HiddenNames {
@@ -77,6 +65,23 @@ Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupStat
 }
 
 AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
+
+void describePending(Planner& run, Snapshot& snapshot, BackupResume& resume) {
+  SnapshotInfo& info = snapshot.info;
+  const Counters& counters = run.stage.counters;
+  if (run.state.closing.blind) resume.logs.clear();
+  Look look;
+  describeLook(run, snapshot, resume, look);
+  carryKeptCounts(run, look);
+  if (info.pending == 0) return;
+  snapshot.facts.look = encode(look);
+  // What it has dropped may have moved to where it has not looked, or be a pending file under a new id.
+  // Where ids go by path, a new file takes the id of one that has moved, and nothing counts as dropped.
+  const bool by_path = snapshot.facts.trust.ids == Trust::Ids::kByPath || counter(counters, kByPathCounter) > 0;
+  info.supersedes = run.state.base && !by_path && counter(counters, kDroppedObjectsCounter) == 0;
+  resume.rescan_cut_short |= cutRescanShort(run);
+  resume.full_goes_on = run.context.parameters.full;
+}
 
 }  // namespace
 
@@ -139,33 +144,23 @@ void stageSnapshot(Planner& run) {
   BackupState& state = run.state;
   const BackupParameters& parameters = context.parameters;
   const AuditTotals totals = totalsOf(run);
-  const auto swept = [&](std::string_view name) {
-    return counter(stage.counters, name) - counter(state.before_audit, name);
-  };
   const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
   const std::optional<ByteSum> summed =
       state.base ? decode<BackupResume>(context.base(state).resume).bytes : std::nullopt;
   const ByteSum bytes = summed.value_or(ByteSum::of(base.bytes)) + totals.bytes;
-  const uint64_t unproved = swept(kUnproved) + std::min<uint64_t>(swept(kUnprovedRoot), 1);
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
-  snapshot.info = {
-      .id = context.services.run,
-      .source = parameters.name,
-      .sequence = state.result.sequence,
-      .location = parameters.location,
-      .started = parameters.started,
-      .finished = context.services.clock(),
-      .verdict = swept(kErrors) + unproved + swept(kOutOfReach) == 0 ? Verdict::kComplete : Verdict::kPartial,
-      .mode = state.mode,
-      .proof = state.logged ? Proof::kLog : Proof::kRelisting,
-      .files = base.files + totals.files,
-      .directories = base.directories + totals.directories,
-      .bytes = bytes.value(),
-      .skipped = swept(kSkipped),
-      .skipped_bytes = ByteSum{swept(kSkippedBytes), swept(kSkippedBytesHigh)}.value(),
-      .errors = swept(kErrors),
-      .unproved = unproved,
-      .out_of_reach = swept(kOutOfReach)};
+  snapshot.info = {.id = context.services.run,
+                   .source = parameters.name,
+                   .sequence = state.result.sequence,
+                   .location = parameters.location,
+                   .started = parameters.started,
+                   .finished = context.services.clock(),
+                   .mode = state.mode,
+                   .proof = state.logged ? Proof::kLog : Proof::kRelisting,
+                   .files = base.files + totals.files,
+                   .directories = base.directories + totals.directories,
+                   .bytes = bytes.value()};
+  describeLacks(run, snapshot.info);
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
   if (state.logged) snapshot.info.contents_time = state.catch_up_began;
   if (state.closing.source.made) snapshot.info.contents_time = state.closing.source.made;
@@ -229,7 +224,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       auditor_(makeAuditor(context, stage, state)),
       reach_(context.services.cache, stage.tables),
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
-      pending_(context, stage),
+      counter_(context, stage),
       left_unproved_(state.closing.blind || windDownOf(stage.counters) != WindDown::kNone),
       packs_(context, stage, state, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
 
@@ -277,7 +272,7 @@ void Sealing::audit(const Task& task, Step& step) {
 
 // Whether a note that some stage wrote is still true of the catalog.
 bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record) {
-  if (record && explainsSkip(note.reason)) {
+  if (record && lackOf(note).explains_skip) {
     // One reason stands for them all.
     const bool skipped = record->old || record->data == ObjectRecord::kMissing;
     if (skipped && noteKey(*reasonToSkip(notes_, note.id, state_.base_stamp)) == noteKey(note)) return true;
@@ -286,7 +281,7 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
   if (stamp <= state_.base_stamp) return false;
-  if (note.reason == Note::kUnproved) return record || !note.keepsUnseenTree();
+  if (note.reason == Note::kUnproved) return record || !lackOf(note).kept_unproved;
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
   // With no log, another file may have taken the name of one that lives on unsaved.
@@ -304,14 +299,10 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
     auto& [note, stamp] = stamped[i];
     const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
     if (!holds(note, stamp, record)) return;
-    if (note.reason == Note::kUnproved) {
-      // The doubt is the whole tree's, so it outlives the directory.
-      if (!record) note = {.reason = Note::kUnproved, .id = catalog_.root};
-      putNote(step, note);
-      return step.count(note.id == catalog_.root ? kUnprovedRoot : kUnproved);
-    }
+    // The doubt is the whole tree's, so it outlives the directory.
+    if (!record && lackOf(note).why == Lack::kUnproved) note = {.reason = Note::kUnproved, .id = catalog_.root};
     // An earlier run left it, and this one had the time. So it lies behind an error or a mount, and waits for no night.
-    if (note.isPending() && !left_unproved_ && record) {
+    if (lackOf(note).isPending() && !left_unproved_ && record) {
       note.error = EAGAIN;
       // Otherwise the run has passed it over, and must not be complete. A long look that does so is unproved.
       const bool is_file = record->attributes.type != FileType::kDirectory;
@@ -319,12 +310,11 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
       step.put(kRevisitTable, idKey(note.id), encode(record->attributes.type));
     }
     // An older release stored it as no error.
-    if (note.isOutOfReach()) note.is_error.reset();
+    if (lackOf(note).why == Lack::kOutOfReach) note.is_error.reset();
     putNote(step, note);
     markIfBlind(note, record, context_.source.info().trust, step);
-    if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
-    step.count(note.isOutOfReach() ? kOutOfReach : note.isError() ? kErrors : kSkipped);
-    if (!record || !explainsSkip(note.reason)) return;
+    counter_.add(note, record ? record->attributes.size : 0, step);
+    if (const Lack lack = lackOf(note); !record || lack.isPending() || !lack.explains_skip) return;
     countSkippedBytes(*record, step);
     if (note.reason == Note::kHidden && record->attributes.type == FileType::kDirectory) {
       step.spawn(makeTask(BackupTask::kWeighHidden, HiddenNames{note.id, prefixRange(idKey(note.id))}));

@@ -4,8 +4,8 @@
 
 #include "backup/keep/names.h"
 #include "backup/run/planner.h"
-#include "backup/seal/pending.h"
 #include "backup/seal/stored_objects.h"
+#include "backup/seal/tally.h"
 #include "catalog/audit.h"
 #include "engine/task_kinds.h"
 
@@ -42,7 +42,7 @@ class Sealing {
   Auditor auditor_;
   Reach reach_;
   TableReader notes_;
-  PendingTally pending_;
+  NoteCounter counter_;
   const bool left_unproved_;  // the run is closing, so a name that has moved may still have its old row
   PackChecker packs_;
 };

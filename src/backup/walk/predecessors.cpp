@@ -83,7 +83,7 @@ void addChunkCopyTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kCo
 void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step) {
   if (!held || !isStandIn(held->id) || row.type != FileType::kRegular) return;
   const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), row.id, walk.state.base_stamp);
-  if (skip && skip->isPending()) putNote(step, *skip);
+  if (skip && lackOf(*skip).isPending()) putNote(step, *skip);
 }
 
 }  // namespace sheaf

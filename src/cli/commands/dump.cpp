@@ -112,9 +112,9 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
 }
 
 bool differsFromSource(const SkippedName& skipped) {
-  const Note::Reason reason = skipped.note.reason;
-  return skipped.leaves_gap || skipped.kept == "old" || leavesTreeStale(skipped.note) || reason == Note::kPrefix ||
-         reason == Note::kLacksAttributes || (reason == Note::kRenamed && !skipped.note.sharesId());
+  const Lack lack = lackOf(skipped.note);
+  return skipped.leaves_gap || skipped.kept == "old" || lack.leaves_tree_stale || lack.copy == Lack::kStartOnly ||
+         lack.copy == Lack::kInexact;
 }
 
 // As a restore would remark on them.

@@ -13,7 +13,7 @@ struct SkippedOptions {
 void printSkipped(LinePrinter& out, const EntryStyle& style, const SkippedName& skipped) {
   const auto& [note, place, path, reason, meaning, kept, leaves_gap] = skipped;
   if (style.json) {
-    Json line{{"type", "skipped"},   {"reason", reason},        {"error", note.isError()},
+    Json line{{"type", "skipped"},   {"reason", reason},        {"error", lackOf(note).is_error},
               {"errno", note.error}, {"id", formatId(note.id)}, {"parent", formatId(place.parent)}};
     setBytes(line, "name", place.name);
     setBytes(line, "path", path);

@@ -1,0 +1,162 @@
+#include "format/lack.h"
+
+#include <system_error>
+
+namespace sheaf {
+namespace {
+
+Lack usualLack(Note::Reason reason) {
+  switch (reason) {
+    case Note::kBusy:
+      return {.word = "busy",
+              .meaning = "kept changing while it was read",
+              .explains_skip = true,
+              .leaves_name_open = true};
+    case Note::kVanished:
+      return {.word = "vanished",
+              .meaning = "was deleted or renamed before it was read",
+              .explains_skip = true,
+              .left_its_name = true};
+    case Note::kOffline:
+      return {.word = "offline", .meaning = "is on tape", .why = Lack::kOutOfReach, .explains_skip = true};
+    case Note::kMountPoint:
+      return {.word = "mount_point", .meaning = "is another filesystem", .explains_skip = true};
+    case Note::kRenamed:
+      return {.word = "renamed",
+              .meaning = "is stored under this name, since its own was taken",
+              .copy = Lack::kInexact,
+              .flaw = "name"};
+    case Note::kStillChanging:
+      return {.word = "still_changing", .meaning = "was still changing at the end"};
+    case Note::kUnreadable:
+      return {.word = "unreadable",
+              .meaning = "could not be read",
+              .why = Lack::kError,
+              .explains_skip = true,
+              .leaves_directory_open = true,
+              .leaves_name_open = true};
+    case Note::kUnlisted:
+      return {.word = "unlisted",
+              .meaning = "could not be listed in full",
+              .why = Lack::kError,
+              .extent = Lack::kBelow,
+              .leaves_directory_open = true,
+              .leaves_name_open = true};
+    case Note::kLookupFailed:
+      return {.word = "lookup_failed",
+              .meaning = "could not be looked up",
+              .why = Lack::kError,
+              .extent = Lack::kBelow,
+              .leaves_name_open = true};
+    case Note::kSlipped:
+      return {
+          .word = "slipped", .meaning = "left this name during the run", .explains_skip = true, .left_its_name = true};
+    case Note::kHidden:
+      return {.word = "hidden",
+              .meaning = "was saved before, and is hidden now",
+              .extent = Lack::kBelow,
+              .explains_skip = true};
+    case Note::kPrefix:
+      return {.word = "prefix",
+              .meaning = "kept growing, so only its start is saved",
+              .copy = Lack::kStartOnly,
+              .flaw = "it kept growing, so only its start is saved"};
+    case Note::kLacksAttributes:
+      return {.word = "lacks_attributes",
+              .meaning = "is saved without some of its attributes",
+              .copy = Lack::kInexact,
+              .flaw = "attributes that the snapshot's run could not save"};
+    case Note::kPending:
+      return {.word = "pending",
+              .meaning = "was not read before the run stopped",
+              .why = Lack::kPending,
+              .extent = Lack::kAnywhere,
+              .leaves_directory_open = true,
+              .leaves_name_open = true};
+    case Note::kWrittenInView:
+      return {.word = "written_in_view",
+              .meaning = "was written while the view was made, so its copy may be of no one instant",
+              .copy = Lack::kDoubtful,
+              .flaw = "contents, perhaps: it was written while the view was made"};
+    case Note::kUnproved:
+      return {.word = "unproved",
+              .meaning = "did not hold still, so what moved during the run may be missing",
+              .why = Lack::kUnproved,
+              .extent = Lack::kAnywhere};
+  }
+  return {.word = "unknown", .meaning = "was skipped"};
+}
+
+// Some errnos make another kind of note of a reason.
+void applyTag(const Note& note, Lack& lack) {
+  const auto is = [&](Note::Reason reason, int error) { return note.reason == reason && note.error == error; };
+  const auto outOfReach = [&](std::string_view meaning) {
+    lack.why = Lack::kOutOfReach;
+    lack.meaning = meaning;
+  };
+  if (is(Note::kHidden, ENOKEY)) {
+    outOfReach("is locked");
+  } else if (is(Note::kBusy, EWOULDBLOCK)) {
+    outOfReach("is held by another program's lease");
+  } else if (is(Note::kMountPoint, EXDEV)) {
+    outOfReach("is a subvolume that the view lacks; --cross-mounts reads it live");
+    lack.not_in_view = true;
+  } else if (is(Note::kHidden, EXDEV)) {
+    outOfReach("is hidden behind a mount now; exclude it, or give --cross-mounts");
+  } else if (is(Note::kLacksAttributes, EFBIG)) {
+    outOfReach("is saved, but has more blocks than data, and its holes are too large to read");
+    lack.word = "unproved_holes";
+    lack.flaw = "contents, perhaps: its holes were too large to read";
+  } else if (is(Note::kRenamed, ENOTUNIQ)) {
+    lack = {.word = "shared_id", .meaning = "is saved, but another object has the same inode number"};
+  } else if (note.error == ENOTUNIQ) {
+    lack.word = "shared_id";
+    lack.meaning = "could not be saved, since another object has the same inode number";
+  } else if (is(Note::kUnproved, ENOENT)) {
+    lack.meaning = "was not found, and is kept as it was, since it may only have moved";
+    lack.extent = Lack::kBelow;
+    lack.kept_unproved = true;
+  } else if (lack.why != Lack::kOutOfReach && lack.why != Lack::kUnproved) {
+    lack.error = note.error;
+  }
+}
+
+}  // namespace
+
+Lack lackOf(const Note& note) {
+  Lack lack = usualLack(note.reason);
+  applyTag(note, lack);
+  if (note.reason == Note::kHidden && !note.id && note.is_error.value_or(false)) {
+    lack.meaning = "was covered by a mount during the run";
+    lack.was_covered = true;
+  }
+  if (note.error == Note::kPostponedErrno) lack.why = Lack::kPending;
+  lack.is_error = !lack.isPending() && note.is_error.value_or(lack.why != Lack::kSkipped);
+  if (lack.why == Lack::kSkipped || lack.why == Lack::kError) lack.why = lack.is_error ? Lack::kError : Lack::kSkipped;
+  lack.leaves_tree_stale = lack.extent == Lack::kBelow || lack.leaves_directory_open || lack.isPending();
+  return lack;
+}
+
+std::string causeOf(const Note& note) {
+  const int error = lackOf(note).error;
+  if (error == 0) return {};
+  if (note.reason == Note::kLacksAttributes && error == EOVERFLOW)
+    return "its owner may not be mapped on the machine, or in the user namespace, that read it";
+  return std::generic_category().message(error);
+}
+
+Verdict Tally::verdict() const {
+  if (of(Lack::kPending) > 0) return Verdict::kIncomplete;
+  return of(Lack::kError) + of(Lack::kOutOfReach) + of(Lack::kUnproved) > 0 ? Verdict::kPartial : Verdict::kComplete;
+}
+
+void Tally::describe(SnapshotInfo& info) const {
+  info.verdict = verdict();
+  info.skipped = of(Lack::kSkipped);
+  info.errors = of(Lack::kError);
+  info.out_of_reach = of(Lack::kOutOfReach);
+  info.unproved = of(Lack::kUnproved);
+  info.pending = of(Lack::kPending);
+}
+
+}  // namespace sheaf
