@@ -1,6 +1,7 @@
 #include "backup/log_lag.h"
 
 #include "backup/run/context.h"
+#include "backup/run/state.h"
 
 namespace sheaf {
 namespace {
@@ -45,7 +46,8 @@ std::vector<LogLag> logLag(Repository& repository, const std::string& repository
                   last.reader.empty() ? logReader(repository_id, head.source) : last.reader, last);
 }
 
-std::vector<LogLag> logLag(const BackupParameters& parameters, const BackupState& state) {
+std::vector<LogLag> logLag(const BackupParameters& parameters, ByteView stage_state) {
+  const auto state = decode<BackupState>(stage_state);
   const CatchUpState& own = state.catch_up;
   if (!state.logged || !own.persistent) return {};
   return lagSince(parameters.location, parameters.identity, own.reader, {own.logs, own.opened});

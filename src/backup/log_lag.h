@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "repository/repository.h"
 
 namespace sheaf {
@@ -21,6 +21,6 @@ bool releaseLog(const std::string& location, const std::string& reader);
 // empty if that snapshot was not made with a persistent log.
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head);
 // The same since an open run began.
-std::vector<LogLag> logLag(const BackupParameters& parameters, const BackupState& state);
+std::vector<LogLag> logLag(const BackupParameters& parameters, ByteView stage_state);
 
 }  // namespace sheaf

@@ -212,7 +212,7 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
       Workspace workspace{repository.store(), repository.ledger(), repository.sealer()};
       const Bytes state = loadStage(workspace, run).state;
       const auto parameters = decode<BackupParameters>(withParameters(workspace, run).parameters);
-      if (!state.empty()) describeLogs(gauges, source, logLag(parameters, decode<BackupState>(state)));
+      if (!state.empty()) describeLogs(gauges, source, logLag(parameters, state));
     });
   }
   return gauges.take();

@@ -1,6 +1,7 @@
 #include "runner/backup_run.h"
 
 #include "backup/log_lag.h"
+#include "backup/result.h"
 #include "source/parents.h"
 #include "upkeep/writing.h"
 
@@ -31,31 +32,28 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
 
 void reportStoredSnapshot(Repository& repository, const BackupParameters& parameters, RunReport& report) {
   Run& run = report.run;
-  BackupState state = run.state == Run::kClosed ? decode<BackupState>(run.result) : BackupState();
+  const bool closed = run.state == Run::kClosed;
+  SnapshotInfo stored;
   try {
-    const SnapshotInfo stored = repository.findSnapshot(run.id, parameters.name);
-    if (run.state != Run::kClosed) {
-      state.logged = stored.proof == Proof::kLog;
-      state.mode = stored.mode;
-    }
-    state.result = stored;
+    stored = repository.findSnapshot(run.id, parameters.name);
   } catch (const Error&) {
     // It was never published, is forgotten already, or cannot be asked for. The report is then all that is known.
     return;
   }
+  std::string rescan_reason;
   try {
-    if (run.state != Run::kClosed) state.rescan_reason = repository.load(state.result).facts.rescan_reason;
+    if (!closed) rescan_reason = repository.load(stored).facts.rescan_reason;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is published all the same
   }
   run.state = Run::kClosed;
-  run.result = encode(state);
+  run.result = withStoredSnapshot(closed ? ByteView(run.result) : ByteView(), stored, rescan_reason);
   report.failure.clear();
   report.exit = Exit::kComplete;
 }
 
-BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
-  if (run.state == Run::kClosed) return decode<BackupState>(run.result);
-  BackupState state{.mode = parameters.full ? BackupMode::kFull : BackupMode::kRescan};
+BackupResult resultOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
+  if (run.state == Run::kClosed) return backupResultOf(run.result);
+  BackupResult result{.mode = parameters.full ? BackupMode::kFull : BackupMode::kRescan};
   constexpr Duration kPatience = 5s;
   // Only labels are at stake, and the store may be the reason why the run stopped.
   try {
@@ -64,14 +62,14 @@ BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const Backup
       const Stage stage =
           latest && latest->id == run.id && latest->live() ? loadStage(runner.workspace(), *latest) : Stage();
       if (!stage.state.empty()) {
-        state = decode<BackupState>(stage.state);
+        result = backupResultOf(stage.state);
       } else if (!caller.repository().head(parameters.name)) {
-        state.mode = BackupMode::kFull;
+        result.mode = BackupMode::kFull;
       }
     });
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the run's own failure is the one to tell
   }
-  return state;
+  return result;
 }
 
 }  // namespace sheaf

@@ -3,6 +3,7 @@
 // Opening a backup's run.
 
 #include "backup/program.h"
+#include "backup/result.h"
 #include "runner/list_origin.h"
 #include "runner/own_directories.h"
 #include "runner/runner.h"
@@ -20,6 +21,6 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
 void reportStoredSnapshot(Repository& repository, const BackupParameters& parameters, RunReport& report);
 
 // Of a run that has not finished, as far as it can be told.
-BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters);
+BackupResult resultOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters);
 
 }  // namespace sheaf

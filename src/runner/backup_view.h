@@ -3,7 +3,7 @@
 // The view of a backup lasts as long as its run, and so may outlast the command that made it. It is on record in the
 // ledger from before it is made until it is released, so that any later command can release it.
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "base/budget.h"
 #include "engine/records.h"
 #include "runner/caller.h"

@@ -1,6 +1,7 @@
 #include "runner/deadline.h"
 
 #include "backup/night/closing.h"
+#include "backup/result.h"
 #include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"
@@ -54,7 +55,7 @@ bool isClosing(Workspace& workspace, const Run& run) {
 bool isSealing(Workspace& workspace, const Run& run) {
   Stage stage;
   tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { stage = loadStage(workspace, run); }); });
-  return run.state == Run::kDecided || (!stage.state.empty() && decode<BackupState>(stage.state).in("seal"));
+  return run.state == Run::kDecided || (!stage.state.empty() && backupResultOf(stage.state).sealing);
 }
 
 // A mount or a group that the run began with may be back soon, so the first command that misses it is refused. If the

@@ -2,7 +2,7 @@
 
 // Ending a backup with a snapshot before its work is done (docs/nights.md), and the runs that a night finds open.
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "runner/runner.h"
 
 namespace sheaf {

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "base/blocking.h"
 #include "browse/source_diff.h"
 #include "exclude/exclude.h"

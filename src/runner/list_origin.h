@@ -2,7 +2,7 @@
 
 // Where a backup's list of changes comes from.
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "repository/repository.h"
 
 namespace sheaf {

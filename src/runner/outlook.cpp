@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "backup/run/state.h"
+#include "backup/result.h"
+#include "backup/run/parameters.h"
 #include "base/retry.h"
 #include "engine/records.h"
 #include "restore/restore.h"
@@ -70,9 +71,9 @@ Forecast forecastBackup(Repository& repository, const BackupParameters& paramete
 
 Forecast forecastRun(Repository& repository, const Run& run, const Stage& stage) {
   if (run.kind == kBackupKind && !stage.state.empty()) {
-    const auto state = decode<BackupState>(stage.state);
+    const auto result = backupResultOf(stage.state);
     // After a gap in its log, a run walks what it has not got yet.
-    const BackupMode mode = state.restarts > 0 ? BackupMode::kRescan : state.mode;
+    const BackupMode mode = result.restarted ? BackupMode::kRescan : result.mode;
     return forecastBackup(repository, decode<BackupParameters>(run.parameters), mode);
   }
   if (run.kind != kRestoreKind) return {};

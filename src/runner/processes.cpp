@@ -3,7 +3,7 @@
 #include <csignal>
 #include <deque>
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "base/retry.h"
 #include "base/shared_memory.h"
 #include "base/warnings.h"

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMostFixedParents = 64;
 
 // An object's departures from one place, or its arrivals there.
-struct Tally {
+struct PlaceCount {
   Time first;
   int64_t records = 0;
   bool between_cuts = false;  // some are, and those are not counted
@@ -57,8 +57,8 @@ struct Moves {
   bool newborn = false;
   std::vector<Place> inherited;
   std::vector<Place> fallbacks;
-  std::map<Place, Tally> departed;
-  std::map<Place, Tally> arrived;
+  std::map<Place, PlaceCount> departed;
+  std::map<Place, PlaceCount> arrived;
   std::set<Place> doubted;
   std::set<Place> unlinked;
 };
@@ -140,11 +140,11 @@ std::optional<bool> heldAtCut(CatchUpTools& tools, const LateObject& file, const
   const Moves& moves = file.moves;
   if (std::ranges::count(moves.inherited, place) > 0) return std::nullopt;
   if (std::ranges::binary_search(file.places, place) && !moves.arrived.contains(place)) return true;
-  const auto at = [&](const std::map<Place, Tally>& tallies) {
-    return tallies.contains(place) ? tallies.at(place) : Tally{{INT64_MAX}};
+  const auto at = [&](const std::map<Place, PlaceCount>& tallies) {
+    return tallies.contains(place) ? tallies.at(place) : PlaceCount{{INT64_MAX}};
   };
-  const Tally left = at(moves.departed);
-  const Tally came = at(moves.arrived);
+  const PlaceCount left = at(moves.departed);
+  const PlaceCount came = at(moves.arrived);
   if (tools.state.logs.size() == 1) return left.first < came.first;
   // Without an order, one link that moved twice looks like two that moved once. So count back from what is there now.
   NameRow now;

@@ -215,17 +215,6 @@ void endLooking(Planner& run) {
   closing.look.found_changes |= counter(run.stage.counters, kLookChangedCounter) > 0;
 }
 
-bool isWorthAnotherLook(const BackupState& state, Duration left) {
-  const Look& look = state.closing.look;
-  if (state.closing.blind) return true;
-  if (!state.closing.goes_on || state.result.pending > 0) return false;
-  // The next list leads on from here. A second run on a view of no known age would use up the hints for the next view.
-  if (state.list.followed || (state.list.of_view && !state.closing.source.made)) return false;
-  // The passes can take as long as the walk.
-  return state.result.verdict != Verdict::kComplete || look.found_changes ||
-         std::chrono::milliseconds(2 * look.spent_ms) < left;
-}
-
 void planFindingOwed(Planner& run) {
   const Tables& last = run.context.base(run.state).tables;
   run.stage.tables[kLastNotesTable] = tableOf(last, kNotesTable);

@@ -26,11 +26,6 @@ void countGap(Planner& run, const BackupResume& resume);
 // For a run that starts at the root.
 void beginLook(Planner& run);
 
-// Whether a run that has ended a look of several nights should be followed at once by another, for the changes since it
-// began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log is followed
-// by a rescan.
-bool isWorthAnotherLook(const BackupState& state, Duration left);
-
 // For the table of stages.
 bool goesOn(Planner& run);
 void planLookingOn(Planner& run);

@@ -1,11 +1,11 @@
 #pragma once
 
-// What a backup run keeps in its ledger record and its stages.
+// What a backup run keeps in its stages. Other folders see it through backup/result.h.
 
 #include "backup/run/catchup_state.h"
-#include "backup/run/change_list.h"
 #include "backup/run/closing_state.h"
 #include "backup/run/list_state.h"
+#include "backup/run/parameters.h"
 #include "backup/run/relist_state.h"
 #include "backup/run/rota.h"
 #include "backup/run/walk_state.h"
@@ -13,47 +13,13 @@
 #include "engine/stage_table.h"
 #include "format/catalog.h"
 #include "format/snapshot.h"
-#include "source/view.h"
 
 namespace sheaf {
-
-constexpr const char* kBackupKind = "backup";
 
 // RunFacts::revision. Up to release 0.3.0, which has none, nights could lose names that no log or list brings back.
 constexpr uint64_t kNamesRevision = 1;
 // Up to release 0.4.0, a hole was stored on the word of seeking alone.
 constexpr uint64_t kHolesRevision = 2;
-
-// Fixed when the run is opened.
-struct BackupParameters {
-  std::string name;  // of the source, in this repository
-  std::string location;
-  Bytes identity;  // SourceInfo::identity
-  bool cross_mounts = false;
-  std::vector<Bytes> excludes;        // gitignore patterns, in order
-  std::vector<Bytes> typed_excludes;  // those of them that stood on the command line, and not in a file
-  bool exclude_caches = false;
-  std::vector<Bytes> own_directories;  // patterns for the repository's, which are never backed up
-  bool full = false;
-  bool rescan = false;
-  uint64_t rescan_seconds = 0;  // the period of the rolling rescan; 0 for none
-  std::optional<ChangeList> changes;
-  std::string reader;  // the name of the change log registration
-  Time started;
-  std::optional<Time> date;    // the snapshot's time, if the user gave one
-  bool accept_change = false;  // of identity
-  bool recall = false;
-  View view;
-  // For RunFacts.
-  std::vector<Attributes> parents;
-  std::map<std::string, std::vector<Bytes>> configuration;
-  std::vector<Bytes> first;  // paths from the root that go ahead of the rest
-  bool has_deadline = false;
-  bool without_source = false;  // only in the jobs of `abort --keep`
-  Bytes vantage;                // what the opening command saw (runner/vantage.h)
-  Bytes landmarks;              // Source::landmarks()
-  bool in_joiner = false;       // only in the processes of `join`
-};
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.
 // Release 0.3.0 takes a further field here, or in what this holds, for damage: add to RunFacts instead.

@@ -2,7 +2,8 @@
 
 // Refusals of, and warnings of, exclude patterns that are valid, but probably not what was meant.
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
+#include "engine/task.h"
 
 namespace sheaf {
 

@@ -1,4 +1,5 @@
 #include "backup/log_lag.h"
+#include "backup/result.h"
 #include "backup/run/state.h"
 #include "base/location.h"
 #include "base/retry.h"
@@ -107,7 +108,7 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
 Exit keep(Session& session, Runner& runner, const RunChoice& choice) {
   const RunReport report = closeWithoutSource(session, runner, choice.require(runner.workspace()));
   if (report.exit != Exit::kComplete) fail(Fault::kFailed, "the run is still open: {}", report.failure);
-  const SnapshotInfo info = decode<BackupState>(report.run.result).result;
+  const SnapshotInfo info = backupResultOf(report.run.result).snapshot;
   if (session.json) {
     printJson({{"type", "aborted"},
                {"run", report.run.id},

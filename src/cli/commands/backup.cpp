@@ -3,8 +3,8 @@
 #include <regex>
 
 #include "backup/log_lag.h"
-#include "backup/night/look.h"
 #include "backup/program.h"
+#include "backup/result.h"
 #include "base/retry.h"
 #include "cli/arguments/criteria.h"
 #include "cli/arguments/exclude_advice.h"
@@ -96,7 +96,7 @@ bool leavesTimeToLookAgain(const RunReport& report, const Options& options) {
   // A list cannot be read from the standard input twice.
   if (report.run.state != Run::kClosed || stop_at.empty() || options.changes.file == "-") return false;
   const Duration left = timeUntil(stop_at);
-  return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(decode<BackupState>(report.run.result), left);
+  return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(report.run.result, left);
 }
 
 Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper& views) {
@@ -125,7 +125,7 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
   }
   RunReport report = runner.drive(opened.run);
   if (leavesTimeToLookAgain(report, options)) {
-    const SnapshotInfo made = decode<BackupState>(report.run.result).result;
+    const SnapshotInfo made = backupResultOf(report.run.result).snapshot;
     if (!session.quiet && !session.json) {
       warn(fmt::format("snapshot {} has the tree as of {}; the rest of the night goes to what has changed since",
                        made.id, formatLocalTime(made.time())));
@@ -139,10 +139,10 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
     }
   }
   if (report.run.state == Run::kClosed && !session.quiet &&
-      decode<BackupState>(report.run.result).result.mode == BackupMode::kFull) {
+      backupResultOf(report.run.result).snapshot.mode == BackupMode::kFull) {
     warnOfIdlePatterns(decode<BackupParameters>(opened.run.parameters).excludes, report.run.counters);
   }
-  return printBackupSummary(session, report, parameters.name, stateOf(session, runner, report.run, parameters),
+  return printBackupSummary(session, report, parameters.name, resultOf(session, runner, report.run, parameters),
                             source->info().trust);
 }
 
@@ -169,8 +169,8 @@ Exit publishWhatIsSaved(Session& session, Options options, const std::string& st
   const auto begun = decode<BackupParameters>(loadParameters(workspace, *run));
   warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", begun.name));
   const RunReport report = closeWithoutSource(session, runner, *run);
-  const BackupState state = stateOf(session, runner, report.run, begun);
-  const Exit exit = printBackupSummary(session, report, begun.name, state, state.closing.source.trust);
+  const BackupResult result = resultOf(session, runner, report.run, begun);
+  const Exit exit = printBackupSummary(session, report, begun.name, result, result.trust);
   ViewKeeper views(session, workspace, options.view, begun);
   leaveView(session, options, [&] { views.leaveEarlier(); });
   return exit;

@@ -1,4 +1,4 @@
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "cli/arguments/run_choice.h"
 #include "cli/output/output.h"
 #include "repository/places.h"

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
-#include "backup/run/state.h"
+#include "backup/result.h"
+#include "backup/run/parameters.h"
 #include "base/retry.h"
 #include "cli/arguments/run_choice.h"
 #include "cli/output/output.h"
@@ -36,7 +37,7 @@ void describe(Workspace& workspace, Status& status) {
     status.options = parameters.configuration;
     for (const char* shown_otherwise : {"source", "max-ops", "max-rate"}) status.options.erase(shown_otherwise);
     const Stage stage = loadStage(workspace, run);
-    if (!stage.state.empty()) status.rescan_reason = decode<BackupState>(stage.state).rescan_reason;
+    if (!stage.state.empty()) status.rescan_reason = backupResultOf(stage.state).rescan_reason;
   } else if (run.kind == kRestoreKind) {
     const auto parameters = decode<RestoreParameters>(run.parameters);
     status.subject =
@@ -145,12 +146,12 @@ std::vector<SnapshotInfo> incompleteHeads(Session& session, Workspace& workspace
     if (run.kind != kBackupKind || !choice.names(run)) continue;
     const bool legible = run.legible();
     std::optional<SnapshotInfo> head;
-    if (legible && run.state == Run::kClosed) head = decode<BackupState>(run.result).result;
+    if (legible && run.state == Run::kClosed) head = backupResultOf(run.result).snapshot;
     if (!legible || run.state == Run::kAborted)
       head = session.repository().head(run.name.substr(backupRunName("").size()));
     tolerate(Fault::kNotFound, [&] {
       const Bytes state = legible && run.live() ? loadStage(workspace, run).state : Bytes();
-      if (!state.empty()) head = decode<BackupState>(state).base;
+      if (!state.empty()) head = backupResultOf(state).base;
     });
     if (head && head->pending > 0) heads.push_back(*head);
   }

@@ -1,5 +1,6 @@
 #include "cli/output/backup_output.h"
 
+#include "backup/result.h"
 #include "backup/rolling/rolling.h"
 #include "backup/walk/dry_run.h"
 #include "cli/output/output.h"
@@ -90,10 +91,10 @@ Exit printDryRun(const Session& session, Source& source, const BackupParameters&
 }
 
 Exit printBackupSummary(const Session& session, const RunReport& report, const std::string& source,
-                        const BackupState& state, Trust trust) {
-  if (!state.logged && trust.changes != Trust::Changes::kList) trust.changes = Trust::Changes::kNone;
+                        const BackupResult& result, Trust trust) {
+  if (!result.logged && trust.changes != Trust::Changes::kList) trust.changes = Trust::Changes::kNone;
   const bool finished = report.exit == Exit::kComplete;
-  SnapshotInfo info = finished ? state.result : SnapshotInfo{.mode = state.mode};
+  SnapshotInfo info = finished ? result.snapshot : SnapshotInfo{.mode = result.mode};
   if (!finished) {
     info.files = counter(report.run.counters, "files");
     info.directories = counter(report.run.counters, "directories");
@@ -101,7 +102,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
                            : report.failure);
   }
   const uint64_t missed = counter(report.run.counters, kMissedChangesCounter);
-  const std::optional<Time> oldest_review = finished ? rotaAfter(state).oldestReview() : std::nullopt;
+  const std::optional<Time> oldest_review = finished ? result.oldest_review : std::nullopt;
   if (session.json) {
     Json line{{"type", "summary"},
               {"verdict", finished ? verdictName(info.verdict) : "incomplete"},
@@ -121,7 +122,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
       line[name] = counter(report.counters, name);
     }
-    if (!state.rescan_reason.empty()) line["rescan_reason"] = state.rescan_reason;
+    if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
     line["missed_changes"] = missed;
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
@@ -131,7 +132,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     printForPeople(info, report);
   }
   if (!session.json && !session.quiet && !report.run.id.empty()) {
-    if (!state.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", state.rescan_reason);
+    if (!result.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", result.rescan_reason);
     if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
     if (oldest_review && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
       fmt::print("every entry has been looked at since {}\n", formatTime(*oldest_review));

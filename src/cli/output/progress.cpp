@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "backup/run/state.h"
+#include "backup/run/parameters.h"
 #include "cli/output/output.h"
 #include "restore/restore.h"
 

@@ -1,5 +1,6 @@
 #include "cli/output/verdicts.h"
 
+#include "backup/result.h"
 #include "cli/output/backup_output.h"
 #include "restore/restore.h"
 #include "upkeep/check/check.h"
@@ -16,8 +17,8 @@ Exit tellOfRun(Session& session, Workspace& workspace, const RunReport& report) 
   if (kind == kVerifyKind) return tellOfDrill(session, scratch, report);
   if (kind == kPruneKind) return tellOfPrune(session, report);
   if (kind != kBackupKind) return report.exit;
-  const auto state = decode<BackupState>(report.run.result);
-  return printBackupSummary(session, report, state.result.source, state, state.closing.source.trust);
+  const auto result = backupResultOf(report.run.result);
+  return printBackupSummary(session, report, result.snapshot.source, result, result.trust);
 }
 
 }  // namespace sheaf

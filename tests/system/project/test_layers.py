@@ -29,3 +29,12 @@ def test_each_folder_of_backup_uses_only_those_before_it():
     wrong = [(str(path), included) for place, folder in enumerate(order) for path, included in includes_of(folder)
              if included.startswith("backup/") and Path(included).parent not in order[:place + 1]]
     assert wrong == []
+
+
+def files_with(pattern):
+    sources = (path for path in (ROOT / "src").rglob("*") if path.suffix in (".h", ".cpp"))
+    return {str(path.relative_to(ROOT / "src")) for path in sources if re.search(pattern, path.read_text())}
+
+
+def test_the_state_of_a_backup_is_its_own():
+    assert {path.split("/")[0] for path in files_with(r"\bBackupState\b")} == {"backup"}

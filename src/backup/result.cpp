@@ -1,0 +1,39 @@
+#include "backup/result.h"
+
+#include "backup/rolling/rolling.h"
+
+namespace sheaf {
+
+BackupResult backupResultOf(ByteView state) {
+  const auto own = decode<BackupState>(state);
+  return {.snapshot = own.result,
+          .base = own.base,
+          .mode = own.mode,
+          .rescan_reason = own.rescan_reason,
+          .trust = own.closing.source.trust,
+          .oldest_review = rotaAfter(own).oldestReview(),
+          .logged = own.logged,
+          .restarted = own.restarts > 0,
+          .sealing = own.in("seal")};
+}
+
+Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std::string& rescan_reason) {
+  BackupState state{.mode = stored.mode, .logged = stored.proof == Proof::kLog, .rescan_reason = rescan_reason};
+  if (!result.empty()) state = decode<BackupState>(result);
+  state.result = stored;
+  return encode(state);
+}
+
+bool isWorthAnotherLook(ByteView result, Duration left) {
+  const auto state = decode<BackupState>(result);
+  const Look& look = state.closing.look;
+  if (state.closing.blind) return true;
+  if (!state.closing.goes_on || state.result.pending > 0) return false;
+  // The next list leads on from here. A second run on a view of no known age would use up the hints for the next view.
+  if (state.list.followed || (state.list.of_view && !state.closing.source.made)) return false;
+  // The passes can take as long as the walk.
+  return state.result.verdict != Verdict::kComplete || look.found_changes ||
+         std::chrono::milliseconds(2 * look.spent_ms) < left;
+}
+
+}  // namespace sheaf

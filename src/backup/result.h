@@ -1,0 +1,32 @@
+#pragma once
+
+// What other folders may know of a backup run. `state` is that of one of its stages, or the result of a closed run.
+
+#include "base/fiber.h"
+#include "format/snapshot.h"
+
+namespace sheaf {
+
+struct BackupResult {
+  SnapshotInfo snapshot;  // once the run has ended
+  std::optional<SnapshotInfo> base;
+  BackupMode mode = BackupMode::kFull;
+  std::string rescan_reason;          // why it walks, or walks again
+  Trust trust;                        // of its source
+  std::optional<Time> oldest_review;  // as in the snapshot's RunFacts
+  bool logged = false;                // a change log covers it
+  bool restarted = false;             // its walk, as after a gap in the log
+  bool sealing = false;
+};
+
+BackupResult backupResultOf(ByteView state);
+// The result of a run that has published that snapshot. `result` is empty if the ledger has lost it, and only then is
+// `rescan_reason` used.
+Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std::string& rescan_reason);
+
+// Whether a run that has ended a look of several nights should be followed at once by another, for the changes since it
+// began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log is followed
+// by a rescan.
+bool isWorthAnotherLook(ByteView result, Duration left);
+
+}  // namespace sheaf

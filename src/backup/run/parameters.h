@@ -1,0 +1,44 @@
+#pragma once
+
+// What a backup is asked to do. Its run keeps that in the ledger.
+
+#include "backup/run/change_list.h"
+#include "format/snapshot.h"
+#include "source/view.h"
+
+namespace sheaf {
+
+constexpr const char* kBackupKind = "backup";
+
+// Fixed when the run is opened.
+struct BackupParameters {
+  std::string name;  // of the source, in this repository
+  std::string location;
+  Bytes identity;  // SourceInfo::identity
+  bool cross_mounts = false;
+  std::vector<Bytes> excludes;        // gitignore patterns, in order
+  std::vector<Bytes> typed_excludes;  // those of them that stood on the command line, and not in a file
+  bool exclude_caches = false;
+  std::vector<Bytes> own_directories;  // patterns for the repository's, which are never backed up
+  bool full = false;
+  bool rescan = false;
+  uint64_t rescan_seconds = 0;  // the period of the rolling rescan; 0 for none
+  std::optional<ChangeList> changes;
+  std::string reader;  // the name of the change log registration
+  Time started;
+  std::optional<Time> date;    // the snapshot's time, if the user gave one
+  bool accept_change = false;  // of identity
+  bool recall = false;
+  View view;
+  // For RunFacts.
+  std::vector<Attributes> parents;
+  std::map<std::string, std::vector<Bytes>> configuration;
+  std::vector<Bytes> first;  // paths from the root that go ahead of the rest
+  bool has_deadline = false;
+  bool without_source = false;  // only in the jobs of `abort --keep`
+  Bytes vantage;                // what the opening command saw (runner/vantage.h)
+  Bytes landmarks;              // Source::landmarks()
+  bool in_joiner = false;       // only in the processes of `join`
+};
+
+}  // namespace sheaf
