@@ -1,7 +1,7 @@
 #include "backup/log_lag.h"
 
 #include "backup/run/context.h"
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 
 namespace sheaf {
 namespace {
@@ -39,10 +39,10 @@ bool releaseLog(const std::string& location, const std::string& reader) {
 }
 
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head) {
-  const auto resume = decode<BackupResume>(repository.load(head).resume);
-  if (resume.logs.empty()) return {};
-  const auto last = decode<LogsResume>(resume.logs);
-  return lagSince(head.location, resume.identity,
+  const Handover handover = readHandover(repository.load(head));
+  if (!handover.logs) return {};
+  const LogsResume& last = *handover.logs;
+  return lagSince(head.location, handover.identity,
                   last.reader.empty() ? logReader(repository_id, head.source) : last.reader, last);
 }
 

@@ -19,10 +19,10 @@ namespace {
 constexpr uint32_t kMostRestartsWithLog = 3;
 constexpr const char* kMissedName = "the rolling rescan found a name that had changed with no record of it";
 
-std::optional<std::string> reasonToWalk(const BackupParameters& parameters, const BackupResume& resume) {
+std::optional<std::string> reasonToWalk(const BackupParameters& parameters, const Handover& last) {
   if (parameters.rescan) return "--rescan was given";
-  if (resume.rescan_cut_short) return "the last run closed before its rescan had ended";
-  if (resume.rules != describeRules(parameters)) return "the rules for what is left out have changed";
+  if (last.rescan_cut_short) return "the last run closed before its rescan had ended";
+  if (last.rules != describeRules(parameters)) return "the rules for what is left out have changed";
   return std::nullopt;
 }
 
@@ -36,7 +36,7 @@ void startFromBase(Planner& run) {
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) {
     run.stage.tables[id] = tableOf(run.context.base(run.state).tables, id);
   }
-  if (const Table unseen = tableOf(run.context.base(run.state).tables, kUnseenTable);
+  if (const Table unseen = run.handover().tables.unseen;
       run.state.mode == BackupMode::kLog && TableReader(run.cache, unseen).scan({}).row() != nullptr) {
     run.stage.tables[kUnseenTable] = unseen;
   }
@@ -91,28 +91,27 @@ void openBackupRun(Planner& run) {
   // The id zero stands for the last snapshot's catalog.
   const bool catalog_damaged = foundBaseDamaged(run) || TableReader(run.cache, tables[kDamagedTable]).get(idKey({}));
   state.base = head;
-  BackupResume resume;
-  bool same_ids = false;
+  Bytes last_identity;
   if (head) {
-    resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
-    same_ids = !resume.identity.empty() &&
-               kinshipWith(context.repository, context.source, context.repository.load(*head), resume.identity) ==
-                   Kinship::kSame;
+    last_identity = requireKinship(context.repository, context.source, parameters, *head);
+    const bool same_ids =
+        !last_identity.empty() && kinshipWith(context.repository, context.source, context.repository.load(*head),
+                                              last_identity) == Kinship::kSame;
     if (catalog_damaged || !same_ids) state.base.reset();
   }
-  const bool full = !state.base || (parameters.full && !resume.full_goes_on);
+  const Handover& last = run.handover();
+  const bool full = !state.base || (parameters.full && !last.full_goes_on);
   state.closing = {.has_deadline = parameters.has_deadline, .source = context.source.info()};
-  const bool may_go_on = !full && parameters.has_deadline && resume.rules == describeRules(parameters) &&
-                         context.base(state).facts.revision >= kNamesRevision;
+  const bool may_go_on =
+      !full && parameters.has_deadline && last.rules == describeRules(parameters) && !last.may_lack_names;
   openLook(run, may_go_on);
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
 
-  std::optional<std::string> reason = reasonToWalk(parameters, resume);
+  std::optional<std::string> reason = reasonToWalk(parameters, last);
   if (state.closing.goes_on) reason = "it goes on with the rescan of an earlier night";
-  if (!reason && state.base && base.facts.revision < kNamesRevision)
-    reason = "the last snapshot was made by an older release, and may lack names";
+  if (!reason && last.may_lack_names) reason = "the last snapshot was made by an older release, and may lack names";
   if (!reason && !full && parameters.changes) reason = flawOfList(run);
   state.list = {.in_look = state.closing.goes_on && parameters.changes && !flawOfList(run)};
   // A lasting log would fill up on the nights that follow a list.
@@ -120,9 +119,9 @@ void openBackupRun(Planner& run) {
   const bool uses_log = !parameters.changes || ((reason || full) && log != nullptr && !log->persistent());
   const std::optional<std::string> no_log =
       uses_log && !state.closing.goes_on ? openLogs(context, state) : std::nullopt;
-  if (state.logged && !no_log && !parameters.changes && goesOnFromLog(run, resume, may_go_on)) reason.reset();
-  if (state.logged && no_log && may_go_on) countGap(run, resume);
-  if (lookOf(base).missed_name) reason = kMissedName;
+  if (state.logged && !no_log && !parameters.changes && goesOnFromLog(run, may_go_on)) reason.reset();
+  if (state.logged && no_log && may_go_on) countGap(run);
+  if (last.look.missed_name) reason = kMissedName;
   if (!reason) reason = no_log;
   const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;
   state.mode = full ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
@@ -133,12 +132,10 @@ void openBackupRun(Planner& run) {
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   if (state.mode != BackupMode::kLog && !state.closing.goes_on) beginLook(run);
   startFromBase(run);
-  openRolling(run, resume.rota);
+  openRolling(run);
   openRereading(run, full);
-  // An older release may have claimed rights that only a part of its snapshot was read with.
-  const bool had_all_rights = base.facts.trust.all_xattrs && base.facts.revision >= kNamesRevision;
-  state.has_more_rights = context.source.info().trust.all_xattrs && !had_all_rights;
-  if (state.base || resume.identity.empty() || catalog_damaged) return;
+  state.has_more_rights = context.source.info().trust.all_xattrs && !last.saw_all_xattrs;
+  if (state.base || last_identity.empty() || catalog_damaged) return;
   const Snapshot former = context.repository.load(*head);
   state.former = {former.root};
   tables[kFormerNamesTable] = tableOf(former.tables, kNamesTable);

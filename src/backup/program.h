@@ -11,9 +11,9 @@ std::unique_ptr<Program> makeBackup(Repository& repository, Source& source, Back
 // The same, over the source that the parameters name, which it opens on first use.
 std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters, Services& services);
 
-// What the source's last snapshot left for the next run; nothing if that is damaged and the run is a
-// full one. Refuses another filesystem than that snapshot's, unless the parameters accept it.
-std::optional<BackupResume> resumeOf(Repository& repository, Source& source, const BackupParameters& parameters,
-                                     const SnapshotInfo& last);
+// Refuses another filesystem than that of the source's last snapshot, unless the parameters accept it. Returns that
+// snapshot's identity, which is empty if it is damaged and the run is a full one.
+Bytes requireKinship(Repository& repository, Source& source, const BackupParameters& parameters,
+                     const SnapshotInfo& last);
 
 }  // namespace sheaf

@@ -1,6 +1,6 @@
 #include "backup/saved_rules.h"
 
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 
 namespace sheaf {
 
@@ -11,7 +11,7 @@ std::vector<Bytes> SavedRules::allPatterns() const {
 }
 
 SavedRules rulesOf(const Snapshot& snapshot) {
-  const Bytes stored = decode<BackupResume>(snapshot.resume).rules;
+  const Bytes stored = savedRules(snapshot);
   Decoder in(stored);
   SavedRules rules{in.get<std::vector<Bytes>>(), in.get<bool>(), in.get<bool>()};
   // Format 1 names no release, and has ids here.

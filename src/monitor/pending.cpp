@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "backup/run/closing_state.h"
-#include "backup/run/tables.h"
+#include "backup/run/handover.h"
 #include "browse/snapshot_reader.h"
 #include "engine/history.h"
 #include "format/lack.h"
@@ -107,7 +106,7 @@ std::optional<uint64_t> nightsLeft(Repository& repository, const SnapshotInfo& i
 PendingWork describePendingWork(Repository& repository, const SnapshotInfo& info) {
   SegmentCache cache(repository.store(), repository.sealer());
   SnapshotReader snapshot(cache, repository.load(info));
-  TableReader ages(cache, tableOf(snapshot.snapshot().tables, kPendingTable));
+  TableReader ages(cache, readHandover(snapshot.snapshot()).tables.pending);
   const uint64_t stride = info.pending / kMostNotesLookedUp + 1;
   const std::vector<Note> notes = everyNthPending(snapshot, stride);
   std::vector<Item> items(notes.size());

@@ -17,7 +17,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
   beginWriting(caller.repository(), Use::kWrite);
   const auto prepare = [&](NewRun& run) {
-    if (head) resumeOf(caller.repository(), source, parameters, *head);
+    if (head) requireKinship(caller.repository(), source, parameters, *head);
     parameters.changes = fetchChangeList(changes, caller.repository(), parameters);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
     if (ChangeLog* log = source.changeLog(); log && !log->persistent()) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "backup/run/handover.h"
 #include "base/retry.h"
 
 namespace sheaf {
@@ -22,7 +23,7 @@ std::string lastToken(Repository& repository, const std::string& source) {
   std::string token;
   const std::optional<SnapshotInfo> head = repository.head(source);
   // A full run is the way past a damaged snapshot.
-  const auto load = [&] { token = repository.load(*head).facts.list_token; };
+  const auto load = [&] { token = readHandover(repository.load(*head)).list_token; };
   if (head) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
   return token;
 }

@@ -136,7 +136,7 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     const bool logged = filesystem.options.logged && !goes_on;
     untouched.check(rows, logged);
     if (before) tonight.checkCopies(*before, rows, info, logged);
-    goes_on = lookOf(site.repository.load(info)).open;
+    goes_on = readHandover(site.repository.load(info)).look.open;
     before = rows;
     incomplete += info.verdict == Verdict::kIncomplete;
     for (uint64_t changes = random() % 20; changes > 0; --changes) {

@@ -41,7 +41,7 @@ TEST(Gaps, ALookThatDoesWithoutTheLogKeepsItShort) {
       Night(site, {.begin = 100}).run([] {});
     }
     makeFiles(filesystem, {kRoot, "new"}, 10);
-    EXPECT_TRUE(lookOf(site.repository.load(Night(site, {.begin = 100}).run([] {}))).open);
+    EXPECT_TRUE(readHandover(site.repository.load(Night(site, {.begin = 100}).run([] {}))).look.open);
     for (const MemoryFilesystem::Log& log : filesystem.logs)
       EXPECT_EQ(log.readers.at(site.parameters.reader), log.records.size());
   });

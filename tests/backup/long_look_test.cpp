@@ -252,7 +252,7 @@ TEST(LongLook, AFullRunSavesTheFilesThatHaveChangedBehindIt) {
       sleepFor(1s);
       if (first.row == "reread") first.closeNow();
     });
-    ASSERT_TRUE(lookOf(site.repository.load(cut)).open);
+    ASSERT_TRUE(readHandover(site.repository.load(cut)).look.open);
     filesystem.write(file);
     const SnapshotInfo info = nextNight(site, kAmple);
     EXPECT_EQ(info.verdict, Verdict::kComplete);

@@ -90,7 +90,7 @@ TEST(OlderRelease, OnlyItsFilesWithHolesAreReadAgainAndEachOnce) {
       const uint64_t size = object.attributes.size;
       if (size > kChunkBytes) owed_bytes += MemoryFilesystem::contents(id, object.version, size).bytes.size();
     }
-    passForOlder(site, kNamesRevision);
+    passForOlder(site, /*revision=*/1);
     uint64_t read = 0;
     int nights = 0;
     for (bool owed = true; owed; ++nights) {

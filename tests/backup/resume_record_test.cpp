@@ -2,13 +2,15 @@
 
 #include <gtest/gtest.h>
 
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 
 namespace sheaf {
 namespace {
 
 TEST(ResumeRecord, HasTheFieldsThatRelease030Reads) {
-  EXPECT_EQ(encode(BackupResume{}).front(), 7);
+  Snapshot snapshot;
+  writeHandover({}, snapshot);
+  EXPECT_EQ(snapshot.resume.front(), 7);
   EXPECT_EQ(encode(LogsResume{}).front(), 3);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 #include "engine/local.h"
 #include "engine/run.h"
 #include "repository/bundles.h"
@@ -80,7 +80,7 @@ class Site {
     bundled.value_or(randomNumber() % 2 == 0) ? storeBundled() : sink_->storeIn(store);
     next_.root = kRoot;
     ++next_.stamp;
-    next_.resume = encode(BackupResume{filesystem});
+    writeHandover({.identity = filesystem}, next_);
     next_.info = {.id = run,
                   .source = "home",
                   .sequence = next_.stamp,

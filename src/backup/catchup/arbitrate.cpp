@@ -31,7 +31,7 @@ void putRenamed(CatchUpTools& tools, ObjectId id, const MovedObject& moved, cons
   giveName(tools, step, place, {id, moved.type});
   putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
   // The next run may read no record of the object, as when it only succeeded another.
-  carryPlace(step, place);
+  oweLookup(step, tools.walk.state, place);
 }
 
 // One choice of one directory. The least is tried first.

@@ -9,35 +9,34 @@ namespace {
 
 constexpr int kMostEnrollments = 3;
 
-// The snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
+// From the snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
 // count of the files that are open for writing. Null if there is none of this filesystem.
-const Snapshot* predecessor(BackupContext& context, const BackupState& state) {
-  if (state.base) return &context.base(state);
+const Handover* predecessor(BackupContext& context, const BackupState& state) {
+  if (state.base) return &context.handover(state);
   const BackupState last{.base = context.repository.head(context.parameters.name)};
-  const Snapshot* found = nullptr;
+  const Handover* found = nullptr;
   const auto load = [&] {
-    const Snapshot& snapshot = context.base(last);
-    for (const Segment& segment : tableOf(snapshot.tables, kCarriedWriters)) {
+    const Handover& handover = context.handover(last);
+    for (const Segment& segment : handover.tables.writers) {
       verifySegment(context.repository.store(), context.repository.sealer(), segment);
     }
-    if (context.source.kinship(decode<BackupResume>(snapshot.resume).identity) == Kinship::kSame) found = &snapshot;
+    if (context.source.kinship(handover.identity) == Kinship::kSame) found = &handover;
   };
   // A full run is the way past a damaged snapshot.
   if (last.base) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
   return found;
 }
 
-void carryIn(Planner& run, const Snapshot& last) {
-  const auto carry = [&](TableId from, TableId to) { addTables(run.stage.tables, {{to, tableOf(last.tables, from)}}); };
-  carry(kCarriedWriters, kDirtyObjects);
+void carryIn(Planner& run, const Handover& last) {
+  const auto carry = [&](const Table& from, TableId to) { addTables(run.stage.tables, {{to, from}}); };
+  carry(last.tables.writers, kDirtyObjects);
   if (run.state.mode != BackupMode::kLog) return;
-  carry(kRevisitTable, kDirtyObjects);
-  if (run.context.obeys(ChurnRule::kCarryOver)) carry(kCarriedPlaces, kDirtyPlaces);
+  carry(last.tables.revisit, kDirtyObjects);
+  if (run.context.obeys(ChurnRule::kCarryOver)) carry(last.tables.places, kDirtyPlaces);
 }
 
 // A crash after the last night may have undone its latest changes, and left its first cut standing.
-bool goOnFrom(Logs& logs, const LogsResume& last, const RunFacts& facts) {
-  const Cut seen = facts.log_seen.empty() ? Cut() : decode<Cut>(facts.log_seen);
+bool goOnFrom(Logs& logs, const LogsResume& last, const Cut& seen) {
   return logs.continues(last.position) && (seen.empty() || seen == last.position || logs.continues(seen));
 }
 
@@ -108,15 +107,14 @@ std::optional<std::string> openLogs(BackupContext& context, BackupState& state) 
   Logs logs(context, own);
   own.lives = logs.lives();
 
-  const Snapshot* before = state.restarts == 0 ? predecessor(context, state) : nullptr;
-  const Bytes left = before != nullptr ? decode<BackupResume>(before->resume).logs : Bytes();
+  const Handover* before = state.restarts == 0 ? predecessor(context, state) : nullptr;
   std::optional<Cut> opened;
   std::optional<std::string> broken;
-  if (left.empty()) {
+  if (before == nullptr || !before->logs) {
     broken = own.persistent ? "the last snapshot has no place in the change log"
                             : "the source keeps no change log between runs";
-  } else if (auto last = decode<LogsResume>(left); last.logs == own.logs && goOnFrom(logs, last, before->facts)) {
-    opened = std::move(last.position);
+  } else if (before->logs->logs == own.logs && goOnFrom(logs, *before->logs, before->log_seen)) {
+    opened = before->logs->position;
   } else {
     broken = "the change log has a gap since the last snapshot";
   }
@@ -158,7 +156,7 @@ void readToTheCuts(Planner& run) {
   reading.read(copied.end, *first, LogRead::kChanges | LogRead::kWriters);
   reading.read(*first, *second, LogRead::kChanges);
   if (state.retakes > 0) return;
-  if (const Snapshot* last = predecessor(run.context, run.state)) carryIn(run, *last);
+  if (const Handover* last = predecessor(run.context, run.state)) carryIn(run, *last);
 }
 
 // Births come from a further cut than departures. Otherwise a job that creates files on one log and
@@ -273,14 +271,11 @@ void endCatchUp(Planner& run) {
   tables.erase(tables.lower_bound(kFirstCatchUpTable), tables.lower_bound(kEndOfCatchUpTables));
 }
 
-Bytes resumeLogs(const BackupState& state) {
+void handOnLogs(const BackupState& state, Handover& next) {
   const CatchUpState& own = state.catch_up;
-  if (!state.logged || !own.persistent || own.undone) return {};
-  return encode(LogsResume{own.logs, own.first, own.reader});
-}
-
-Bytes seenInLogs(const BackupState& state) {
-  return state.catch_up.to_check.empty() ? Bytes() : encode(state.catch_up.to_check.back());
+  if (!state.logged || !own.persistent || own.undone || state.closing.blind) return;
+  next.logs = {own.logs, own.first, own.reader};
+  if (!own.to_check.empty()) next.log_seen = own.to_check.back();
 }
 
 void closeLogs(BackupContext& context, const BackupState& state) {

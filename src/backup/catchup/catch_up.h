@@ -53,10 +53,8 @@ void planArbitratingFiles(Planner& run);
 // The catalog is a tree, once the orphans have been dropped.
 void endCatchUp(Planner& run);
 
-// BackupResume::logs of the new snapshot.
-Bytes resumeLogs(const BackupState& state);
-// And its RunFacts::log_seen.
-Bytes seenInLogs(const BackupState& state);
+// Where the next night starts, if it can start from the logs.
+void handOnLogs(const BackupState& state, Handover& next);
 // Ends a registration that would not outlive the run.
 void closeLogs(BackupContext& context, const BackupState& state);
 // Once the snapshot is published.

@@ -30,7 +30,7 @@ bool writtenLate(CatchUpTools& tools, ObjectId tag, const Attributes& live) {
 
 void askAgain(const CatchUpTools& tools, const Place& place, const NameRow& row, Step& step) {
   if (tools.state.rule_rounds < kMostRuleRounds) return step.put(kDirtyPlaces, placeKey(place), {});
-  carryPlace(step, place);
+  oweLookup(step, tools.walk.state, place);
   if (row.excluded) putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = EAGAIN});
 }
 

@@ -110,7 +110,7 @@ void takeBack(CatchUpTools& tools, ObjectId id, const Place& place, Step& step) 
 void keepPlace(CatchUpTools& tools, const LateObject& object, const Place& kept, Step& step) {
   for (const Place& place : object.places) {
     if (place != kept) takeBack(tools, object.id, place, step);
-    carryPlace(step, place);
+    oweLookup(step, tools.walk.state, place);
   }
   // A listing may have given the row to whatever arrived there later.
   putName(step, kept, {object.id, object.type});
@@ -189,7 +189,7 @@ void contest(CatchUpTools& tools, const LateObject& object, Step& step) {
     }
   }
   moved.choices = rankChoices(object, std::move(taken_back));
-  for (const Place& place : moved.choices) carryPlace(step, place);
+  for (const Place& place : moved.choices) oweLookup(step, tools.walk.state, place);
   // Arbitration may piece together a path that never existed, so the rules have their say before.
   std::erase_if(moved.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type, step); });
   if (object.linked()) chooseLinks(tools, object, moved, step);

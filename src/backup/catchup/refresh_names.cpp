@@ -102,7 +102,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   Outcome outcome = parent.outcome.ok() ? parent.directory->lookUp(dirty.place.name, handle, type) : parent.outcome;
   if (outcome.ok() && tools.walk.source.isMountPoint(handle.id)) {
     // No record tells when it goes.
-    carryPlace(step, dirty.place);
+    oweLookup(step, tools.walk.state, dirty.place);
     if (coversSaved(tools, dirty.old)) outcome = kCovered;
   }
   std::optional<NameRow> row;
@@ -113,7 +113,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   } else if (outcome.ok() || (outcome.code == Outcome::kMountPoint && handle.id)) {
     row = admit(tools, dirty, {handle.id, type}, handle.hint, step);
   } else if (!outcome.gone()) {
-    failLookup(step, dirty.place, dirty.old, outcome);
+    failLookup(step, tools.walk.state, dirty.place, dirty.old, outcome);
     row = dirty.old;
     if (row && !row->excluded && std::ranges::count(dirty.claimants, row->id) > 0)
       LastPlaces(tools.walk).closeIfItMayHoldNews(row->id, step);

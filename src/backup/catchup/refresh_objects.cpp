@@ -94,7 +94,7 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
     // If it died late it keeps a name.
     markOld(object, {.reason = Note::kVanished, .id = object.id}, step);
     // It may only have seemed to.
-    step.put(kRevisitTable, idKey(object.id), encode(type));
+    oweVisit(step, object.id, type);
   }
 }
 
@@ -149,7 +149,7 @@ void giveUp(CatchUpTools& /*tools*/, const DirtyObject& object, Step& step) {
   if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());
   if (!object.record) return;
   markOld(object, {.reason = Note::kUnreadable, .id = object.id, .error = kKilledWalker.error}, step);
-  step.put(kRevisitTable, idKey(object.id), encode(object.record->attributes.type));
+  oweVisit(step, object.id, object.record->attributes.type);
 }
 
 }  // namespace sheaf

@@ -179,7 +179,7 @@ bool CatchUpTools::wasCache(ObjectId directory, Step& step) {
   const std::optional<bool> cache = hadCacheTag(*this, directory);
   if (caches_.size() >= kMostCachesRemembered) caches_.clear();
   if (cache) return caches_[directory] = *cache;
-  carryPlace(step, {directory, Bytes(kCacheTagName)});
+  oweLookup(step, walk.state, {directory, Bytes(kCacheTagName)});
   return !context.source.allows(ClosingSource::Calls::kAll) && hasStoredCacheTag(*this, directory);
 }
 

@@ -179,7 +179,7 @@ bool mayKeepSubtrees(Planner& run) {
 }
 
 void planKeeping(Planner& run) {
-  run.stage.tables[inputOf(kKeptTable)] = tableOf(run.context.base(run.state).tables, kKeptTable);
+  run.stage.tables[inputOf(kKeptTable)] = run.handover().tables.kept;
   planOverChangedObjects(run, BackupTask::kKeepDropped);
   run.partition(kLossesTable, partitioningOf(BackupTask::kKeepLost, run.width));
 }

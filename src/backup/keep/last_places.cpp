@@ -115,7 +115,7 @@ void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
 
 void LastPlaces::list(const Place& place, Step& step) const {
   putLookupFailed(step, place, kPostponed.error);
-  if (walk_.state.logged) carryPlace(step, place);
+  oweLookup(step, walk_.state, place);
 }
 
 // A run that opens ids reads it, and what lies in it, wherever it is now.
@@ -137,7 +137,7 @@ void LastPlaces::close(ObjectId id, ObjectRecord record, Step& step) const {
   });
   record.settled = false;
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-  step.put(kRevisitTable, idKey(id), encode(attributes.type));
+  oweVisit(step, id, attributes.type);
 }
 
 void LastPlaces::closeIfItMayHoldNews(ObjectId id, Step& step) {

@@ -133,7 +133,7 @@ void Inquiry::putBack(const Link& link, bool is_top, Step& step) {
   if (is_top || record.old) putNote(step, {.reason = Note::kHidden, .id = id});
   if (!is_top) return;
   step.put(kUnseenTable, unseenObjectKey(id), {});
-  if (walk_.state.logged) carryPlace(step, place);
+  oweLookup(step, walk_.state, place);
 }
 
 void Inquiry::keepIfInside(ObjectId id, Step& step) {

@@ -282,7 +282,7 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   for (const Place& place : places | std::views::drop(keeps)) {
     takeName(id, place, step);
     if (file) putNote(step, {.reason = Note::kSlipped, .place = place});
-    carryPlace(step, place);  // it may be the true one
+    oweLookup(step, state_, place);  // it may be the true one
   }
 }
 

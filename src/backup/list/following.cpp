@@ -37,7 +37,7 @@ bool viewIsNoNewerThan(const Planner& run, const std::optional<Time>& time) {
 // Whether the view is still the one that is older than the first token.
 bool inheritsLateToken(const Planner& run) {
   const std::optional<SnapshotInfo>& base = run.state.base;
-  return base && base->mode != BackupMode::kList && run.context.base(run.state).facts.late_token &&
+  return base && base->mode != BackupMode::kList && run.handover().late_token &&
          viewIsNoNewerThan(run, base->contents_time);
 }
 
@@ -217,17 +217,18 @@ std::optional<std::string> flawOfList(Planner& run) {
   if (list.made.seconds + 1 < run.context.parameters.view.made.seconds)
     return "the list of changes is older than the view";
   const Snapshot& base = run.context.base(run.state);
-  const bool lists_what_it_lacks = base.info.mode == BackupMode::kList && !base.facts.late_token;
+  const Handover& last = run.handover();
+  const bool lists_what_it_lacks = base.info.mode == BackupMode::kList && !last.late_token;
   if (base.info.verdict == Verdict::kIncomplete && !lists_what_it_lacks && !run.state.closing.goes_on)
     return "the last snapshot is incomplete";
   if (run.context.source.info().trust.all_xattrs && !base.facts.trust.all_xattrs) {
     return "the last run could not see all attributes";
   }
-  const std::string& token = base.facts.list_token;
+  const std::string& token = last.list_token;
   if (token.empty()) return "the last snapshot has no token for a list of changes to start from";
-  if (base.facts.late_token && base.info.newest_time)
+  if (last.late_token && base.info.newest_time)
     return "the last rescan took several nights, and could not follow all their lists of changes";
-  if (base.facts.late_token) return "the last snapshot's view is older than the first token of the lists";
+  if (last.late_token) return "the last snapshot's view is older than the first token of the lists";
   if (list.from != token)
     return fmt::format("the list of changes starts from '{}', and not from '{}'", list.from, token);
   // A late conclusion of the last run may have removed them.
@@ -264,35 +265,34 @@ void keepLateHints(Planner& run) {
   if (!base || !viewIsNoNewerThan(run, base->finished)) return;
   // If tonight's are lost, the empty table must show that.
   if (run.has(kLateHintsTable) || run.context.parameters.changes->hints.empty())
-    addTables(run.stage.tables, {{kLateHintsTable, tableOf(run.context.base(run.state).tables, kLateHintsTable)}});
+    addTables(run.stage.tables, {{kLateHintsTable, run.handover().tables.late_hints}});
 }
 
-void describeList(const Planner& run, Snapshot& snapshot) {
-  RunFacts& facts = snapshot.facts;
+void handOnList(const Planner& run, const SnapshotInfo& info, Handover& next) {
   const BackupParameters& parameters = run.context.parameters;
-  const bool behind = isBehindLists(run, snapshot.info);
+  const bool behind = isBehindLists(run, info);
   // Release 0.3.0 follows any token of a finished look. But no rescan of a made view could lead to a list without one.
   if (!parameters.changes || (behind && run.state.closing.goes_on && parameters.view.path.empty())) return;
-  facts.list_token = parameters.changes->next;
+  next.list_token = parameters.changes->next;
   const bool lost_hints = readsView(run) && !parameters.changes->hints.empty() && !run.has(kLateHintsTable);
-  facts.late_token = lost_hints || behind || inheritsLateToken(run) ||
-                     (!parameters.view.path.empty() && parameters.changes->from.empty());
+  next.late_token = lost_hints || behind || inheritsLateToken(run) ||
+                    (!parameters.view.path.empty() && parameters.changes->from.empty());
 }
 
 void planCarriedHints(Planner& run) {
   const Tables& base = run.context.base(run.state).tables;
   Tables& tables = run.stage.tables;
   tables[kHintsTable] = run.has(kLateHintsTable) ? tables[kLateHintsTable] : adoptHints(run);
-  for (const Segment& segment : tableOf(base, kLateHintsTable)) {
+  for (const Segment& segment : run.handover().tables.late_hints) {
     if (std::ranges::count(tables[kHintsTable], segment) == 0) tables[kHintsTable].push_back(segment);
   }
   if (run.state.list.in_look) {
     // The rest can come again each night, and leave the look no time. So it waits for the night after that.
-    addTables(tables, {{kRevisitTable, tableOf(base, kRevisitTable)}});
+    addTables(tables, {{kRevisitTable, run.handover().tables.revisit}});
     run.state.list.stamp = run.stage.stamp - 1;
     return;
   }
-  for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
+  for (const Table& carried : {run.handover().tables.revisit, tableOf(base, kNotesTable), tables[kDamagedTable]}) {
     addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
   }
   run.partition(inputOf(kCarriedHintsTable), partitioning(BackupTask::kCarryHints));

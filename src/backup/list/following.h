@@ -22,7 +22,7 @@ Table adoptHints(Planner& run);
 // rescan.
 void keepLateHints(Planner& run);
 // Once the snapshot says what is pending.
-void describeList(const Planner& run, Snapshot& snapshot);
+void handOnList(const Planner& run, const SnapshotInfo& info, Handover& next);
 
 // The rows in the table of stages, in their order.
 // Adds to the hints what the last run skipped, could not read or was unsure of, and what was found damaged since.

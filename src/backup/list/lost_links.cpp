@@ -30,7 +30,7 @@ void askAgain(Walk& walk, ObjectId id, Step& step) {
   }
   if (!finder.failure().ok()) return skipObject(walk, file, finder.failure(), {}, step);
   // It is hidden, or has moved since the list was made.
-  step.put(kRevisitTable, idKey(id), encode(file.type));
+  oweVisit(step, id, file.type);
 }
 
 void runFind(Walk& walk, const KeyRange& range, Step& step) {

@@ -54,7 +54,7 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
     // To be moved or removed is no error. The look is unproved for it.
     putNote(step, {.reason = Note::kUnlisted, .id = task.id, .error = ENOENT, .is_error = false});
     // If only an error or a mount was in the way, no list will name it.
-    if (walk.state.list.in_look) step.put(kLateHintsTable, hintKey(*path, Hint::kBelow), {});
+    if (walk.state.list.in_look) oweRescan(step, *path);
     return loseInLook(walk, task.id, step);
   }
   takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
@@ -153,13 +153,9 @@ bool isDisturbed(const Planner& run) {
 
 }  // namespace
 
-Look lookOf(const Snapshot& snapshot) {
-  return snapshot.facts.look.empty() ? Look{} : decode<Look>(snapshot.facts.look);
-}
-
 void openLook(Planner& run, bool may_go_on) {
   ClosingState& closing = run.state.closing;
-  const Look last = lookOf(run.context.base(run.state));
+  const Look last = run.handover().look;
   closing.goes_on = may_go_on && last.open;
   if (!closing.goes_on) return;
   closing.look = last;
@@ -173,20 +169,20 @@ void openLook(Planner& run, bool may_go_on) {
   }
 }
 
-void countGap(Planner& run, const BackupResume& resume) {
-  const Look last = lookOf(run.context.base(run.state));
+void countGap(Planner& run) {
+  const Look last = run.handover().look;
   // Nights that did without the log have no place in it. If it has kept their reader, it gets another try.
-  const bool has_recovered = last.gaps >= kMostGaps && resume.logs.empty() && !last.lost_reader;
+  const bool has_recovered = last.gaps >= kMostGaps && !run.handover().logs && !last.lost_reader;
   if (run.state.base->pending > 0 && !has_recovered) run.state.closing.look.gaps = last.gaps + 1;
 }
 
-bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on) {
-  if (!may_go_on || !resume.rescan_cut_short) return false;
+bool goesOnFromLog(Planner& run, bool may_go_on) {
+  if (!may_go_on || !run.handover().rescan_cut_short) return false;
   ClosingState& closing = run.state.closing;
-  TableReader unseen(run.cache, tableOf(run.context.base(run.state).tables, kUnseenTable));
-  closing.marks_all = !lookOf(run.context.base(run.state)).marked;
+  TableReader unseen(run.cache, run.handover().tables.unseen);
+  closing.marks_all = !run.handover().look.marked;
   closing.look.marked = closing.marks_all || unseen.scan({}).row() != nullptr;
-  if (closing.look.marked) closing.look.gaps = lookOf(run.context.base(run.state)).gaps;
+  if (closing.look.marked) closing.look.gaps = run.handover().look.gaps;
   return closing.look.marked || !run.context.parameters.rescan;
 }
 
@@ -218,7 +214,7 @@ void endLooking(Planner& run) {
 void planFindingOwed(Planner& run) {
   const Tables& last = run.context.base(run.state).tables;
   run.stage.tables[kLastNotesTable] = tableOf(last, kNotesTable);
-  run.stage.tables[kLastKeptNamesTable] = tableOf(last, kKeptNamesTable);
+  run.stage.tables[kLastKeptNamesTable] = run.handover().tables.kept_names;
   run.partition(kLastNotesTable, findingOwed(run.width));
   run.partition(kDamagedTable, owingDamaged(run.width));
 }
@@ -261,7 +257,7 @@ void addLookTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kTakeDirectory, walk, takeDirectory, +salvage);
 }
 
-void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& look) {
+void describeLook(const Planner& run, Snapshot& snapshot) {
   const ClosingState& closing = run.state.closing;
   SnapshotInfo& info = snapshot.info;
   snapshot.facts.trust.all_xattrs &= !closing.look.lacked_rights;
@@ -269,9 +265,13 @@ void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& 
     info.newest_time = info.time();
     info.contents_time = closing.look.date;
   }
+}
+
+void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   if (info.pending == 0) return;
-  look = closing.look;
-  resume.rescan_cut_short |= look.marked;
+  const ClosingState& closing = run.state.closing;
+  Look& look = next.look = closing.look;
+  next.rescan_cut_short = look.marked || cutRescanShort(run);
   if (!keepsPlace(run.state)) return;
   look.disturbed = isDisturbed(run);
   look.lost_reader |= closing.blind;
@@ -283,12 +283,12 @@ void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& 
   // One more night is likely to make it complete, where a new look would take several.
   const bool nearly_done = closing.goes_on && look.was_cut && 2 * info.pending <= run.state.base->pending;
   look.open = isClosing(run) && (!looked_at_all || nearly_done || look.worked_ms < share * look.spent_ms);
-  resume.rescan_cut_short |= closing.goes_on || !looked_at_all;
+  next.rescan_cut_short |= closing.goes_on || !looked_at_all;
 }
 
 void carryKeptCounts(Planner& run, const Look& next) {
   if (!keepsPlace(run.state) || !run.state.base) return;
-  Table earlier = tableOf(run.context.base(run.state).tables, kKeptTable);
+  Table earlier = run.handover().tables.kept;
   // What earlier looks kept has now been found, dropped, or kept again.
   if (!next.open && !leftNamesPending(run.stage.counters, run.state))
     earlier = run.state.closing.goes_on ? newerThan(earlier, run.state.closing.look.stamp) : Table{};

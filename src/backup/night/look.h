@@ -18,11 +18,10 @@ namespace sheaf {
 
 // When a run is opened. `may_go_on` is false if the last night's look is of no use to it.
 void openLook(Planner& run, bool may_go_on);
-Look lookOf(const Snapshot& snapshot);
 // Once that has been followed by opening the logs, and they continue. True if the run follows them.
-bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on);
+bool goesOnFromLog(Planner& run, bool may_go_on);
 // If they do not. Nights that gaps keep sending back to the root do as if there were no lasting log.
-void countGap(Planner& run, const BackupResume& resume);
+void countGap(Planner& run);
 // For a run that starts at the root.
 void beginLook(Planner& run);
 
@@ -42,7 +41,8 @@ bool mayLeaveLookUnproved(Planner& run);
 void planMarkingLook(Planner& run);
 void addLookTasks(TaskKinds& kinds, Walk& walk);
 // Once the audit has passed.
-void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& look);
+void describeLook(const Planner& run, Snapshot& snapshot);
+void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next);
 // The whole look counts as one night for what is kept unproved (backup/keep/kept.h).
 void carryKeptCounts(Planner& run, const Look& next);
 

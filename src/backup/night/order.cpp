@@ -82,12 +82,11 @@ void forEachRow(Walk& walk, BackupTask kind, const PostponedRange& task, Step& s
 }  // namespace
 
 void beginOrder(Planner& run) {
-  const Table pending = tableOf(run.context.base(run.state).tables, kPendingTable);
+  const Table pending = run.handover().tables.pending;
   run.stage.tables[kLastPendingTable] = pending;
   if (run.state.mode == BackupMode::kLog) run.stage.tables[kOwedTable] = pending;
   ClosingState& closing = run.state.closing;
-  run.stage.tables[kLastUnlookedTable] =
-      closing.goes_on ? tableOf(run.context.base(run.state).tables, kUnlookedTable) : Table{};
+  run.stage.tables[kLastUnlookedTable] = closing.goes_on ? run.handover().tables.unlooked : Table{};
   closing.first = run.context.parameters.first;
   closing.first_taken = closing.first.empty();
   closing.turns = 0;

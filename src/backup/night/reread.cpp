@@ -72,11 +72,11 @@ void openRereading(Planner& run, bool begins_full) {
   RereadState& state = run.state.reread = {};
   if (!run.state.base) return;
   const Snapshot& base = run.context.base(run.state);
-  state = {.until = base.facts.reread_until, .stores = base.facts.stores_again};
-  if (base.facts.revision < kNamesRevision && !run.context.source.info().trust.exactVersions())
-    state.until = base.stamp;
+  const Handover& last = run.handover();
+  state = {.until = last.reread_until, .stores = last.stores_again};
+  if (last.young_until > 0 && !run.context.source.info().trust.exactVersions()) state.until = last.young_until;
   if (begins_full) state = {.until = base.stamp, .stores = true, .in_walk = !run.context.parameters.has_deadline};
-  state.holes_until = base.facts.revision < kHolesRevision ? base.stamp : base.facts.holes_until;
+  state.holes_until = last.holes_until;
 }
 
 bool buildsFullOnBase(Planner& run) { return run.state.base && run.state.mode == BackupMode::kFull; }
@@ -106,11 +106,11 @@ bool leftFullUnfinished(const Planner& run) {
   return run.state.reread.stores && counter(run.stage.counters, kRereadsLeftCounter) > 0;
 }
 
-void describeRereads(const Planner& run, RunFacts& facts) {
+void handOnRereads(const Planner& run, Handover& next) {
   if (counter(run.stage.counters, kRereadsLeftCounter) == 0 && !run.has(kPendingTable)) return;
-  facts.reread_until = run.state.reread.until;
-  facts.stores_again = run.state.reread.stores;
-  facts.holes_until = run.state.reread.holes_until;
+  next.reread_until = run.state.reread.until;
+  next.stores_again = run.state.reread.stores;
+  next.holes_until = run.state.reread.holes_until;
 }
 
 void addRereadTasks(TaskKinds& kinds, Walk& walk) {

@@ -25,7 +25,7 @@ bool owesRereads(Planner& run);
 void planRereads(Planner& run);
 
 bool leftFullUnfinished(const Planner& run);
-void describeRereads(const Planner& run, RunFacts& facts);
+void handOnRereads(const Planner& run, Handover& next);
 
 void addRereadTasks(TaskKinds& kinds, Walk& walk);
 

@@ -12,7 +12,7 @@ namespace sheaf {
 constexpr std::string_view kMissedChangesCounter = "missed_changes";
 
 // When the run is opened.
-void openRolling(Planner& run, const std::optional<Rota>& rota);
+void openRolling(Planner& run);
 // The rows in the table of stages. A log must be read to its end between the review and its judging.
 bool hasShare(Planner& run);
 void planShare(Planner& run);

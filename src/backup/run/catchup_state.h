@@ -34,7 +34,7 @@ struct CatchUpState {
   bool undone = false;              // a server may have undone changes that the run has seen
 };
 
-// BackupResume::logs. Snapshots store it.
+// Handover::logs. Snapshots store it.
 struct LogsResume {
   std::vector<Bytes> logs;
   Cut position;

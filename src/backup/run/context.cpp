@@ -10,4 +10,11 @@ const Snapshot& BackupContext::base(const BackupState& state) {
   return manifests_.emplace(state.base->manifest, repository.load(*state.base)).first->second;
 }
 
+const Handover& BackupContext::handover(const BackupState& state) {
+  if (!state.base) return handovers_[{}];
+  const auto found = handovers_.find(state.base->manifest);
+  if (found != handovers_.end()) return found->second;
+  return handovers_.emplace(state.base->manifest, readHandover(base(state))).first->second;
+}
+
 }  // namespace sheaf

@@ -19,6 +19,8 @@ class BackupContext {
 
   // The manifest that the run builds on, loaded once. It is empty in a full run.
   const Snapshot& base(const BackupState& state);
+  // What that hands to the run. It is empty too if there is no base.
+  const Handover& handover(const BackupState& state);
   bool obeys(ChurnRule rule) const { return rule != omitted_rule; }
 
   Repository& repository;
@@ -31,6 +33,7 @@ class BackupContext {
 
  private:
   std::map<std::string, Snapshot> manifests_;
+  std::map<std::string, Handover> handovers_;
 };
 
 }  // namespace sheaf

@@ -40,7 +40,7 @@ constexpr size_t kCountedRules = 64;
 // The name lasts for ever, as a step needs.
 std::string_view ruleCounter(size_t rule);
 
-// BackupResume::rules.
+// Handover::rules.
 Bytes describeRules(const BackupParameters& parameters);
 
 }  // namespace sheaf

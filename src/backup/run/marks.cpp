@@ -22,15 +22,14 @@ std::pair<Place, ObjectId> parsePlaceKey(ByteView key) {
   return {parseNameKey(key.substr(0, end)), has_id ? keyId(key.substr(key.size() - kIdBytes)) : ObjectId{}};
 }
 
-void carryPlace(Step& step, const Place& place) { step.put(kCarriedPlaces, placeKey(place), {}); }
-
-void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, Outcome outcome) {
+void failLookup(Step& step, const BackupState& state, const Place& place, const std::optional<NameRow>& old,
+                Outcome outcome) {
   if (outcome.code == Outcome::kHidden) {
     hideEntries(place.parent, outcome, step);
   } else {
     putLookupFailed(step, place, outcome.error);
   }
-  carryPlace(step, place);
+  oweLookup(step, state, place);
   if (!old || old->excluded) return;
   markLate(step, old->id, {LateMark::kDoubted, place});
   step.put(kDoubtedPlaces, placeKey(place) + idKey(old->id), {});

@@ -18,6 +18,7 @@ struct Planner {
   SegmentCache& cache = context.services.cache;
   const size_t width = context.source.info().width;
 
+  const Handover& handover() const { return context.handover(state); }
   bool has(TableId table) const { return hasRows(stage.tables, table); }
   // By how much a counter has grown since the row began.
   uint64_t added(std::string_view name) const { return counter(stage.counters, name) - counter(cursor.counted, name); }

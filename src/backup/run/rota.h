@@ -17,7 +17,7 @@ struct Arc {
   bool holds(ObjectId directory) const;
 };
 
-// Snapshots store it (BackupResume), so only a published run moves the cursor.
+// Snapshots store it (Handover), so only a published run moves the cursor.
 struct Rota {
   struct Review {
     uint64_t length = 0;

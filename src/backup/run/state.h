@@ -16,23 +16,6 @@
 
 namespace sheaf {
 
-// RunFacts::revision. Up to release 0.3.0, which has none, nights could lose names that no log or list brings back.
-constexpr uint64_t kNamesRevision = 1;
-// Up to release 0.4.0, a hole was stored on the word of seeking alone.
-constexpr uint64_t kHolesRevision = 2;
-
-// Snapshot::resume. Snapshots store it, so fields may only be appended.
-// Release 0.3.0 takes a further field here, or in what this holds, for damage: add to RunFacts instead.
-struct BackupResume {
-  Bytes identity;
-  Bytes rules;                   // the parameters that decide what is left out (backup/saved_rules.h)
-  Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
-  std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
-  std::optional<Rota> rota;
-  bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
-  bool full_goes_on = false;      // the run was a --full one, and has left work for the next
-};
-
 constexpr uint32_t kMostFailedSeals = 3;
 
 struct BackupState {

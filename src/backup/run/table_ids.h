@@ -11,7 +11,7 @@ namespace sheaf {
 
 enum : TableId {
   // Carried tables go into the manifest, so their ids never change. They start empty: a run finds the last ones in its
-  // base.
+  // base's Handover, where each needs a field.
 
   // id -> encode(FileType): objects that the next run must visit whatever the log says. They are files
   // that were unsettled or skipped, and directories that could not be read. Some may be gone.
@@ -160,7 +160,6 @@ enum : TableId {
   kEndOfCatchUpTables,
 };
 
-constexpr TableId kFirstCarriedTable = kRevisitTable;
 constexpr TableId kFirstCatchUpTable = kMovedDirectories;
 
 static_assert(kDeferredTable == kFirstScratchTable);

@@ -2,6 +2,7 @@
 
 // The rows that several parts of a backup write. table_ids.h lists the tables.
 
+#include "backup/run/handover.h"
 #include "backup/run/kinds.h"
 #include "backup/run/state.h"
 #include "backup/run/table_ids.h"
@@ -47,10 +48,9 @@ inline void keepUnseenEntries(ObjectId id, Step& step) { step.put(kUnlistedTable
 // The same, and lists it: a mount or a lock hides them.
 void hideEntries(ObjectId directory, Outcome outcome, Step& step);
 
-// Has the next run look the name up again, whatever the logs say.
-void carryPlace(Step& step, const Place& place);
-// The same for a name that could not be looked up, which is listed. Its old row stays, since an error is no
+// Lists a name that could not be looked up, and owes it a lookup. Its old row stays, since an error is no
 // deletion, unless that object turns up elsewhere.
-void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, Outcome outcome);
+void failLookup(Step& step, const BackupState& state, const Place& place, const std::optional<NameRow>& old,
+                Outcome outcome);
 
 }  // namespace sheaf

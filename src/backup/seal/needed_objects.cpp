@@ -29,12 +29,12 @@ bool hasPrefix(TableReader& table, ByteView prefix) { return table.scan(prefixRa
 }  // namespace
 
 bool baseListsNoObjects(BackupContext& context, const BackupState& state) {
-  return state.base && !context.base(state).facts.lists_objects;
+  return state.base && !context.handover(state).lists_objects;
 }
 
 void carryNeededObjects(Planner& run) {
   if (run.has(kNeededTable) || baseListsNoObjects(run.context, run.state)) return;
-  run.stage.tables[kNeededTable] = tableOf(run.context.base(run.state).tables, kNeededTable);
+  run.stage.tables[kNeededTable] = run.handover().tables.needed;
 }
 
 void noteNeeded(Step& step, const PackId& pack, const PackHolder& holder) {

@@ -66,21 +66,36 @@ Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupStat
 
 AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
 
-void describePending(Planner& run, Snapshot& snapshot, BackupResume& resume) {
-  SnapshotInfo& info = snapshot.info;
+// What it has dropped may have moved to where it has not looked, or be a pending file under a new id.
+// Where ids go by path, a new file takes the id of one that has moved, and nothing counts as dropped.
+bool supersedesBase(const Planner& run) {
   const Counters& counters = run.stage.counters;
-  if (run.state.closing.blind) resume.logs.clear();
-  Look look;
-  describeLook(run, snapshot, resume, look);
-  carryKeptCounts(run, look);
-  if (info.pending == 0) return;
-  snapshot.facts.look = encode(look);
-  // What it has dropped may have moved to where it has not looked, or be a pending file under a new id.
-  // Where ids go by path, a new file takes the id of one that has moved, and nothing counts as dropped.
-  const bool by_path = snapshot.facts.trust.ids == Trust::Ids::kByPath || counter(counters, kByPathCounter) > 0;
-  info.supersedes = run.state.base && !by_path && counter(counters, kDroppedObjectsCounter) == 0;
-  resume.rescan_cut_short |= cutRescanShort(run);
-  resume.full_goes_on = run.context.parameters.full;
+  const bool by_path =
+      run.context.source.info().trust.ids == Trust::Ids::kByPath || counter(counters, kByPathCounter) > 0;
+  return run.state.base && !by_path && counter(counters, kDroppedObjectsCounter) == 0;
+}
+
+ByteSum bytesAfter(const Planner& run) { return run.handover().bytes + totalsOf(run).bytes; }
+
+// Each part sets fields of its own.
+Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
+  const BackupParameters& parameters = run.context.parameters;
+  run.state.rolling.rescan_was_cut = run.state.base && cutRescanShort(run);
+  Handover next{.identity = parameters.identity,
+                .rules = describeRules(parameters),
+                .bytes = bytesAfter(run),
+                .full_goes_on = parameters.full && info.pending > 0,
+                .rota = rotaAfter(run.state)};
+  // Only a rescan finds all that was lost with what has been salvaged.
+  if (counter(run.stage.counters, kSalvagedCounter) == 0) {
+    handOnLogs(run.state, next);
+    handOnList(run, info, next);
+  }
+  handOnRereads(run, next);
+  handOnLook(run, info, next);
+  carryKeptCounts(run, next.look);
+  carryTables(run.stage.tables, parameters.changes.has_value(), next);
+  return next;
 }
 
 }  // namespace
@@ -145,9 +160,6 @@ void stageSnapshot(Planner& run) {
   const BackupParameters& parameters = context.parameters;
   const AuditTotals totals = totalsOf(run);
   const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
-  const std::optional<ByteSum> summed =
-      state.base ? decode<BackupResume>(context.base(state).resume).bytes : std::nullopt;
-  const ByteSum bytes = summed.value_or(ByteSum::of(base.bytes)) + totals.bytes;
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
   snapshot.info = {.id = context.services.run,
                    .source = parameters.name,
@@ -159,8 +171,9 @@ void stageSnapshot(Planner& run) {
                    .proof = state.logged ? Proof::kLog : Proof::kRelisting,
                    .files = base.files + totals.files,
                    .directories = base.directories + totals.directories,
-                   .bytes = bytes.value()};
+                   .bytes = bytesAfter(run).value()};
   describeLacks(run, snapshot.info);
+  snapshot.info.supersedes = snapshot.info.pending > 0 && supersedesBase(run);
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
   if (state.logged) snapshot.info.contents_time = state.catch_up_began;
   if (state.closing.source.made) snapshot.info.contents_time = state.closing.source.made;
@@ -173,42 +186,22 @@ void stageSnapshot(Planner& run) {
                     .parents = parameters.parents,
                     .configuration = parameters.configuration};
   snapshot.info.bytes_added = snapshot.facts.bytes_added;
-  state.rolling.rescan_was_cut = state.base && cutRescanShort(run);
-  const Rota rota = rotaAfter(state);
   snapshot.facts.birth = state.closing.source.birth;
   snapshot.facts.server = state.closing.source.server;
-  snapshot.facts.rolling_cursor = rota.cursor;
-  snapshot.facts.oldest_review = rota.oldestReview();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
-  snapshot.facts.revision = kHolesRevision;
-  snapshot.facts.lists_objects = true;
   snapshot.facts.unbroken_since = context.began;
-  describeRereads(run, snapshot.facts);
   // What a rescan has not seen has the attributes that the last run could see.
   const bool saw_all = state.mode != BackupMode::kLog && state.mode != BackupMode::kList && !run.has(kUnlistedTable) &&
                        !cutRescanShort(run);
   if (state.base && !saw_all) snapshot.facts.trust.all_xattrs &= context.base(state).facts.trust.all_xattrs;
-  // Only a rescan finds all that was lost with what has been salvaged.
-  const bool salvaged = counter(stage.counters, kSalvagedCounter) > 0;
-  const Bytes logs = salvaged ? Bytes() : resumeLogs(state);
-  BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, rota};
-  describePending(run, snapshot, resume);
-  if (!salvaged) describeList(run, snapshot);
-  if (!resume.logs.empty()) snapshot.facts.log_seen = seenInLogs(state);
+  describeLook(run, snapshot);
   snapshot.facts.doubts = doubtsAfter(run, snapshot.info);
-  snapshot.resume = encode(resume);
-  // What is carried over serves only a run that starts from the log, or from a list.
-  const TableId end = !resume.logs.empty() ? kFirstScratchTable
-                      : parameters.changes ? kLateHintsTable + 1
-                                           : kRevisitTable;
-  for (TableId id = 0; id < end; ++id) {
-    if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
-  }
+  for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) snapshot.tables[id] = tableOf(stage.tables, id);
+  const Handover next = handoverAfter(run, snapshot.info);
+  snapshot.facts.oldest_review = next.rota.oldestReview();
+  writeHandover(next, snapshot);
   storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                  tableOf(stage.tables, kPackPlacesTable));
-  for (const TableId id : {kPendingTable, kKeptTable, kUnlookedTable, kKeptNamesTable, kNeededTable}) {
-    if (run.has(id)) snapshot.tables[id] = stage.tables[id];
-  }
   state.result = context.repository.stageManifest(snapshot);
   // What is left are the reports that the run has dealt with.
   std::erase_if(stage.tables[kDamagedTable],
@@ -307,7 +300,7 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
       // Otherwise the run has passed it over, and must not be complete. A long look that does so is unproved.
       const bool is_file = record->attributes.type != FileType::kDirectory;
       if (is_file && !state_.closing.goes_on && !judge_.mayHaveLeft(note.id)) note.is_error = true;
-      step.put(kRevisitTable, idKey(note.id), encode(record->attributes.type));
+      oweVisit(step, note.id, record->attributes.type);
     }
     // An older release stored it as no error.
     if (lackOf(note).why == Lack::kOutOfReach) note.is_error.reset();

@@ -36,7 +36,7 @@ bool wasListedAfter(Walk& walk, ObjectId id, Time time) {
   // Other snapshots may have names that no listing of that night has shown.
   const SnapshotInfo& last = *walk.state.base;
   const bool listed_all = (last.mode == BackupMode::kFull || last.mode == BackupMode::kRescan) && last.pending == 0 &&
-                          last.unproved == 0 && walk.baseRevision() >= kNamesRevision;
+                          last.unproved == 0 && !walk.handover().may_lack_names;
   return listed_all && time < startOf(last) && wasReached(walk.base(), id);
 }
 
@@ -72,8 +72,8 @@ bool livesUntouched(Walk& walk, const NameRow& held) {
 bool deniesNames(Walk& walk, ObjectId id, const std::vector<Entry>& lacking) {
   const SnapshotInfo& last = *walk.state.base;
   // Any other snapshot may have a file as it is now, under a name that it had lost by then.
-  const bool true_names = last.mode != BackupMode::kList && last.pending == 0 && last.unproved == 0 &&
-                          walk.baseRevision() >= kNamesRevision;
+  const bool true_names =
+      last.mode != BackupMode::kList && last.pending == 0 && last.unproved == 0 && !walk.handover().may_lack_names;
   if (!walk.source.info().trust.opensById()) return false;
   bool denies = false;
   parallelFor(lacking.size(), kLookUpsAtOnce, [&](size_t i) {

@@ -91,8 +91,7 @@ void leaveUnlooked(Walk& walk, ObjectId directory, const Entry& entry, Step& ste
   const DirectoryEntry& listed = entry.listed;
   const bool same =
       listed.id ? listed.id == held.id : listed.number != 0 && listed.number == walk.source.numberOf(held.id);
-  if (held.type != FileType::kDirectory || !same || isNew(entry))
-    return step.put(kUnlookedTable, nameKey(directory, listed.name), {});
+  if (held.type != FileType::kDirectory || !same || isNew(entry)) return oweLook(step, {directory, listed.name});
   putUnlisted(step, held.id, kPostponed.error);
   leaveListing(walk, {{held.id}, kRescan}, step);
 }
@@ -111,7 +110,7 @@ void copyUnlooked(Walk& walk, const KeyRange& range, Step& step) {
   for (Cursor rows = walk.table(kLastUnlookedTable).scan(range); rows.row(); rows.next()) {
     if (++count > kRowsPerCopy)
       return step.spawn(makeTask(BackupTask::kCopyUnlooked, KeyRange{Bytes(rows.row()->key), range.to}));
-    step.put(kUnlookedTable, rows.row()->key, {});
+    oweLook(step, parseNameKey(rows.row()->key));
   }
 }
 
@@ -188,7 +187,7 @@ void leaveListing(Walk& walk, const Node& directory, Step& step) {
   const Bytes key = idKey(directory.handle.id);
   if (directory.takes == Node::kUnlooked) return copyUnlooked(walk, prefixRange(key), step);
   if (directory.takes == Node::kAll && walk.catalog.names.scan(prefixRange(key)).row())
-    step.put(kUnlookedTable, key, {});
+    oweLook(step, {directory.handle.id});
 }
 
 void leaveEntries(Walk& walk, const BatchTask& batch, Step& step) {
@@ -211,8 +210,7 @@ void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, c
   // Reading a young file again is part of the look. If the next look began first, it would ask for the same.
   const bool unchanged = attributes.type != FileType::kUnknown && attributes.ctime == saved.attributes.ctime;
   if (saved.settled || !(unchanged || (isLooking(walk.state) && attributes.type == FileType::kUnknown))) return;
-  if (const std::optional<Place> place = walk.catalog.placeOf(file.node.handle.id))
-    step.put(kUnlookedTable, nameKey(place->parent, place->name), {});
+  if (const std::optional<Place> place = walk.catalog.placeOf(file.node.handle.id)) oweLook(step, *place);
 }
 
 bool locateFile(Walk& walk, FileTask& file, Step& step) {

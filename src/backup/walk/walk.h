@@ -73,7 +73,7 @@ class Walk {
   CatalogView& base();
   // The same, also in a run that does not build on it.
   CatalogView& last();
-  uint64_t baseRevision() { return context_.base(state).facts.revision; }
+  const Handover& handover() { return context_.handover(state); }
   bool isDamaged(ObjectId id) { return has_damage_ && table(kDamagedTable).get(idKey(id)); }
 
   ClosingSource& source;

@@ -94,8 +94,8 @@ Node childOf(const Walk& walk, const Node& parent, const Facts& facts) {
 
 size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step) {
   // No record tells when a mount goes.
-  if (walk.state.logged && facts.captured->code == Outcome::kMountPoint)
-    carryPlace(step, {parent.handle.id, facts.entry->listed.name});
+  if (facts.captured->code == Outcome::kMountPoint)
+    oweLookup(step, walk.state, {parent.handle.id, facts.entry->listed.name});
   FileTask file{.node = childOf(walk, parent, facts), .type = facts.type, .counts = !parent.policy.only_compare};
   if (facts.recalled != facts.id) facts.previous.reset();
   if (parent.policy.only_compare) compareWithRecord(walk, facts, step);
@@ -165,7 +165,7 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
 
 void listRestoreStaging(const Walk& walk, const Place& place, Step& step) {
   putNote(step, {.reason = Note::kHidden, .place = place});
-  if (walk.state.logged) carryPlace(step, place);
+  oweLookup(step, walk.state, place);
 }
 
 void listNewlyCovered(const Place& place, Step& step) {
@@ -200,7 +200,7 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
   const bool unheld = entry.isUnheld() || held->excluded;
   const bool hidden = outcome.code == Outcome::kHidden;
   if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
-    failLookup(step, place, held, outcome);
+    failLookup(step, walk.state, place, held, outcome);
   } else if (unheld && hidden) {
     hideEntries(place.parent, outcome, step);
   } else if (unheld || (!hidden && mayHaveNewHolder(walk, entry))) {

@@ -19,8 +19,6 @@ constexpr size_t kMostLinks = 65536;
 constexpr size_t kFileDigestBytes = 16;
 constexpr ByteView kRootsXattrs = "trusted.";
 
-void revisitNextRun(ObjectId id, FileType type, Step& step) { step.put(kRevisitTable, idKey(id), encode(type)); }
-
 // `capture` is null if the directory's attributes could not be read.
 void enterDirectory(Walk& walk, Node node, const Capture* capture, std::optional<Previous> previous, Step& step) {
   const ObjectId id = node.handle.id;
@@ -129,7 +127,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
   const ObjectId id = file.node.handle.id;
   switch (action) {
     case ObjectAction::kKeep:
-      if (!capture.settled) revisitNextRun(id, file.type, step);
+      if (!capture.settled) oweVisit(step, id, file.type);
       countSaved(file, step);
       return 0;
     case ObjectAction::kReuse: {
@@ -140,7 +138,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
         deferFile(file, step);
         return 0;
       }
-      if (!capture.settled) revisitNextRun(id, file.type, step);
+      if (!capture.settled) oweVisit(step, id, file.type);
       ObjectRecord record = previous->record;
       record.attributes = std::move(capture.attributes);
       record.old = false;
@@ -192,7 +190,7 @@ void keepHiddenXattrs(const ObjectRecord& previous, Attributes& attributes) {
 void listIfLacking(ObjectId id, FileType type, const Capture& capture, Step& step) {
   if (capture.lacks == 0) return;
   putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
-  revisitNextRun(id, type, step);
+  oweVisit(step, id, type);
 }
 
 std::vector<Span> storedSpans(std::vector<Span> spans, Span whole) {
@@ -205,7 +203,7 @@ void countSaved(const FileTask& file, Step& step) {
 }
 
 size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Previous>& previous, Step& step) {
-  if (!record.settled && record.attributes.type == FileType::kRegular) revisitNextRun(id, FileType::kRegular, step);
+  if (!record.settled && record.attributes.type == FileType::kRegular) oweVisit(step, id, FileType::kRegular);
   if (previous && !previous->detached) {
     // The stamp shows that it has been read again.
     if (previous->record == record && !previous->reread) return 0;
@@ -262,7 +260,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
     if (!isPostponed(outcome)) countSaved(file, step);
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
-  revisitNextRun(id, file.type, step);
+  oweVisit(step, id, file.type);
   if (outcome.gone()) noteDisturbed(walk, step);
   if (!directory) {
     if (walk.relists && outcome.code == Outcome::kAbsent) oweFile(id, step);
@@ -316,7 +314,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   if (previous && previous->id == id && capture.lacks == EOVERFLOW)
     keepHiddenOwner(previous->record.attributes, attributes);
   listIfLacking(id, file.type, capture, step);
-  if (capture.watched && walk.state.logged) revisitNextRun(id, file.type, step);
+  if (capture.watched && walk.state.logged) oweVisit(step, id, file.type);
   if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   const ObjectAction action = decideObject(file, outcome, capture, previous);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 #include "base/retry.h"
 #include "browse/snapshot_reader.h"
 #include "cli/arguments/snapshot_choice.h"
@@ -19,7 +19,7 @@ bool isPartOf(Repository& repository, const SnapshotInfo& inner, const SnapshotI
     SnapshotReader whole(cache, repository.load(wider));
     const Snapshot part = repository.load(inner);
     const std::optional<SnapshotEntry> entry = whole.find(path);
-    const auto identityOf = [](const Snapshot& snapshot) { return decode<BackupResume>(snapshot.resume).identity; };
+    const auto identityOf = [](const Snapshot& snapshot) { return savedIdentity(snapshot); };
     is_part = entry && (inner.proof == Proof::kFrozen ? entry->id == part.root && part.root != whole.root()
                                                       : identityOf(part) != identityOf(whole.snapshot()));
   };

@@ -1,6 +1,6 @@
 #include "backup/log_lag.h"
 #include "backup/result.h"
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 #include "base/location.h"
 #include "base/retry.h"
 #include "cli/arguments/run_choice.h"
@@ -20,8 +20,8 @@ namespace {
 void releaseUnusedLog(Repository& repository, const BackupParameters& parameters) {
   try {
     if (const std::optional<SnapshotInfo> head = repository.head(parameters.name)) {
-      const auto resume = decode<BackupResume>(repository.load(*head).resume);
-      if (resume.identity == parameters.identity && !resume.logs.empty()) return;
+      const Handover last = readHandover(repository.load(*head));
+      if (last.identity == parameters.identity && last.logs) return;
     }
     if (const Location source = parseLocation(parameters.location); source.isPath() && !lookUp(source)) {
       fail(Fault::kUnavailable, "the source has not answered for {} s", kLongestLookup / 1s);

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 #include "backup/saved_rules.h"
 #include "cli/arguments/source_name.h"
 #include "cli/output/browsing.h"
@@ -16,16 +16,15 @@ namespace {
 class RunsOfBackups final : public SavedRuns {
  public:
   bool haveSameRoot(const Snapshot& one, const Snapshot& other) override {
-    const Bytes first = decode<BackupResume>(one.resume).identity;
-    const Bytes second = decode<BackupResume>(other.resume).identity;
+    const Bytes first = savedIdentity(one);
+    const Bytes second = savedIdentity(other);
     return first == second || areSnapshotsOfOneTree(first, second);
   }
 
   bool crossesMounts(const Snapshot& snapshot) override { return rulesOf(snapshot).cross_mounts; }
 
   bool haveSameFilesystem(const Snapshot& one, const Snapshot& other) override {
-    return posix::filesystemIn(decode<BackupResume>(one.resume).identity, one.root) ==
-           posix::filesystemIn(decode<BackupResume>(other.resume).identity, other.root);
+    return posix::filesystemIn(savedIdentity(one), one.root) == posix::filesystemIn(savedIdentity(other), other.root);
   }
 };
 

@@ -3,7 +3,7 @@
 #include <charconv>
 #include <cmath>
 
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 #include "base/location.h"
 #include "cli/output/browsing.h"
 #include "cli/output/verdicts.h"
@@ -38,7 +38,7 @@ uint64_t sampleOf(const std::string& text, const SnapshotInfo& info) {
 // The drill goes on without a source that is not there, as after a disaster.
 void chooseLiveSource(Repository& repository, VerifyParameters& parameters) {
   const SnapshotInfo& info = parameters.snapshot;
-  const Bytes identity = decode<BackupResume>(repository.load(info).resume).identity;
+  const Bytes identity = savedIdentity(repository.load(info));
   std::string why = "it is another filesystem now";
   try {
     if (const Location place = parseLocation(info.location); place.isPath() && !lookUp(place))

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "backup/run/state.h"
+#include "backup/run/handover.h"
 #include "base/fiber.h"
 #include "base/retry.h"
 #include "repository/holds.h"
@@ -86,9 +86,7 @@ void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& dec
   std::map<size_t, std::optional<Bytes>> identities;
   const auto identityOf = [&](size_t i) {
     const auto [place, unread] = identities.try_emplace(i);
-    const auto read = [&, &identity = place->second] {
-      identity = decode<BackupResume>(repository.load(decisions[i].info).resume).identity;
-    };
+    const auto read = [&, &identity = place->second] { identity = savedIdentity(repository.load(decisions[i].info)); };
     if (const auto met = unread ? damageIn([&] { tolerate(Fault::kNotFound, read); }) : std::nullopt) damage[i] = *met;
     return place->second;
   };

@@ -38,3 +38,8 @@ def files_with(pattern):
 
 def test_the_state_of_a_backup_is_its_own():
     assert {path.split("/")[0] for path in files_with(r"\bBackupState\b")} == {"backup"}
+
+
+def test_one_place_sets_a_verdict():
+    # The other is the reader of format 1.
+    assert files_with(r"(\.|->)verdict = ") == {"format/lack.cpp", "format/schema.cpp"}

@@ -1,0 +1,75 @@
+#pragma once
+
+// What one night hands to the next, beside its catalog and notes. Only this file knows how a snapshot stores that,
+// which tables it carries, and what older releases left undone.
+
+#include "backup/run/state.h"
+
+namespace sheaf {
+
+struct Handover {
+  Bytes identity;  // SourceInfo::identity
+  Bytes rules;     // the parameters that decide what is left out (backup/saved_rules.h)
+  ByteSum bytes;   // of which SnapshotInfo::bytes is the value
+
+  // Where the next night may start.
+  std::optional<LogsResume> logs;
+  Cut log_seen;             // the place in them up to which the snapshot may have changes; may be empty
+  std::string list_token;   // where the next list of changes must start
+  bool late_token = false;  // it may lack changes from before that, which only a rescan will find
+
+  // What the whole tree is owed.
+  Look look;
+  bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
+  bool full_goes_on = false;      // the run was a --full one, and has left work for the next
+  Rota rota;
+  // A file whose record has no higher stamp than one of these is to be read again (backup/night/reread.h).
+  uint64_t reread_until = 0;
+  uint64_t holes_until = 0;   // if it has holes
+  bool stores_again = false;  // and stored again, for --full
+
+  // What single objects and names are owed. backup/run/table_ids.h describes the rows.
+  struct Carried {
+    Table revisit;
+    Table unseen;
+    Table late_hints;
+    Table pending;
+    Table places;
+    Table writers;
+    Table kept_names;
+    Table unlooked;
+    Table kept;
+    Table needed;
+  };
+  Carried tables;
+
+  // The rest follows from how the snapshot was made, and is not written.
+  bool may_lack_names = false;  // that no log or list will bring back
+  uint64_t young_until = 0;     // as `reread_until`, but only where versions are times
+  bool saw_all_xattrs = false;
+  bool lists_objects = false;  // `tables.needed` is whole
+};
+
+// Of a snapshot of any release.
+Handover readHandover(const Snapshot& snapshot);
+// Those two fields alone.
+Bytes savedIdentity(const Snapshot& snapshot);
+Bytes savedRules(const Snapshot& snapshot);
+
+// Gives `next` those of a run's tables that some night can use, if it starts as `next` allows.
+void carryTables(const Tables& tables, bool had_list, Handover& next);
+// `snapshot.info` must be filled in.
+void writeHandover(const Handover& handover, Snapshot& snapshot);
+
+// Debts that a task leaves to the next night.
+
+// It captures the object again, whatever its log or list says.
+void oweVisit(Step& step, ObjectId id, FileType type);
+// It looks the name up again, whatever its log says. A night without a log goes by the notes, or lists everything.
+void oweLookup(Step& step, const BackupState& state, const Place& place);
+// It rescans all below that path, whatever its list says.
+void oweRescan(Step& step, ByteView path);
+// Its look comes to that entry, or with an empty name to all below the directory.
+void oweLook(Step& step, const Place& place);
+
+}  // namespace sheaf
