@@ -7,6 +7,7 @@
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
+#include "backup/night_plan.h"
 #include "backup/program.h"
 #include "backup/rolling/rolling.h"
 #include "backup/run/filter.h"
@@ -17,13 +18,43 @@ namespace {
 
 // After so many, the log is not worth trusting.
 constexpr uint32_t kMostRestartsWithLog = 3;
-constexpr const char* kMissedName = "the rolling rescan found a name that had changed with no record of it";
 
-std::optional<std::string> reasonToWalk(const BackupParameters& parameters, const Handover& last) {
-  if (parameters.rescan) return "--rescan was given";
-  if (last.rescan_cut_short) return "the last run closed before its rescan had ended";
-  if (last.rules != describeRules(parameters)) return "the rules for what is left out have changed";
-  return std::nullopt;
+NightFacts::Log kindOfLog(Source& source) {
+  if (const ChangeLog* log = source.changeLog()) return log->persistent() ? NightFacts::kLasting : NightFacts::kThisRun;
+  return source.info().log_needs.empty() ? NightFacts::kNone : NightFacts::kUnusable;
+}
+
+void findOut(NightNeed need, Planner& run, NightFacts& facts) {
+  switch (need) {
+    case NightNeed::kListFlaw:
+      facts.list_flaw = flawOfList(run).value_or("");
+      return;
+    case NightNeed::kLogs: {
+      std::optional<std::string> flaw = openLogs(run.context, run.state);
+      facts.logs = NightFacts::Logs{run.state.logged, std::move(flaw)};
+      return;
+    }
+    case NightNeed::kUnseen:
+      facts.has_unseen = TableReader(run.cache, facts.last.tables.unseen).scan({}).row() != nullptr;
+  }
+}
+
+// Once the run's base is known.
+void planNight(Planner& run) {
+  BackupState& state = run.state;
+  NightFacts facts{run.context.parameters, state.base, run.handover(), kindOfLog(run.context.source)};
+  if (resumesLook(facts)) resumeLook(run);
+  auto choice = chooseNight(facts);
+  for (; std::holds_alternative<NightNeed>(choice); choice = chooseNight(facts))
+    findOut(std::get<NightNeed>(choice), run, facts);
+  const NightPlan& plan = std::get<NightPlan>(choice);
+  state.mode = plan.mode;
+  if (state.rescan_reason.empty()) state.rescan_reason = plan.reason;
+  state.list = {.in_look = plan.list_in_look};
+  if (state.closing.goes_on) return;
+  state.closing.marks_all = plan.marks_all;
+  state.closing.look = {.marked = plan.marked, .gaps = plan.gaps};
+  if (state.mode != BackupMode::kLog) beginLook(run);
 }
 
 void startFromBase(Planner& run) {
@@ -99,42 +130,17 @@ void openBackupRun(Planner& run) {
                                               last_identity) == Kinship::kSame;
     if (catalog_damaged || !same_ids) state.base.reset();
   }
-  const Handover& last = run.handover();
-  const bool full = !state.base || (parameters.full && !last.full_goes_on);
   state.closing = {.has_deadline = parameters.has_deadline, .source = context.source.info()};
-  const bool may_go_on =
-      !full && parameters.has_deadline && last.rules == describeRules(parameters) && !last.may_lack_names;
-  openLook(run, may_go_on);
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
 
-  std::optional<std::string> reason = reasonToWalk(parameters, last);
-  if (state.closing.goes_on) reason = "it goes on with the rescan of an earlier night";
-  if (!reason && last.may_lack_names) reason = "the last snapshot was made by an older release, and may lack names";
-  if (!reason && !full && parameters.changes) reason = flawOfList(run);
-  state.list = {.in_look = state.closing.goes_on && parameters.changes && !flawOfList(run)};
-  // A lasting log would fill up on the nights that follow a list.
-  const ChangeLog* log = context.source.changeLog();
-  const bool uses_log = !parameters.changes || ((reason || full) && log != nullptr && !log->persistent());
-  const std::optional<std::string> no_log =
-      uses_log && !state.closing.goes_on ? openLogs(context, state) : std::nullopt;
-  if (state.logged && !no_log && !parameters.changes && goesOnFromLog(run, may_go_on)) reason.reset();
-  if (state.logged && no_log && may_go_on) countGap(run);
-  if (last.look.missed_name) reason = kMissedName;
-  if (!reason) reason = no_log;
-  const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;
-  state.mode = full ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
-  // A first run has nothing to explain, unless a log that is there cannot be used.
-  const bool keeps_log = log != nullptr || !context.source.info().log_needs.empty();
-  if (full) reason = !state.logged && keeps_log ? no_log : std::nullopt;
-  if (state.rescan_reason.empty()) state.rescan_reason = reason.value_or("");
+  planNight(run);
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
-  if (state.mode != BackupMode::kLog && !state.closing.goes_on) beginLook(run);
   startFromBase(run);
   openRolling(run);
-  openRereading(run, full);
-  state.has_more_rights = context.source.info().trust.all_xattrs && !last.saw_all_xattrs;
+  openRereading(run, state.mode == BackupMode::kFull);
+  state.has_more_rights = context.source.info().trust.all_xattrs && !run.handover().saw_all_xattrs;
   if (state.base || last_identity.empty() || catalog_damaged) return;
   const Snapshot former = context.repository.load(*head);
   state.former = {former.root};

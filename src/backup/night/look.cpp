@@ -153,12 +153,10 @@ bool isDisturbed(const Planner& run) {
 
 }  // namespace
 
-void openLook(Planner& run, bool may_go_on) {
+void resumeLook(Planner& run) {
   ClosingState& closing = run.state.closing;
-  const Look last = run.handover().look;
-  closing.goes_on = may_go_on && last.open;
-  if (!closing.goes_on) return;
-  closing.look = last;
+  closing.goes_on = true;
+  closing.look = run.handover().look;
   // Nothing will read its records, and they must not fill the servers meanwhile.
   ChangeLog* log = run.context.source.changeLog();
   const std::string& reader = run.context.parameters.reader;
@@ -167,23 +165,6 @@ void openLook(Planner& run, bool may_go_on) {
     if (end) log->clear(reader, each, end->index);
     closing.look.lost_reader |= !end;
   }
-}
-
-void countGap(Planner& run) {
-  const Look last = run.handover().look;
-  // Nights that did without the log have no place in it. If it has kept their reader, it gets another try.
-  const bool has_recovered = last.gaps >= kMostGaps && !run.handover().logs && !last.lost_reader;
-  if (run.state.base->pending > 0 && !has_recovered) run.state.closing.look.gaps = last.gaps + 1;
-}
-
-bool goesOnFromLog(Planner& run, bool may_go_on) {
-  if (!may_go_on || !run.handover().rescan_cut_short) return false;
-  ClosingState& closing = run.state.closing;
-  TableReader unseen(run.cache, run.handover().tables.unseen);
-  closing.marks_all = !run.handover().look.marked;
-  closing.look.marked = closing.marks_all || unseen.scan({}).row() != nullptr;
-  if (closing.look.marked) closing.look.gaps = run.handover().look.gaps;
-  return closing.look.marked || !run.context.parameters.rescan;
 }
 
 void beginLook(Planner& run) {

@@ -16,12 +16,8 @@
 
 namespace sheaf {
 
-// When a run is opened. `may_go_on` is false if the last night's look is of no use to it.
-void openLook(Planner& run, bool may_go_on);
-// Once that has been followed by opening the logs, and they continue. True if the run follows them.
-bool goesOnFromLog(Planner& run, bool may_go_on);
-// If they do not. Nights that gaps keep sending back to the root do as if there were no lasting log.
-void countGap(Planner& run);
+// For a run that goes on with the last night's look, without a log.
+void resumeLook(Planner& run);
 // For a run that starts at the root.
 void beginLook(Planner& run);
 

@@ -1,0 +1,80 @@
+#include "backup/night_plan.h"
+
+#include "backup/run/filter.h"
+
+namespace sheaf {
+namespace {
+
+bool isFull(const NightFacts& facts) { return !facts.base || (facts.parameters.full && !facts.last.full_goes_on); }
+
+// False if the last night's look is of no use to this one.
+bool mayGoOn(const NightFacts& facts) {
+  return !isFull(facts) && facts.parameters.has_deadline && facts.last.rules == describeRules(facts.parameters) &&
+         !facts.last.may_lack_names;
+}
+
+// Whatever a log or a list says.
+std::optional<std::string> reasonToWalk(const NightFacts& facts) {
+  if (resumesLook(facts)) return "it goes on with the rescan of an earlier night";
+  if (facts.parameters.rescan) return "--rescan was given";
+  if (facts.last.rescan_cut_short) return "the last run closed before its rescan had ended";
+  if (facts.last.rules != describeRules(facts.parameters)) return "the rules for what is left out have changed";
+  if (facts.last.may_lack_names) return "the last snapshot was made by an older release, and may lack names";
+  return std::nullopt;
+}
+
+// After another. Nights that gaps keep sending back to the root do as if there were no lasting log.
+uint32_t gapsOfLook(const NightFacts& facts) {
+  const Look& look = facts.last.look;
+  // Nights that did without the log have no place in it. If it has kept their reader, it gets another try.
+  const bool has_recovered = look.gaps >= kMostGaps && !facts.last.logs && !look.lost_reader;
+  return facts.base->pending > 0 && !has_recovered ? look.gaps + 1 : 0;
+}
+
+}  // namespace
+
+bool resumesLook(const NightFacts& facts) { return mayGoOn(facts) && facts.last.look.open; }
+
+std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
+  const Handover& last = facts.last;
+  const bool full = isFull(facts);
+  const bool resumes = resumesLook(facts);
+  const bool has_list = facts.parameters.changes.has_value();
+  std::optional<std::string> reason = reasonToWalk(facts);
+  NightPlan plan;
+
+  if (has_list && (resumes || (!reason && !full))) {
+    if (!facts.list_flaw) return NightNeed::kListFlaw;
+    plan.list_in_look = resumes && facts.list_flaw->empty();
+    if (!resumes && !facts.list_flaw->empty()) reason = facts.list_flaw;
+  }
+
+  // A lasting log would fill up on the nights that follow a list.
+  const bool uses_log = !resumes && (!has_list || ((reason || full) && facts.log == NightFacts::kThisRun));
+  if (uses_log && !facts.logs) return NightNeed::kLogs;
+  const NightFacts::Logs logs = uses_log ? *facts.logs : NightFacts::Logs{};
+  if (full) {
+    // It has nothing to explain, unless a log that is there cannot be used.
+    if (!logs.logged && facts.log != NightFacts::kNone) plan.reason = logs.flaw.value_or("");
+    return plan;
+  }
+
+  if (logs.logged && mayGoOn(facts)) {
+    if (logs.flaw) {
+      plan.gaps = gapsOfLook(facts);
+    } else if (!has_list && last.rescan_cut_short) {
+      plan.marks_all = !last.look.marked;
+      if (!plan.marks_all && !facts.has_unseen) return NightNeed::kUnseen;
+      plan.marked = plan.marks_all || *facts.has_unseen;
+      if (plan.marked) plan.gaps = last.look.gaps;
+      if (plan.marked || !facts.parameters.rescan) reason.reset();
+    }
+  }
+  if (last.look.missed_name) reason = kMissedName;
+  if (!reason) reason = logs.flaw;
+  plan.mode = reason ? BackupMode::kRescan : has_list ? BackupMode::kList : BackupMode::kLog;
+  plan.reason = reason.value_or("");
+  return plan;
+}
+
+}  // namespace sheaf
