@@ -125,7 +125,6 @@ struct Schema<RunFacts> {
     visit(optional(20), &RunFacts::look);
     visit(optional(21), &RunFacts::log_seen);
     visit(optional(22), &RunFacts::unbroken_since);
-    visit(optional(23), &RunFacts::holes_until);
     visit(optional(26), &RunFacts::doubts);
   }
 };
@@ -181,6 +180,7 @@ struct Schema<Snapshot> {
     visit(required(4), &Snapshot::stamp);
     visit(optional(5), &Snapshot::resume);
     visit(optional(6), &Snapshot::facts);
+    visit(optional(7), &Snapshot::handover);
   }
 };
 

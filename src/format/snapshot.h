@@ -98,31 +98,30 @@ struct Doubt {
 // How a snapshot was made. One of format 1 has none of this.
 struct RunFacts {
   Trust trust;
-  std::string release;        // of Sheaf
-  std::string rescan_reason;  // why it did not follow the log or the list
-  std::string view;           // the filesystem's own snapshot that was read
-  std::string list_token;     // where the next list of changes must start
-  uint64_t bytes_added = 0;   // to the store
-  uint64_t rolling_cursor = 0;
+  std::string release;                // of Sheaf
+  std::string rescan_reason;          // why it did not follow the log or the list
+  std::string view;                   // the filesystem's own snapshot that was read
+  uint64_t bytes_added = 0;           // to the store
   std::optional<Time> oldest_review;  // no entry has gone without a review for longer
   std::vector<Attributes> parents;    // of the directories above the source's root, the nearest first
   std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
   uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
-  bool late_token = false;      // it may lack changes from before `list_token` that only a rescan will find
   uint64_t revision = 0;        // of the rules that it was made by; a run that has newer ones makes up for it
   Bytes birth;                  // these two are SourceInfo's
   Bytes server;
-  uint64_t reread_until = 0;   // the files whose records have no higher stamp have yet to be read again
-  bool stores_again = false;   // and to be stored again, for --full
-  bool lists_objects = false;  // it has the table of the objects that its packs lie in
-  // For the next backup, as Snapshot::resume is. Either may be empty.
-  Bytes look;      // a look at the tree that takes several nights
-  Bytes log_seen;  // the place in the logs up to which the snapshot may have changes
   // When its last lead took over: the run has had no break since.
   std::optional<Time> unbroken_since;
-  uint64_t holes_until = 0;  // as `reread_until`, for the rows that have holes
   std::vector<Doubt> doubts;
 
+  // Releases 0.3.0 and 0.4.0 kept this part of the handover here (backup/run/handover.h). It is only read.
+  std::string list_token;
+  uint64_t rolling_cursor = 0;
+  bool late_token = false;
+  uint64_t reread_until = 0;
+  bool stores_again = false;
+  bool lists_objects = false;
+  Bytes look;
+  Bytes log_seen;
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
@@ -135,8 +134,9 @@ struct Snapshot {
   // The three of format/catalog.h, and any that the backup carries over to its next run.
   std::map<uint8_t, Table> tables;
   uint64_t stamp = 0;  // no row has a higher one
-  Bytes resume;        // what else the next backup needs
+  Bytes resume;        // the source's identity, and the rules for what is left out
   RunFacts facts;
+  Bytes handover;  // what else the next backup needs. Both are for backup/run/handover.h to read.
 
   bool operator==(const Snapshot&) const = default;
   void encodeTo(Encoder& out) const;

@@ -55,7 +55,7 @@ TEST(OlderRelease, ANightWithoutADeadlineLeavesTheRestOfALongReading) {
     beforeRow(site, "reread", [&] { filesystem.before_call = [](std::string_view) { sleepFor(1min); }; });
     const MemorySite::Night night = backUp(site);
     EXPECT_THAT(counter(night.counters, "files_read"), testing::AllOf(testing::Gt(0), testing::Lt(100)));
-    EXPECT_GT(site.repository.load(night.info).facts.reread_until, 0);
+    EXPECT_GT(readHandover(site.repository.load(night.info)).reread_until, 0);
   });
 }
 
@@ -72,7 +72,7 @@ TEST(OlderRelease, TheTimeThatIsLeftGoesToReadingItsFilesAgain) {
       const SnapshotInfo info = night.run([] {});
       EXPECT_EQ(info.verdict, Verdict::kComplete);
       read += counter(night.counters, "bytes_read");
-      owed = site.repository.load(info).facts.reread_until > 0;
+      owed = readHandover(site.repository.load(info)).reread_until > 0;
     }
     EXPECT_GT(nights, 1);
     EXPECT_EQ(read, bytes);
@@ -100,7 +100,7 @@ TEST(OlderRelease, OnlyItsFilesWithHolesAreReadAgainAndEachOnce) {
       EXPECT_EQ(info.verdict, Verdict::kComplete);
       EXPECT_EQ(info.mode, BackupMode::kLog);
       read += counter(night.counters, "bytes_read");
-      owed = site.repository.load(info).facts.holes_until > 0;
+      owed = readHandover(site.repository.load(info)).holes_until > 0;
     }
     EXPECT_GT(nights, 1);
     EXPECT_EQ(read, owed_bytes);

@@ -52,7 +52,7 @@ TEST(ShortListNights, ALongRescanThatMissesAListIsRepeatedOnce) {
       for (const ObjectId directory : beginLongRescan(site)) filesystem.write(filesystem.at({directory, "0"}));
       listNext(site, "");
       // A command is given the snapshot's token.
-      const std::string token = site.repository.load(endLongRescan(site)).facts.list_token;
+      const std::string token = readHandover(site.repository.load(endLongRescan(site))).list_token;
       site.parameters.changes->next = token;
       EXPECT_EQ(shortNight(site, "").mode, BackupMode::kRescan);
       endLongRescan(site);

@@ -82,12 +82,12 @@ TEST(Golden, Snapshot) {
                     .release = "1",
                     .rescan_reason = "gap",
                     .view = "v",
-                    .list_token = "t",
                     .bytes_added = 4,
-                    .rolling_cursor = 5,
                     .oldest_review = Time{6, 7},
                     .parents = {{.type = FileType::kDirectory, .mode = 0750}},
-                    .configuration = {{"exclude", {"a", "b"}}}};
+                    .configuration = {{"exclude", {"a", "b"}}},
+                    .list_token = "t",
+                    .rolling_cursor = 5};
   expectBytes(snapshot,
               "000307000303026964000503020102072d010101000302016f05020169070201610902017a0b01010d01020f0103110104130105"
               "150106170107190108000901030a0201720c4b00020b000201020401020601030004020131060403676170080201760a0201740c"
@@ -103,7 +103,7 @@ TEST(Golden, WhatRelease040Adds) {
   expectBytes(RunFacts{.look = "l", .log_seen = "s"}, "002802016c2a02017300");
   expectBytes(RunFacts{.unbroken_since = Time{3, 4}}, "002c0302060400");
   expectBytes(RunFacts{.reread_until = 3, .stores_again = true}, "0020010322010100");
-  expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
+  expectBytes(RunFacts{.revision = 2, .late_token = true}, "001801011a010200");
 }
 
 TEST(Golden, PullDates) {

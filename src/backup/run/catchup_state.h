@@ -39,6 +39,7 @@ struct LogsResume {
   std::vector<Bytes> logs;
   Cut position;
   std::string reader;
+  bool operator==(const LogsResume&) const = default;
 };
 
 }  // namespace sheaf

@@ -1,8 +1,29 @@
 #include "backup/run/handover.h"
 
 #include "backup/run/marks.h"
+#include "format/tagged.h"
 
 namespace sheaf {
+
+// Snapshot::handover. format/schema.cpp says how to add a field. The structs among them are stored by position.
+template <>
+struct tagged::Schema<Handover> {
+  static void fields(const auto& visit) {
+    visit(required(1), &Handover::bytes);
+    visit(required(2), &Handover::logs);
+    visit(required(3), &Handover::log_seen);
+    visit(required(4), &Handover::list_token);
+    visit(required(5), &Handover::late_token);
+    visit(required(6), &Handover::look);
+    visit(required(7), &Handover::rescan_cut_short);
+    visit(required(8), &Handover::full_goes_on);
+    visit(required(9), &Handover::rota);
+    visit(required(10), &Handover::reread_until);
+    visit(required(11), &Handover::holes_until);
+    visit(required(12), &Handover::stores_again);
+  }
+};
+
 namespace {
 
 // RunFacts::revision. Up to release 0.3.0, which has none, nights could lose names that no log or list brings back.
@@ -10,16 +31,15 @@ constexpr uint64_t kNamesRevision = 1;
 // Up to release 0.4.0, a hole was stored on the word of seeking alone.
 constexpr uint64_t kHolesRevision = 2;
 
-// Snapshot::resume. Snapshots store it, so fields may only be appended.
-// Release 0.3.0 takes a further field here, or in what this holds, for damage: add to RunFacts instead.
+// Snapshot::resume. Up to release 0.4.0 it held the handover, with RunFacts. Now only its first two fields are set.
 struct BackupResume {
   Bytes identity;
   Bytes rules;
-  Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
-  std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
+  Bytes logs;
+  std::optional<ByteSum> bytes;
   std::optional<Rota> rota;
-  bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
-  bool full_goes_on = false;      // the run was a --full one, and has left work for the next
+  bool rescan_cut_short = false;
+  bool full_goes_on = false;
 };
 
 struct CarriedTable {
@@ -51,7 +71,7 @@ Rota unknownRota(const SnapshotInfo& info) {
   return rota;
 }
 
-Handover storedHandover(const Snapshot& snapshot) {
+Handover olderHandover(const Snapshot& snapshot) {
   const auto resume = decode<BackupResume>(snapshot.resume);
   const RunFacts& facts = snapshot.facts;
   return {.identity = resume.identity,
@@ -66,9 +86,20 @@ Handover storedHandover(const Snapshot& snapshot) {
           .full_goes_on = resume.full_goes_on,
           .rota = resume.rota.value_or(unknownRota(snapshot.info)),
           .reread_until = facts.reread_until,
-          .holes_until = facts.holes_until,
+
           .stores_again = facts.stores_again,
           .lists_objects = facts.lists_objects};
+}
+
+Handover storedHandover(const Snapshot& snapshot) {
+  if (snapshot.handover.empty()) return olderHandover(snapshot);
+  Handover handover;
+  Decoder in(snapshot.handover);
+  tagged::get(in, handover);
+  handover.identity = savedIdentity(snapshot);
+  handover.rules = savedRules(snapshot);
+  handover.lists_objects = true;
+  return handover;
 }
 
 }  // namespace
@@ -100,19 +131,10 @@ void carryTables(const Tables& tables, bool had_list, Handover& next) {
 }
 
 void writeHandover(const Handover& handover, Snapshot& snapshot) {
-  snapshot.resume =
-      encode(BackupResume{handover.identity, handover.rules, handover.logs ? encode(*handover.logs) : Bytes(),
-                          handover.bytes, handover.rota, handover.rescan_cut_short, handover.full_goes_on});
-  RunFacts& facts = snapshot.facts;
-  if (!handover.log_seen.empty()) facts.log_seen = encode(handover.log_seen);
-  facts.list_token = handover.list_token;
-  facts.late_token = handover.late_token;
-  if (snapshot.info.pending > 0) facts.look = encode(handover.look);
-  facts.rolling_cursor = handover.rota.cursor;
-  facts.reread_until = handover.reread_until;
-  facts.holes_until = handover.holes_until;
-  facts.stores_again = handover.stores_again;
-  facts.lists_objects = true;
+  snapshot.resume = encode(BackupResume{handover.identity, handover.rules});
+  snapshot.handover.clear();
+  Encoder out(snapshot.handover);
+  tagged::put(out, handover);
   snapshot.facts.revision = kHolesRevision;
   for (const CarriedTable& each : kCarriedTables) {
     if (const Table& table = handover.tables.*each.field; !table.empty()) snapshot.tables[each.id] = table;

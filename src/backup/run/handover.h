@@ -58,7 +58,6 @@ Bytes savedRules(const Snapshot& snapshot);
 
 // Gives `next` those of a run's tables that some night can use, if it starts as `next` allows.
 void carryTables(const Tables& tables, bool had_list, Handover& next);
-// `snapshot.info` must be filled in.
 void writeHandover(const Handover& handover, Snapshot& snapshot);
 
 // Debts that a task leaves to the next night.

@@ -22,6 +22,7 @@ struct Rota {
   struct Review {
     uint64_t length = 0;
     Time time;  // zero if it is not known
+    bool operator==(const Review&) const = default;
   };
   uint64_t cursor = 0;
   std::vector<Review> reviews;  // once round the circle from the cursor, and so the oldest first
@@ -34,6 +35,7 @@ struct Rota {
   // So long that no review is older than `period` by the next run. It may be empty.
   Arc due(Duration period, Time now) const;
   void advance(const Arc& arc, Time now);
+  bool operator==(const Rota&) const = default;
 };
 
 struct RollingState {
