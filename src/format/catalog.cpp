@@ -23,9 +23,10 @@ enum RecordFlag : uint64_t {
   kPartialContent = 1 << 12,
   kHasDigest = 1 << 13,
   kHasUnfinished = 1 << 14,
-  kFirstUnknownFlag = 1 << 15,
+  kFirstUnknownFlag = 1 << 17,
 };
 constexpr int kDataShift = 3;
+constexpr int kNeedShift = 15;
 // Below a digest's length, so that both take one byte.
 constexpr int kAlgorithmBits = 2;
 
@@ -37,6 +38,12 @@ struct RareFields {
   Bytes native;
   uint64_t attempt = 0;
   std::vector<Span> spans;
+};
+
+struct UnfinishedFields {
+  uint64_t attempt = 0;
+  uint64_t size = 0;
+  std::optional<uint64_t> version;
 };
 
 void putId(Encoder& out, ObjectId id) {
@@ -73,7 +80,7 @@ uint64_t flagsOf(const ObjectRecord& record) {
   const Layout& layout = attributes.layout;
   uint64_t flags = static_cast<uint64_t>(attributes.type) | static_cast<uint64_t>(record.data) << kDataShift;
   if (record.content != ContentRef{}) flags |= kHasContent;
-  if (record.unfinished) flags |= kHasUnfinished;
+  if (record.unfinished) flags |= kHasUnfinished | static_cast<uint64_t>(record.unfinished->need) << kNeedShift;
   if (record.content != ContentRef{} && record.content.size != attributes.size) flags |= kPartialContent;
   if (!layout.extents.empty()) flags |= kHasExtents;
   if (!record.digest.empty()) flags |= kHasDigest;
@@ -235,7 +242,7 @@ Bytes encodeRecord(const ObjectRecord& record) {
     out.varint(record.digest.bytes.size() << kAlgorithmBits | record.digest.algorithm);
     out.raw(record.digest.bytes);
   }
-  if ((flags & kHasUnfinished) != 0) out.put(*record.unfinished);
+  if (const auto& left = record.unfinished) out.put(UnfinishedFields{left->attempt, left->size, left->version});
   return value;
 }
 
@@ -285,7 +292,10 @@ ObjectRecord decodeRecord(ByteView value) {
     record.digest = {static_cast<ContentDigest::Algorithm>(head % (1 << kAlgorithmBits)),
                      Bytes(in.raw(head >> kAlgorithmBits))};
   }
-  if ((flags & kHasUnfinished) != 0) in.get(record.unfinished.emplace());
+  if ((flags & kHasUnfinished) != 0) {
+    const auto left = in.get<UnfinishedFields>();
+    record.unfinished = {left.attempt, left.size, left.version, static_cast<Unfinished::Need>(flags >> kNeedShift & 3)};
+  }
   if (!in.done()) Decoder::malformed();
   return record;
 }

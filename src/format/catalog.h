@@ -35,9 +35,17 @@ struct NameRow {
 // An attempt at a large file that a run had to leave. Its Chunk rows are never restored. A later run goes on with them
 // if the file still has that version, and otherwise only compares their digests.
 struct Unfinished {
+  // Of the chunks that are not `proved`. These values are stored.
+  enum Need : uint8_t {
+    kNothing,       // the version vouches for them
+    kProof,         // by a second reading
+    kProofOfYoung,  // the same, and the file will not count as settled
+  };
+
   uint64_t attempt = 0;
   uint64_t size = 0;
-  std::optional<uint64_t> version;  // disguised if they need a second reading; unset if they are of no one version
+  std::optional<uint64_t> version;  // only its lasting bits if they need a proof; unset if they are of no one version
+  Need need = kNothing;
   bool operator==(const Unfinished&) const = default;
 };
 
@@ -94,10 +102,10 @@ struct Note {
     kPending,          // the run stopped before it got there
     kWrittenInView,    // saved as the view has it, which may be no state that the file had
     // A directory that would not hold still, so that the snapshot may lack or double what moved, anywhere in the tree.
-    // With ENOENT, one that is kept since nothing proves its removal. Stored as kStillChanging, with `is_error`.
+    // With ENOENT, one that is kept since nothing proves its removal.
     kUnproved,
   };
-  static constexpr Reason kLastReason = kWrittenInView;
+  static constexpr Reason kLastReason = kUnproved;
 
   Reason reason = kBusy;
   ObjectId id;  // zero if unknown

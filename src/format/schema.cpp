@@ -327,12 +327,11 @@ void Chunk::decodeFrom(Decoder& in) { getEitherFormat<v1::Chunk>(in, *this); }
 void Note::encodeTo(Encoder& out) const {
   Note stored = *this;
   stored.is_error = lackOf(*this).is_error;
-  // Release 0.3.0 would refuse the whole snapshot for a reason that it does not know.
-  if (reason == kUnproved) stored.reason = kStillChanging;
   tagged::put(out, stored);
 }
 void Note::decodeFrom(Decoder& in) {
   getEitherFormat<v1::Note>(in, *this);
+  // As release 0.4.0 stored it.
   if (reason == kStillChanging && lackOf(*this).is_error) reason = kUnproved;
 }
 

@@ -132,11 +132,21 @@ TEST(Golden, Note) {
   EXPECT_EQ(Note::kPending, 13);
 }
 
-TEST(Golden, AnUnprovedDirectoryIsAnErrorOfAReasonThatRelease030Knows) {
+TEST(Golden, AnUnprovedDirectoryAlsoAsRelease040StoredIt) {
   const Note note{.reason = Note::kUnproved, .id = {1, 2}};
-  EXPECT_EQ(toHex(encode(note)), "0003010505030201020d010100");
+  EXPECT_EQ(toHex(encode(note)), "0003010f05030201020d010100");
+  EXPECT_EQ(decode<Note>(fromHex("0003010505030201020d010100")).reason, Note::kUnproved);
   EXPECT_EQ(decode<Note>(encode(note)).reason, Note::kUnproved);
   EXPECT_EQ(decode<Note>(encode(Note{.reason = Note::kStillChanging})).reason, Note::kStillChanging);
+}
+
+TEST(Golden, WhatUnfinishedChunksNeed) {
+  const std::array flags{"808001", "808003", "808005"};
+  for (const Unfinished::Need need : {Unfinished::kNothing, Unfinished::kProof, Unfinished::kProofOfYoung}) {
+    const ObjectRecord record{.attributes = {.links = 0}, .unfinished = Unfinished{1, 2, 3, need}};
+    EXPECT_EQ(toHex(encodeRecord(record)), flags.at(need) + std::string("0000000000000000000301020103"));
+    EXPECT_EQ(decodeRecord(encodeRecord(record)), record);
+  }
 }
 
 TEST(Golden, RecordsOfUpkeep) {

@@ -271,8 +271,7 @@ void keepLateHints(Planner& run) {
 void handOnList(const Planner& run, const SnapshotInfo& info, Handover& next) {
   const BackupParameters& parameters = run.context.parameters;
   const bool behind = isBehindLists(run, info);
-  // Release 0.3.0 follows any token of a finished look. But no rescan of a made view could lead to a list without one.
-  if (!parameters.changes || (behind && run.state.closing.goes_on && parameters.view.path.empty())) return;
+  if (!parameters.changes) return;
   next.list_token = parameters.changes->next;
   const bool lost_hints = readsView(run) && !parameters.changes->hints.empty() && !run.has(kLateHintsTable);
   next.late_token = lost_hints || behind || inheritsLateToken(run) ||

@@ -10,23 +10,12 @@ namespace {
 // A file that has grown, and was written this lately, is likely to grow on. A wrong clock only costs a reading.
 constexpr int64_t kLikelyGrowingSeconds = 600;
 
-// What an Unfinished's version says of its chunks. These values are stored, in an exclusive or with that version, so
-// that release 0.3.0 does not go on from chunks that need a second reading.
-enum class Left : uint64_t {
-  kVouchedFor = 0,
-  kToBeProved = 0x2222'2222'2222'2222,
-  kProvedYoung = 0x3333'3333'3333'3333,  // the same, and the file will not count as settled
-};
-
-uint64_t disguised(uint64_t version, uint64_t lasting_bits, Left how) {
-  return how == Left::kVouchedFor ? version : (version & lasting_bits) ^ static_cast<uint64_t>(how);
-}
-
 // Nothing if they are of another version.
-std::optional<Left> howLeft(const Unfinished& left, uint64_t version, uint64_t lasting_bits) {
-  for (const Left how : {Left::kVouchedFor, Left::kToBeProved, Left::kProvedYoung}) {
-    if (left.version == disguised(version, lasting_bits, how)) return how;
-  }
+std::optional<Unfinished::Need> needOf(const Unfinished& left, uint64_t version, uint64_t lasting_bits) {
+  if (left.version == (left.need == Unfinished::kNothing ? version : version & lasting_bits)) return left.need;
+  // Release 0.4.0 stored the need in the version.
+  if (left.version == ((version & lasting_bits) ^ 0x2222'2222'2222'2222)) return Unfinished::kProof;
+  if (left.version == ((version & lasting_bits) ^ 0x3333'3333'3333'3333)) return Unfinished::kProofOfYoung;
   return std::nullopt;
 }
 
@@ -72,9 +61,9 @@ Unfinished unfinishedOf(const Walk& walk, const Attempt& attempt) {
   const bool second = attempt.phase == Attempt::kSecondReading;
   if (attempt.moved || attempt.old_digests_end > 0 || !(second || attempt.phase == Attempt::kFirstReading)) return left;
   const bool vouches = versionVouches(walk, attempt);
-  Left how = vouches && provedByVersion(attempt) ? Left::kVouchedFor : Left::kToBeProved;
-  if (attempt.proved_young || (second && !vouches && attempt.stood_a_night)) how = Left::kProvedYoung;
-  left.version = disguised(record.version, attempt.lasting_bits, how);
+  left.need = vouches && provedByVersion(attempt) ? Unfinished::kNothing : Unfinished::kProof;
+  if (attempt.proved_young || (second && !vouches && attempt.stood_a_night)) left.need = Unfinished::kProofOfYoung;
+  left.version = left.need == Unfinished::kNothing ? record.version : record.version & attempt.lasting_bits;
   return left;
 }
 
@@ -121,7 +110,7 @@ RangeTask Attempt::range(RangeTask::Action action, uint64_t from, uint64_t to) c
 }
 
 bool canGoOn(const Unfinished& left, const Capture& capture) {
-  return howLeft(left, capture.version, capture.lasting_bits).has_value();
+  return needOf(left, capture.version, capture.lasting_bits).has_value();
 }
 
 void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const Capture& capture,
@@ -139,18 +128,18 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
   }
   const bool usable = previous && !previous->detached && !file.attempted;
   const std::optional<Unfinished> left = usable ? previous->record.unfinished : file.unfinished;
-  const std::optional<Left> how = left && left->size == size && !file.grew
-                                      ? howLeft(*left, attempt.record.version, attempt.lasting_bits)
-                                      : std::nullopt;
-  const bool goes_on = how.has_value();
+  const std::optional<Unfinished::Need> need = left && left->size == size && !file.grew
+                                                   ? needOf(*left, attempt.record.version, attempt.lasting_bits)
+                                                   : std::nullopt;
+  const bool goes_on = need.has_value();
   if (goes_on) attempt.record.attempt = left->attempt;
   RangeTask ranges = attempt.range(goes_on ? RangeTask::kGoOn : RangeTask::kRead, 0, attempt.record.attributes.size);
-  if (goes_on && how != Left::kVouchedFor) {
+  if (goes_on && need != Unfinished::kNothing) {
     // If the file has only been young, what is read from now on needs no second reading.
     ranges.proves = versionVouches(walk, attempt) && provedByVersion(attempt);
     attempt.needs_second_read = true;
     attempt.stood_a_night = usable;
-    attempt.proved_young = how == Left::kProvedYoung;
+    attempt.proved_young = need == Unfinished::kProofOfYoung;
   }
   if (left && !goes_on && !walk.isDamaged(file.node.handle.id))
     ranges.unfinished = ChunkRows{file.node.handle.id, left->attempt};
