@@ -200,7 +200,9 @@ class Simfs:
     def __init__(self, folder: Path, *options: object, prefix: Sequence[object] = ()) -> None:
         self.folder = folder
         self.prefix = prefix
-        self.url = run(*prefix, BIN / "simfs", "up", folder, *options).stdout.splitlines()[-1]
+        # A port is free until its server has started, and while that is down. So no two clusters share an address.
+        host = () if "--host" in options else ("--host", "127.{}.{}.{}".format(*(1 + n % 250 for n in os.urandom(3))))
+        self.url = run(*prefix, BIN / "simfs", "up", folder, *options, *host).stdout.splitlines()[-1]
         self.started: list[Background] = []
 
     def __str__(self) -> str:
