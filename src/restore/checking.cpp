@@ -19,9 +19,7 @@ uint64_t hashOf(ByteView name) { return XXH3_64bits(name.data(), name.size()); }
 
 class NameCheck {
  public:
-  enum class Chance : uint8_t { kAnotherPass, kLast };
-
-  NameCheck(Context& context, Chance chance, Step& step) : context_(context), chance_(chance), step_(step) {}
+  NameCheck(Context& context, Step& step) : context_(context), step_(step) {}
 
   // They are in id order.
   void checkAll(const std::vector<DirectoryTask>& directories) {
@@ -48,17 +46,15 @@ class NameCheck {
       const Bytes rest = nameKey(directory.id, names.back());
       spawnNames(context_, TaskKind::kCheckNames, directory, {rest, task.range.to}, kBatchRows, step_);
     }
-    lookUpEach(directory, std::span(names).first(std::min(names.size(), 2 * kBatchRows)));
-  }
-
- private:
-  void lookUpEach(const DirectoryTask& directory, std::span<const Bytes> names) {
     withDirectory(directory, [&](TargetObject& object) {
-      parallelFor(names.size(), context_.callsAtOnce(), [&](size_t i) {
+      parallelFor(std::min(names.size(), 2 * kBatchRows), context_.callsAtOnce(), [&](size_t i) {
         if (!object.lookUp(nameInTarget(directory, names[i]))) lose({directory.id, names[i]});
       });
     });
   }
+
+ private:
+  bool hasAnotherPass() const { return context_.moment.pass + 1 < kPasses; }
 
   // At most one more than `most`. Damage has had its remark.
   std::vector<Bytes> read(const DirectoryTask& directory, const KeyRange& range, JoinCursor& cursor,
@@ -82,7 +78,7 @@ class NameCheck {
       work(*openObject(context_.target, directory.target.handle, FileType::kDirectory));
     } catch (const TargetError& failure) {
       // Finishing it remarks on whatever is wrong with it.
-      if (failure.error == ENOENT && chance_ == Chance::kAnotherPass) step_.count(kRemoved);
+      if (failure.error == ENOENT && hasAnotherPass()) step_.count(kRemoved);
     }
   }
 
@@ -102,27 +98,19 @@ class NameCheck {
       }
     });
     if (listed_all) return;
-    // Once the directory is finished, which is next, what its users remove is their own affair.
-    if (context_.moment.new_process && names.size() <= kBatchRows) return lookUpEach(directory, names);
-    if (context_.moment.new_process) return;
     spawnNames(context_, TaskKind::kCheckNames, directory, prefixRange(idKey(directory.id)), kBatchRows, step_);
   }
 
   void lose(const Place& place) {
     if (isRemarkedAsLacking(context_.table(kRemarks), place)) return;
-    if (chance_ == Chance::kAnotherPass) return step_.count(kRemoved);
+    if (hasAnotherPass()) return step_.count(kRemoved);
     remark(step_,
            {RestoreRemark::kFailed, place, "it has been removed since, or the target takes it for another name"});
   }
 
   Context& context_;
-  Chance chance_;
   Step& step_;
 };
-
-NameCheck::Chance chanceOf(const Context& context) {
-  return context.moment.pass + 1 < kPasses ? NameCheck::Chance::kAnotherPass : NameCheck::Chance::kLast;
-}
 
 }  // namespace
 
@@ -131,39 +119,10 @@ void checkDirectories(Context& context, const RangeTask& task, Step& step) {
   for (const Batch::Entry& row : takeBatch(context.table(kDirectories), TaskKind::kCheck, task, step)) {
     directories.push_back(decode<MadeDirectory>(row.value).directory);
   }
-  NameCheck(context, chanceOf(context), step).checkAll(directories);
+  NameCheck(context, step).checkAll(directories);
   remarkOnGaps(context, directories, step);
 }
 
-void inspectPlaced(Context& context, const RangeTask& task, Step& step) {
-  const std::vector<Batch::Entry> rows = takeBatch(context.table(kPlaced), TaskKind::kInspect, task, step);
-  const size_t lanes = std::min(context.callsAtOnce(), rows.size());
-  parallelFor(lanes, context.callsAtOnce(), [&](size_t lane) {
-    OpenDirectory directory(context, Area::kLinks);
-    for (size_t i = rows.size() * lane / lanes; i < rows.size() * (lane + 1) / lanes; ++i) {
-      const Place place = parseNameKey(rows[i].key);
-      const auto placed = decode<PlacedName>(rows[i].value);
-      RestoreRemark::Kind kind = RestoreRemark::kFailed;
-      try {
-        const auto found =
-            directory.at(placed.directory).object().lookUp(placed.other_name.empty() ? place.name : placed.other_name);
-        if (found && glanceAt(found->status()) == placed.glance) continue;
-        if (found) kind = RestoreRemark::kKept;
-      } catch (const TargetError& failure) {
-        if (failure.error == EACCES) continue;
-      }
-      if (isRemarkedAsLacking(context.table(kRemarks), place)) continue;
-      remark(step, {kind, place, "it was restored, and has been changed or removed since"});
-    }
-  });
-}
-
-void checkNames(Context& context, const ListTask& task, Step& step) {
-  NameCheck(context, chanceOf(context), step).lookUp(task);
-}
-
-void checkAgain(Context& context, const std::vector<DirectoryTask>& directories, Step& step) {
-  NameCheck(context, NameCheck::Chance::kLast, step).checkAll(directories);
-}
+void checkNames(Context& context, const ListTask& task, Step& step) { NameCheck(context, step).lookUp(task); }
 
 }  // namespace sheaf::restoring

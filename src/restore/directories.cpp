@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "browse/difference.h"
 #include "restore/entering.h"
 #include "restore/worker.h"
 
@@ -95,46 +96,98 @@ bool passesProjectOn(const Context& context, const Attributes& saved) {
   return saved.project != 0 && context.target.habits().has_borders;
 }
 
-// As the pass before has left it, if it is still the same.
-std::optional<TargetDirectory> fromEarlierPass(Context& context, ObjectId id, const TargetObject& directory) {
+std::optional<MadeDirectory> fromEarlierPass(Context& context, ObjectId id) {
   const std::optional<Bytes> row = context.table(kEarlierDirectories).get(idKey(id));
-  if (!row) return std::nullopt;
-  TargetDirectory earlier = decode<MadeDirectory>(*row).directory.target;
-  earlier.origin = std::max(earlier.origin, Origin::kUnfinished);
-  return earlier.handle.id == directory.handle().id && earlier.origin != Origin::kForeign ? std::optional(earlier)
-                                                                                          : std::nullopt;
+  return row ? std::optional(decode<MadeDirectory>(*row)) : std::nullopt;
 }
 
-// A restore in order finishes the root with its first path.
-void enterRootAgain(Context& context, DirectoryTask& task, const Attributes& saved) {
+struct Entered {
+  TargetDirectory target;
+  std::optional<Attributes> before;  // see MadeDirectory
+};
+
+// For a directory that was there already, before anything is put into it. Nothing if it is to keep its attributes.
+std::optional<Attributes> attributesToReplace(Context& context, TargetObject& directory, const Attributes& saved,
+                                              bool is_original) {
+  Attributes found = directory.attributes();
+  found.mtime = saved.mtime;
+  if (differingFields(saved, found).empty()) return found;
+  if (!is_original) return std::nullopt;
+  context.originals.note(directory, found);
+  return found;
+}
+
+// prepareTarget() has entered it. But a restore in order finishes the root with its first path.
+Entered enterRootAgain(Context& context, const DirectoryTask& task, const Attributes& saved) {
   const RestoreParameters& parameters = context.parameters;
   const std::unique_ptr<TargetObject> root = openObject(context.target, task.target.handle, FileType::kDirectory);
   const Attributes found = root->status();
-  const DirectoryFacts facts = factsOf(*root, found, Origin::kForeign, task.whole, parameters);
-  task.target.stages_locally |= passesProjectOn(context, saved);
-  if (decideOnDirectory(parameters.overwrite, saved, found, facts) != Entering::kReopen) return;
-  context.staging.requireUncleared(context.moment.area(Area::kFiles));
-  task.target.origin = enter(*root, found, Entering::kReopen, parameters.own_user).value_or(Origin::kForeign);
+  const Overwrite rule = context.ruleFor(task.target, *root, found);
+  Entered entered{task.target};
+  if (context.moment.wave > 0) {
+    entered.target.stages_locally |= passesProjectOn(context, saved);
+    const DirectoryFacts facts = factsOf(*root, found, Origin::kForeign, task.whole, parameters);
+    if (decideOnDirectory(rule, saved, found, facts) == Entering::kReopen) {
+      context.staging.requireUncleared(context.moment.area(Area::kFiles));
+      entered.target.origin = enter(*root, found, Entering::kReopen, parameters.own_user).value_or(Origin::kForeign);
+    }
+  }
+  if (overwritesAttributes(parameters, entered.target, task.whole))
+    entered.before = attributesToReplace(context, *root, saved, rule != Overwrite::kNever);
+  return entered;
+}
+
+// As makeOrEnter(), for a directory that is there.
+std::optional<Entered> enterExisting(Context& context, const DirectoryTask& task, const Attributes& saved,
+                                     const TargetObject& parent, TargetObject& directory, const Attributes& found,
+                                     Step& step) {
+  const RestoreParameters& parameters = context.parameters;
+  TargetDirectory entered = task.target;
+  entered.handle = directory.handle();
+  if (std::optional<MadeDirectory> earlier = fromEarlierPass(context, task.id)) {
+    TargetDirectory& was = earlier->directory.target;
+    was.origin = std::max(was.origin, Origin::kUnfinished);
+    const bool same = was.handle.id == entered.handle.id;
+    if (same && was.origin != Origin::kForeign && directory.mayBeOwn()) return Entered{was, earlier->before};
+    entered.came_later |= !same;
+  }
+  DirectoryFacts facts = factsOf(directory, found, task.target.origin, isSelected(parameters, task.whole), parameters);
+  if (!isOwn(task.target.origin)) settleWhoseItIs(context.staging, directory, found, facts);
+  const Substitute substitute = facts.on_record ? Substitute::kNone : substituteFor(context.snapshot, task.id);
+  if (substitute == Substitute::kEmpty) {
+    step.count("directories");
+    return std::nullopt;
+  }
+  entered.unseen |= substitute == Substitute::kEarlier && directory.liesApartFrom(parent);
+  // This command itself changes the directory that holds its scratch.
+  const bool holds_own = std::ranges::count(parameters.places.spared, task.id, &Place::parent) > 0;
+  const Overwrite rule = holds_own ? ruleIn(entered, parameters) : context.ruleFor(entered, directory, found);
+  const Entering entering = decideOnDirectory(rule, saved, found, facts);
+  if (entering == Entering::kTakeOver) context.originals.note(directory, unfinishedDirectory({}, {}));
+  if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
+    context.staging.requireUncleared(context.moment.area(Area::kFiles));
+  }
+  const std::optional<Origin> origin = enter(directory, found, entering, parameters.own_user);
+  if (!origin) {
+    remark(step, {RestoreRemark::kFailed, task.place, whyStayOut(found)});
+    return std::nullopt;
+  }
+  entered.origin = *origin;
+  const bool made_by_earlier_wave =
+      context.scope.wasPassed(task.id) && isOwn(parameters.root.origin) && !passesProjectOn(context, saved);
+  const bool may_be_beyond_border =
+      entering != Entering::kAsUnfinished && !made_by_earlier_wave && context.target.habits().has_borders;
+  entered.stages_locally |= may_be_beyond_border;
+  if (!overwritesAttributes(parameters, entered, task.whole)) return Entered{entered};
+  return Entered{entered, attributesToReplace(context, directory, saved, rule != Overwrite::kNever)};
 }
 
 // Nothing if there is no directory to restore into, with a remark if there was anything to put there.
-std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask& task, const Attributes& saved,
-                                           Step& step) {
+std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, const Attributes& saved, Step& step) {
   const RestoreParameters& parameters = context.parameters;
   const Bytes& name = task.place.name;
   OpenDirectory parent(context, Area::kFiles);
   parent.at(task.target);
-  const auto give_up = [&](RestoreRemark::Kind kind, std::string cause) {
-    remark(step, {kind, task.place, std::move(cause)});
-    return std::nullopt;
-  };
-  // In a restore in order, what is on the way to a path is restored too.
-  const bool selected = task.whole || !parameters.selective;
-  TargetDirectory entered = task.target;
-  const auto as = [&](const TargetObject& directory, Origin origin) {
-    std::tie(entered.handle, entered.origin) = std::tie(directory.handle(), origin);
-    return entered;
-  };
   // The further looks are for another process that replaces the same file.
   for (int look = 0; look < 3; ++look) {
     std::unique_ptr<TargetObject> directory;
@@ -147,64 +200,48 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
         return failure.error;
       }
     }));
-    if (directory && directory->mayBeOwn()) return as(*directory, Origin::kNew);
+    if (directory && directory->mayBeOwn()) {
+      TargetDirectory made = task.target;
+      made.handle = directory->handle();
+      made.origin = Origin::kNew;
+      return Entered{made};
+    }
     if (!directory) directory = parent.object().lookUp(name);
     if (!directory) continue;
     const Attributes found = directory->status();
-    if (found.type != FileType::kDirectory) {
-      if (!selected || !mayReplace(context.ruleFor(task.target, *directory, found), saved, found))
-        return give_up(RestoreRemark::kKept, "type");
-      removeFile(parent, name);
-      continue;
-    }
-    if (auto earlier = fromEarlierPass(context, task.id, *directory); earlier && directory->mayBeOwn()) return earlier;
-    DirectoryFacts facts = factsOf(*directory, found, task.target.origin, selected, parameters);
-    if (!isOwn(task.target.origin)) settleWhoseItIs(context.staging, *directory, found, facts);
-    const Substitute substitute = facts.on_record ? Substitute::kNone : substituteFor(context.snapshot, task.id);
-    if (substitute == Substitute::kEmpty) {
-      step.count("directories");
+    if (found.type == FileType::kDirectory)
+      return enterExisting(context, task, saved, parent.object(), *directory, found, step);
+    const bool is_due = isSelected(parameters, task.whole) && mayReplace(ruleIn(task.target, parameters), saved, found);
+    if (!is_due || context.ruleFor(task.target, *directory, found) == Overwrite::kNever) {
+      remark(step, {.kind = RestoreRemark::kKept, .place = task.place, .cause = "type", .changed_since = is_due});
       return std::nullopt;
     }
-    entered.unseen |= substitute == Substitute::kEarlier && directory->liesApartFrom(parent.object());
-    const Entering entering = decideOnDirectory(ruleIn(entered, parameters), saved, found, facts);
-    if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
-      context.staging.requireUncleared(context.moment.area(Area::kFiles));
-    }
-    const std::optional<Origin> origin = enter(*directory, found, entering, parameters.own_user);
-    if (!origin) return give_up(RestoreRemark::kFailed, whyStayOut(found));
-    const bool made_by_earlier_wave =
-        context.scope.wasPassed(task.id) && isOwn(parameters.root.origin) && !passesProjectOn(context, saved);
-    const bool may_be_beyond_border =
-        entering != Entering::kAsUnfinished && !made_by_earlier_wave && context.target.habits().has_borders;
-    entered.stages_locally |= may_be_beyond_border;
-    return as(*directory, *origin);
+    context.originals.noteBeforeUnlinking(*directory, found);
+    removeFile(parent, name);
   }
   throw TargetError{EBUSY};
 }
 
 // False if there is no directory to restore into.
 bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<Bytes>& record, Step& step) {
+  std::optional<Entered> entered;
   if (task.depth > 0) {
     // What lies below a damaged record may be sound. It gets a private directory.
     const Attributes saved = record ? context.wanted(*record).attributes
                                     : Attributes{.type = FileType::kDirectory, .uid = context.parameters.own_user};
-    std::optional<TargetDirectory> made;
-    attempt(context, step, task.place, [&] { made = makeOrEnter(context, task, saved, step); });
-    if (!made) return false;
-    task.target = std::move(*made);
+    attempt(context, step, task.place, [&] { entered = makeOrEnter(context, task, saved, step); });
+    if (!entered) return false;
     if (!context.scope.wasPassed(task.id)) step.count("directories");
-  } else if (context.moment.wave > 0 && record) {
-    attempt(context, step, task.place, [&] { enterRootAgain(context, task, context.wanted(*record).attributes); });
+  } else {
+    entered = {task.target};
+    if (record && !isOwn(task.target.origin)) {
+      attempt(context, step, task.place,
+              [&] { entered = enterRootAgain(context, task, context.wanted(*record).attributes); });
+    }
   }
-  MadeDirectory entered{task, record.value_or("")};
-  if (const auto earlier = context.table(kEarlierDirectories).get(idKey(task.id))) {
-    entered.rights = decode<MadeDirectory>(*earlier).rights;
-  } else if (task.target.origin == Origin::kForeign) {
-    std::ignore = catchTrouble({}, [&] {
-      entered.rights = rightsOf(openObject(context.target, task.target.handle, FileType::kDirectory)->status());
-    });
-  }
-  step.put(kDirectories, idKey(task.id), encode(entered));
+  const Handle parent = task.depth > 0 ? task.target.handle : Handle();
+  task.target = std::move(entered->target);
+  step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or(""), entered->before, parent}));
   return true;
 }
 

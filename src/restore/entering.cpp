@@ -93,8 +93,9 @@ DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin 
 
 void settleWhoseItIs(Staging& staging, const TargetObject& directory, const Attributes& found, DirectoryFacts& facts) {
   if (!hasUnfinishedMode(found)) return;
-  if (!facts.on_record) return staging.recordAsTheirs(directory.handle().id);
-  facts.on_record = !staging.isTheirs(directory.handle().id);
+  const Bytes theirs = "a user's " + formatId(directory.handle().id);
+  if (!facts.on_record) return staging.addNote(theirs);
+  facts.on_record = !staging.hasNote(theirs);
 }
 
 bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user) {

@@ -24,6 +24,14 @@ bool isInPlace(const RestoreParameters& parameters);
 // Whether this is a restore in place, and its top is such an earlier directory or lies below one.
 bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters);
 
+// `whole` is false for a directory that is only on the way to a path. In a restore in order, that is restored too.
+inline bool isSelected(const RestoreParameters& parameters, bool whole) { return whole || !parameters.selective; }
+// Whether it was there already, and the rule gives it the saved attributes if it is an original.
+inline bool overwritesAttributes(const RestoreParameters& parameters, const TargetDirectory& directory, bool whole) {
+  return !isOwn(directory.origin) && isSelected(parameters, whole) &&
+         ruleIn(directory, parameters) != Overwrite::kNever;
+}
+
 // `parent` is the origin of the directory that holds it.
 DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,
                        const RestoreParameters& parameters);

@@ -14,15 +14,103 @@ namespace {
 
 constexpr size_t kHeightBytes = 4;
 
-std::vector<std::string> differencesOf(const Context& context, const DirectoryTask& task, const Attributes& saved,
-                                       const Attributes& found) {
-  std::vector<std::string> differences = differingFields(saved, found);
-  // Where the top lies is the user's choice.
-  const bool placed = task.depth > 0 && isOwn(task.target.origin) && !context.parameters.target.any_servers;
-  if (placed && std::ranges::count(differences, "layout") == 0 && isPlacedAnew(saved.layout, found.layout))
-    differences.emplace_back("servers");
-  return differences;
-}
+class Finisher {
+ public:
+  Finisher(Context& context, const MadeDirectory& made, TargetObject& directory, Step& step)
+      : context_(context), made_(made), directory_(directory), step_(step) {}
+
+  void finish() {
+    if (isOwn(task_.target.origin)) return finishOwn();
+    if (made_.before && !wasChangedByOthers(*made_.before, saved_, directory_.attributes())) return giveAttributes();
+    leaveAttributes();
+  }
+
+ private:
+  void finishOwn() {
+    if (!parameters_.record.marks) return giveAttributes();
+    const Attributes found = directory_.attributes();
+    // Another run of this task has handed it over, and its users may have changed it since.
+    if (!isMarked(found)) return (found.mode & S_ISVTX) == 0 ? count({found}) : giveAttributes();
+    const Attributes wanted = withRightsSetByOthers(saved_, found, directory_.mayBeOwn());
+    if (wanted == saved_) return giveAttributes();
+    directory_.setAttributes(wanted);
+    remark(step_, changedSince(task_.place, listOf(differingFields(saved_, wanted))));
+  }
+
+  void giveAttributes() { count(directory_.setAttributes(saved_)); }
+
+  void leaveAttributes() {
+    // Once it is closed again, its xattrs may not be read.
+    Attributes found = task_.whole ? directory_.attributes() : Attributes();
+    if (task_.target.origin == Origin::kReopened) closeAgain(found);
+    if (!task_.whole) {
+      if (parameters_.beside_another && hasUnfinishedMode(directory_.status()) && isMarked(directory_.attributes()))
+        remark(step_,
+               {RestoreRemark::kInexact, task_.place, "mode: another restore is open, and has yet to finish it"});
+      return;
+    }
+    // A restore was cut off just before it took its mark away.
+    const auto is_mark = [](const Xattr& xattr) { return xattr.name == kUnfinishedMark; };
+    const bool marked = !isMarked(saved_) && std::erase_if(found.xattrs, is_mark) > 0;
+    // Its time is none of its own attributes, since the restore itself moves it.
+    std::vector<std::string> differences = differingFields(saved_, found);
+    const bool other_time = std::erase(differences, "mtime") > 0;
+    if (!differences.empty()) {
+      RestoreRemark kept{RestoreRemark::kKept, task_.place, listOf(differences)};
+      kept.changed_since = overwritesAttributes(parameters_, task_.target, task_.whole);
+      return remark(step_, kept);
+    }
+    if (marked) return giveAttributes();
+    if (other_time) giveTime();
+    place(found, {});
+  }
+
+  void closeAgain(Attributes& found) {
+    if (directory_.status().mode != (saved_.mode | kUnfinishedMode)) return;
+    directory_.adjust({.mode = saved_.mode});
+    found.mode = saved_.mode;
+    // Its mode is part of its ACL.
+    const auto is_acl = [](const Xattr& xattr) { return xattr.name == "system.posix_acl_access"; };
+    const std::vector<Xattr> closed = task_.whole ? directory_.attributes().xattrs : std::vector<Xattr>();
+    const auto acl = std::ranges::find_if(closed, is_acl);
+    if (acl != closed.end()) std::ranges::replace_if(found.xattrs, is_acl, *acl);
+  }
+
+  void giveTime() {
+    int error = 0;
+    try {
+      directory_.adjust({.mtime = saved_.mtime});
+    } catch (const TargetError& failure) {
+      error = failure.error;
+    }
+    if (directory_.status().mtime != saved_.mtime) remarkIfInexact(step_, task_.place, {"mtime"}, error);
+  }
+
+  void count(const ReadBack& read_back) {
+    const Attributes& found = read_back.attributes;
+    std::vector<std::string> differences = differingFields(saved_, found);
+    // Where the top lies is the user's choice.
+    const bool placed = task_.depth > 0 && isOwn(task_.target.origin) && !parameters_.target.any_servers;
+    if (placed && std::ranges::count(differences, "layout") == 0 && isPlacedAnew(saved_.layout, found.layout))
+      differences.emplace_back("servers");
+    remarkIfInexact(step_, task_.place, differences, read_back.error);
+    place(found, std::move(differences));
+  }
+
+  void place(const Attributes& found, std::vector<std::string> differences) {
+    const ObjectId id = directory_.hasLastingId() ? directory_.handle().id : ObjectId{};
+    notePlaced(step_, task_.place,
+               {PlacedName::kDirectory, task_.id, made_.parent, {}, Sighting::of(found), std::move(differences), id});
+  }
+
+  Context& context_;
+  const MadeDirectory& made_;
+  TargetObject& directory_;
+  Step& step_;
+  const RestoreParameters& parameters_ = context_.parameters;
+  const DirectoryTask& task_ = made_.directory;
+  const Attributes saved_ = context_.wanted(made_.record).attributes;
+};
 
 void finish(Context& context, const MadeDirectory& made, Step& step) {
   const DirectoryTask& task = made.directory;
@@ -34,74 +122,13 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
   if (task.depth == 0 && task.target.origin == Origin::kForeign &&
       substituteFor(context.snapshot, task.id) == Substitute::kEmpty)
     return;
-  const Attributes saved = context.wanted(made.record).attributes;
-  const auto give_attributes = [&] {
-    const ReadBack read_back = directory->setAttributes(saved);
-    remarkIfInexact(step, task.place, differencesOf(context, task, saved, read_back.attributes), read_back.error);
-  };
-  if (isOwn(task.target.origin) && context.parameters.record.marks && (directory->status().mode & S_ISVTX) == 0) {
-    // Another run of this task has handed it over, and its users may have changed it since.
-    const Attributes found = directory->attributes();
-    if (!isMarked(found)) return remarkIfInexact(step, task.place, differencesOf(context, task, saved, found), 0);
-  }
-  const bool selected = task.whole || !context.parameters.selective;
-  if (isOwn(task.target.origin) || (selected && ruleIn(task.target, context.parameters) != Overwrite::kNever)) {
-    const Bytes rights = made.rights.empty() ? made.rights : rightsOf(directory->status());
-    if (rights != made.rights && rights != rightsOf(saved))
-      return remark(step, {RestoreRemark::kKept, task.place, "its rights have been changed since the restore began"});
-    return give_attributes();
-  }
-  // Once it is closed again, its xattrs may not be read.
-  Attributes found = task.whole ? directory->attributes() : Attributes();
-  if (task.target.origin == Origin::kReopened) {
-    directory->adjust({.mode = saved.mode});
-    found.mode = saved.mode;
-    // Its mode is part of its ACL.
-    const auto is_acl = [](const Xattr& xattr) { return xattr.name == "system.posix_acl_access"; };
-    const std::vector<Xattr> closed = task.whole ? directory->attributes().xattrs : std::vector<Xattr>();
-    const auto acl = std::ranges::find_if(closed, is_acl);
-    if (acl != closed.end()) std::ranges::replace_if(found.xattrs, is_acl, *acl);
-  }
-  if (!task.whole && context.parameters.beside_another && hasUnfinishedMode(directory->status()) &&
-      isMarked(directory->attributes()))
-    remark(step, {RestoreRemark::kInexact, task.place, "mode: another restore is open, and has yet to finish it"});
-  if (!task.whole) return;
-  // A restore was cut off just before it took its mark away.
-  const auto is_mark = [](const Xattr& xattr) { return xattr.name == kUnfinishedMark; };
-  const bool marked = !isMarked(saved) && std::erase_if(found.xattrs, is_mark) > 0;
-  // It keeps its own attributes. Its time is none of those, since the restore itself moves it.
-  std::vector<std::string> differences = differingFields(saved, found);
-  const bool other_time = std::erase(differences, "mtime") > 0;
-  if (!differences.empty()) return remark(step, {RestoreRemark::kKept, task.place, listOf(differences)});
-  if (marked) return give_attributes();
-  if (!other_time) return;
-  int error = 0;
-  try {
-    directory->adjust({.mtime = saved.mtime});
-  } catch (const TargetError& failure) {
-    error = failure.error;
-  }
-  if (directory->status().mtime != saved.mtime) remarkIfInexact(step, task.place, {"mtime"}, error);
+  Finisher(context, made, *directory, step).finish();
 }
 
 void finishAll(Context& context, const std::vector<MadeDirectory>& directories, Step& step) {
   parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
     attempt(context, step, directories[i].directory.place, [&] { finish(context, directories[i], step); });
   });
-}
-
-// An earlier run of this task may have handed some over, and what their users do then is their own affair.
-std::vector<DirectoryTask> stillUnfinished(Context& context, const std::vector<MadeDirectory>& directories) {
-  std::vector<DirectoryTask> left(directories.size());
-  parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
-    const DirectoryTask& task = directories[i].directory;
-    std::ignore = catchTrouble({}, [&] {
-      const Attributes found = openObject(context.target, task.target.handle, FileType::kDirectory)->status();
-      if (isOwn(task.target.origin) && hasUnfinishedMode(found)) left[i] = task;
-    });
-  });
-  std::erase_if(left, [](const DirectoryTask& task) { return !task.id; });
-  return left;
 }
 
 }  // namespace
@@ -111,7 +138,6 @@ void finishDirectories(Context& context, const RangeTask& task, Step& step) {
   for (const Batch::Entry& row : takeBatch(context.table(inputOf(kDirectories)), TaskKind::kFinish, task, step)) {
     directories.push_back(decode<MadeDirectory>(row.value));
   }
-  if (context.moment.new_process) checkAgain(context, stillUnfinished(context, directories), step);
   std::erase_if(directories, [&](const MadeDirectory& made) {
     constexpr uint32_t kEnterable = S_IRUSR | S_IXUSR;
     if (made.record.empty() || (decodeRecord(made.record).attributes.mode & kEnterable) == kEnterable) return false;

@@ -165,33 +165,43 @@ std::unique_ptr<TargetObject> openMadeFile(Context& context, const RestoredFile&
   return file;
 }
 
+// A walker may have died while the file had the project of a directory.
+void mendProject(Context& context, TargetObject& file, const RestoredFile& made, const ObjectRecord& record) {
+  const bool had_project = std::ranges::find(made.differences, "project") == made.differences.end();
+  if (!had_project || !context.target.habits().has_borders || record.data == ObjectRecord::kNone) return;
+  if (file.attributes().project == record.attributes.project) return;
+  file.adjust({.project = record.attributes.project});
+  file.close();
+}
+
 void linkGroup(Context& context, const RowGroup& group, Step& step) {
   const std::optional<Bytes> row = context.table(inputOf(kMade)).get(idKey(keyId(group.rows.front().key)));
   SHEAF_ASSERT(row.has_value());
-  const auto made = decode<RestoredFile>(*row);
+  auto made = decode<RestoredFile>(*row);
   const ObjectRecord record = context.wanted(made.work.record);
   std::unique_ptr<TargetObject> file;
+  bool untouched = false;
   OpenDirectory directory(context, Area::kLinks);
   for (const Batch::Entry& name : group.rows) {
     const FileWork work = workOf(context, name);
     attempt(context, step, work.place, [&] {
-      if (!file) file = openMadeFile(context, made, record.attributes);
+      if (!file) {
+        file = openMadeFile(context, made, record.attributes);
+        untouched = made.work.mode != FileWork::kAdopt && Sighting::of(file->status()) == made.seen;
+      }
       directory.at(work.directory);
       // Likewise it could link this name to a copy.
       if (work.directory.stages_locally && context.parameters.overwrite != Overwrite::kNever) {
         context.staging.removeLocal(Area::kFiles, directory.object());
       }
-      Placement(context, directory, work, record, step).link(*file, made.glance);
+      Placement(context, directory, work, record, step).link(*file, made.seen);
     });
   }
-  // A walker may have died while the file had the project of a directory.
-  const bool had_project = std::ranges::find(made.differences, "project") == made.differences.end();
-  if (!file || !had_project || !context.target.habits().has_borders || record.data == ObjectRecord::kNone) return;
-  attempt(context, step, made.work.place, [&] {
-    if (file->attributes().project == record.attributes.project) return;
-    file->adjust({.project = record.attributes.project});
-    file->close();
-  });
+  // Another pass gives the contents to one of these names.
+  if (!file) return step.count(kRemoved);
+  attempt(context, step, made.work.place, [&] { mendProject(context, *file, made, record); });
+  // The links have moved its ctime, which would make the inspection read it.
+  if (untouched && !catchTrouble({}, [&] { made.seen.ctime = file->status().ctime; })) notePlaced(step, made);
 }
 
 // That must not wait for the links: a walker that came late could replace the file once it had further names.
@@ -264,7 +274,7 @@ void separateFiles(Context& context, const RangeTask& task, Step& step) {
         } else if (work.mode == FileWork::kAdopt) {
           continue;
         } else if (mayReplace(ruleIn(work.directory, context.parameters), record.attributes, record.attributes)) {
-          replaceLater(work, record, step);
+          replaceLater(work, record, file.seen, step);
         } else if (const std::optional<FileWork> beside = keepOrGoBeside(context, work, "link", step)) {
           step.put(kWork, workKey(*beside, record.content), encode(*beside));
         }

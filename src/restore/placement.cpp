@@ -13,6 +13,9 @@ namespace {
 
 using IfTaken = TargetObject::IfTaken;
 
+// At a name whose holder keeps changing.
+constexpr int kMostLooks = 4;
+
 // The target has no hard links, no more for this file, or none across this border.
 bool cannotLink(int error) {
   return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EXDEV;
@@ -26,10 +29,8 @@ bool isToBeRestored(Context& context, const FileWork& work, const Bytes& name) {
   return !chosen.get(nameKey(parent, work.place.name)) || chosen.get(nameKey(parent, name));
 }
 
-void countName(Context& context, const FileWork& work, const ObjectRecord& record, const Bytes& glance, Step& step) {
+void countName(Context& context, const FileWork& work, const ObjectRecord& record, Step& step) {
   step.count("files");
-  step.put(kPlaced, nameKey(work.place.parent, work.place.name),
-           encode(PlacedName{work.directory, work.other_name, glance}));
   if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, work.id, work.place)) {
     remark(step, {RestoreRemark::kPending, work.place});
   } else if (record.old) {
@@ -60,7 +61,8 @@ FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record) {
   return work;
 }
 
-void replaceLater(FileWork work, const ObjectRecord& record, Step& step) {
+void replaceLater(FileWork work, const ObjectRecord& record, const Sighting& judged, Step& step) {
+  work.judged = judged;
   work.mode = FileWork::kReplace;
   step.put(kWork, workKey(work, record.content), encode(work));
 }
@@ -105,9 +107,9 @@ void Placement::goBesideLater() {
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): once
-void Placement::link(TargetObject& file, const Bytes& glance) {
-  if (linkName(file, glance)) step_.count("files_written");
-  if (beside_) Placement(context_, directory_, *beside_, record_, step_).link(file, glance);
+void Placement::link(TargetObject& file, const Sighting& seen) {
+  if (linkName(file, seen)) step_.count("files_written");
+  if (beside_) Placement(context_, directory_, *beside_, record_, step_).link(file, seen);
 }
 
 std::optional<StagedFile> Placement::beginWithName() {
@@ -118,7 +120,9 @@ std::optional<StagedFile> Placement::beginWithName() {
     const bool looks = work_.directory.origin != Origin::kNew || isLarge();
     const std::optional<Occupant> occupant = examine(looks ? directory_.object().lookUp(name()) : nullptr);
     if (occupant && occupant->decision == Decision::kCompare) {
-      step_.put(kLarge, idKey(work_.id), encode(LargeFile{work_, occupant->object->handle()}));
+      step_.put(
+          kLarge, idKey(work_.id),
+          encode(LargeFile{.work = work_, .file = occupant->object->handle(), .seen = Sighting::of(occupant->found)}));
       spawnParts(TaskKind::kCompare, occupant->object->handle());
       return std::nullopt;
     }
@@ -161,9 +165,11 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
   std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
   const bool holds = isFile(holder.get(), large.file);
   if (!large.staging.id) {
-    const std::optional<Occupant> occupant = examine(std::move(holder), holds ? compared : Match::kDifferent);
-    if ((!occupant || !settle(*occupant)) && work_.mode != FileWork::kAdopt) replaceLater(work_, record_, step_);
-    return;
+    std::optional<Occupant> occupant = examine(std::move(holder), holds ? compared : Match::kDifferent);
+    // The comparison vouches only for the file as it was when that began.
+    if (occupant) occupant->found.ctime = large.seen.ctime;
+    if ((occupant && settle(*occupant)) || work_.mode == FileWork::kAdopt) return;
+    return replaceLater(work_, record_, large.seen, step_);
   }
   if (!holds) {
     const std::unique_ptr<TargetObject> staging = openObject(context_.target, large.staging, FileType::kDirectory);
@@ -178,20 +184,12 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
       const IfTaken if_taken = replaces ? IfTaken::kReplace : IfTaken::kFail;
       return complete(*file, *staging, {large.file, large.staging, large.temporary, if_taken, seal(*file)});
     }
-    holder = directory_.object().lookUp(name());
-    // Only its bytes can tell whether it is the one that another run of this task has moved in.
-    if (holder && !holder->hasLastingId()) {
-      restoreNow();
-      return;
-    }
-    requireSuccess(holder && holder->handle().id == large.file.id ? 0 : ENOENT);
+    requireSuccess(directory_.object().lookUp(name()) ? 0 : ENOENT);
   }
-  // Another run of this task has moved it in. A late write may have come between its attributes and its name.
-  ReadBack read_back{holder->attributes()};
-  if (!differingFields(saved_, read_back.attributes).empty()) read_back = holder->setAttributes(saved_);
-  holder->close();
-  count(describe(*holder, read_back));
-  freeOtherNames(*holder);
+  // Another run of this task has moved it in, and that may be long ago. So it is judged like any file that is there.
+  FileWork again = work_;
+  again.mode = FileWork::kRestore;
+  step_.put(kWork, workKey(again, record_.content), encode(again));
 }
 
 // What a file replaces keeps its room until its last name has gone, so those that are taken are linked at once. A late
@@ -212,10 +210,13 @@ void Placement::freeOtherNames(TargetObject& file) {
   }
 }
 
-bool Placement::linkName(TargetObject& file, const Bytes& glance) {
+bool Placement::linkName(TargetObject& file, const Sighting& seen) {
   const auto is_file = [&](const auto& object) { return object && object->handle().id == file.handle().id; };
   const auto linked = [&](bool written = false) {
-    countName(context_, work_, record_, glance, step_);
+    countName(context_, work_, record_, step_);
+    const ObjectId linked_to = file.hasLastingId() ? file.handle().id : ObjectId{};
+    notePlaced(step_, work_.place,
+               {PlacedName::kFurtherName, work_.id, work_.directory.handle, work_.other_name, seen, {}, linked_to});
     return written;
   };
   if (work_.directory.origin != Origin::kNew && is_file(directory_.object().lookUp(name()))) return linked();
@@ -229,24 +230,24 @@ bool Placement::linkName(TargetObject& file, const Bytes& glance) {
   }
   requireSuccess(error);
   error = moveIn(file, slot.directory(), slot.name(), IfTaken::kFail);
-  if (error == EEXIST) {
+  for (int look = 0; error == EEXIST && look < kMostLooks; ++look) {
     at_once_ = true;
     std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
     if (is_file(holder)) {
       slot.discard();
       return linked();
     }
-    // A separate copy is not what was saved, however alike it looks. In a directory of our own, it is our own.
-    const bool foreign = !isOwn(work_.directory.origin);
+    // A separate copy is not what was saved, however alike it looks. But one that is exact may be this restore's own,
+    // if its directory is, or if it has come since the restore began.
+    const bool may_be_own = isOwn(work_.directory.origin) || (holder && ruleFor(*holder, holder->status()) != rule());
     const std::optional<Occupant> occupant =
-        examine(std::move(holder), foreign ? std::optional(Match::kDifferent) : std::nullopt);
+        examine(std::move(holder), may_be_own ? std::nullopt : std::optional(Match::kDifferent));
     if (occupant && occupant->decision == Decision::kKeep) {
       slot.discard();
-      keep(occupant->evidence.looks_restored ? "link" : listOf(occupant->differences));
+      keep(*occupant, occupant->evidence.looks_restored ? "link" : listOf(occupant->differences));
       return false;
     }
-    std::ignore = isFairGame();
-    error = moveIn(file, slot.directory(), slot.name(), IfTaken::kReplace);
+    error = moveOver(file, slot.directory(), slot.name(), occupant ? Sighting::of(occupant->found) : Sighting());
   }
   requireSuccess(error);
   return linked(/*written=*/true);
@@ -257,9 +258,10 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   if (!object) return std::nullopt;
   Occupant occupant{.found = object->attributes()};
   occupant.object = std::move(object);
+  const std::optional<PlacedName> earlier = fromEarlierPass();
   // What this restore has made whole and closed even to its owner, it cannot read back.
   const bool closed = isClosed(context_, saved_) && context_.parameters.record.isRecent(occupant.found);
-  if (closed && !context_.table(kEarlierRemarks).get(remarkKey(RestoreRemark::kInexact, work_.place))) {
+  if (closed && (!earlier || earlier->differences.empty())) {
     std::tie(occupant.found.xattrs, occupant.found.project) = std::tie(saved_.xattrs, saved_.project);
   }
   occupant.differences = differingFields(saved_, occupant.found);
@@ -268,11 +270,12 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
               .looks_restored = occupant.differences.empty() || isAsGoodAsNew(occupant.found),
               .dear_to_read = isLarge() && context_.moment.pass == 0 && work_.mode != FileWork::kAdopt,
               .contents = compared};
-  // Nobody else can have written to it since. A restore in order reads it back all the same.
-  const bool is_private = isOwn(work_.directory.origin) && context_.parameters.wishes.order.empty();
-  if (!compared && evidence.looks_restored && is_private && wasRestoredInEarlierPass())
-    evidence.contents = Match::kSame;
+  // A restore in order reads it back all the same.
+  const bool is_known =
+      earlier && earlier->seen == Sighting::of(occupant.found) && context_.parameters.wishes.order.empty();
+  if (!compared && evidence.looks_restored && is_known) evidence.contents = Match::kSame;
   const Overwrite its_rule = ruleFor(*occupant.object, occupant.found);
+  occupant.changed_since = its_rule != rule() && mayReplace(rule(), saved_, occupant.found);
   const auto decide = [&] { return decideOnFile(its_rule, saved_, occupant.found, evidence); };
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
@@ -303,8 +306,9 @@ bool Placement::isAsGoodAsNew(const Attributes& found) {
   }
 }
 
-bool Placement::wasRestoredInEarlierPass() {
-  return context_.moment.pass > 0 && !isRemarkedAsLacking(context_.table(kEarlierRemarks), work_.place);
+std::optional<PlacedName> Placement::fromEarlierPass() {
+  const std::optional<Bytes> row = context_.table(kEarlierPlaced).get(nameKey(work_.place.parent, work_.place.name));
+  return row ? std::optional(decode<PlacedName>(*row)) : std::nullopt;
 }
 
 // False if the occupant is to be replaced.
@@ -312,9 +316,9 @@ bool Placement::settle(const Occupant& occupant) {
   if (occupant.decision == Decision::kReplace) return false;
   if (occupant.decision != Decision::kAccept) {
     const bool unreadable = occupant.evidence.contents == Match::kUnreadable;
-    keep(!occupant.evidence.looks_restored ? listOf(occupant.differences)
-         : unreadable                      ? "contents, which cannot be read"
-                                           : "contents");
+    keep(occupant, !occupant.evidence.looks_restored ? listOf(occupant.differences)
+                   : unreadable                      ? "contents, which cannot be read"
+                                                     : "contents");
     return true;
   }
   const RestoredFile file = describe(*occupant.object, {occupant.found});
@@ -323,14 +327,18 @@ bool Placement::settle(const Occupant& occupant) {
   } else if (occupant.found.links > std::max(saved_.links, 1U) && !isOwn(work_.directory.origin)) {
     // It is too late to find out whose its other names are.
     if (mayReplace(rule(), saved_, occupant.found)) return false;
-    keep("link");
+    keep(occupant, "link");
   } else {
     count(file);
   }
   return true;
 }
 
-void Placement::keep(std::string cause) { beside_ = keepOrGoBeside(context_, work_, std::move(cause), step_); }
+void Placement::keep(const Occupant& occupant, std::string cause) {
+  if (occupant.changed_since && work_.mode != FileWork::kAdopt)
+    return remark(step_, changedSince(work_.place, std::move(cause)));
+  beside_ = keepOrGoBeside(context_, work_, std::move(cause), step_);
+}
 
 std::unique_ptr<TargetObject> Placement::create(const Staging::Slot& slot) {
   Destination destination = directory_.destination(name());
@@ -401,43 +409,52 @@ ReadBack Placement::seal(TargetObject& file) {
 
 void Placement::complete(TargetObject& file, TargetObject& staging, const StagedFile& staged) {
   const Bytes& temporary = staged.temporary;
-  const ReadBack& read_back = staged.read_back;
-  // It may have been written to since it was judged.
-  const bool stands = staged.if_taken == IfTaken::kReplace && isFairGame();
-  int error = moveIn(file, staging, temporary, stands ? IfTaken::kReplace : IfTaken::kFail);
-  if (error == EEXIST || error == ENOENT || error == EISDIR) {
-    at_once_ |= isLarge();
+  int error = staged.if_taken == IfTaken::kReplace ? moveOver(file, staging, temporary, work_.judged)
+                                                   : moveIn(file, staging, temporary, IfTaken::kFail);
+  for (int look = 0; (error == EEXIST || error == ENOENT || error == EISDIR) && look < kMostLooks; ++look) {
+    at_once_ |= isLarge() || work_.mode == FileWork::kReplace;
     const std::optional<Occupant> occupant = examine(directory_.object().lookUp(name()));
     if (occupant && settle(*occupant)) {
       staging.remove(temporary, FileType::kRegular);
       return;
     }
-    error = moveIn(file, staging, temporary, occupant ? IfTaken::kReplace : IfTaken::kFail);
+    error = moveOver(file, staging, temporary, occupant ? Sighting::of(occupant->found) : Sighting());
   }
   requireSuccess(error);
-  // A late write may have come between its attributes and its name.
-  const std::unique_ptr<TargetObject> named = isLarge() ? directory_.object().lookUp(name()) : nullptr;
-  if (named && named->handle().id == file.handle().id && named->status().mtime != read_back.attributes.mtime) {
-    named->adjust({.mtime = saved_.mtime});
-  }
-  step_.count("files_written");
-  count(describe(file, read_back));
-  freeOtherNames(file);
+  countMovedIn(file, staged.read_back);
 }
 
-// Right before the name is replaced.
-bool Placement::isFairGame() {
-  const std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
-  if (!holder) return false;
-  const Attributes found = holder->status();
-  if (context_.parameters.record.isLater(found))
-    return isOwn(work_.directory.origin) || context_.staging.wasUnlinked(*holder, found);
-  if (found.links > 1 && found.type != FileType::kDirectory) context_.staging.recordAsUnlinked(*holder, found);
-  return true;
+void Placement::countMovedIn(TargetObject& file, const ReadBack& read_back) {
+  step_.count("files_written");
+  freeOtherNames(file);
+  RestoredFile restored = describe(file, read_back);
+  // Getting its names has moved its ctime.
+  if (const auto named = directory_.object().lookUp(name());
+      named && (named->handle().id == file.handle().id || !named->hasLastingId())) {
+    const Attributes status = named->status();
+    restored.seen.ctime = status.ctime;
+    // A late write may have come between its attributes and its name.
+    if (isLarge() && status.mtime != read_back.attributes.mtime) named->adjust({.mtime = saved_.mtime});
+  }
+  count(restored);
+}
+
+// The holder may have been written to since it was judged, so this looks again right before the move. It replaces only
+// an original, or what is still as `judged`, and otherwise gives EEXIST.
+int Placement::moveOver(TargetObject& file, TargetObject& staging, const Bytes& temporary, const Sighting& judged) {
+  directory_.requireInTime();
+  bool replaces = false;
+  if (const std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name())) {
+    const Attributes found = holder->status();
+    const bool is_original = mayReplace(ruleFor(*holder, found), saved_, found);
+    if (!is_original && Sighting::of(found) != judged) return EEXIST;
+    if (is_original) context_.originals.noteBeforeUnlinking(*holder, found);
+    replaces = true;
+  }
+  return moveIn(file, staging, temporary, replaces ? IfTaken::kReplace : IfTaken::kFail);
 }
 
 int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, IfTaken if_taken) {
-  if (if_taken == IfTaken::kReplace) directory_.requireInTime();
   TargetObject& directory = directory_.object();
   const auto move = [&] { return staging.move(temporary, directory, name(), if_taken); };
   return directory_.addName(name(), [&] { return acrossProjects(file, directory, move); });
@@ -459,7 +476,7 @@ int Placement::acrossProjects(TargetObject& file, TargetObject& directory, absl:
 
 RestoredFile Placement::describe(const TargetObject& file, const ReadBack& read_back) const {
   RestoredFile restored{work_, file.handle().id, differingFields(saved_, read_back.attributes), read_back.error};
-  restored.glance = glanceAt(read_back.attributes);
+  restored.seen = Sighting::of(read_back.attributes);
   const auto& differences = restored.differences;
   restored.placed_anew = std::ranges::find(differences, "layout") == differences.end() &&
                          isPlacedAnew(saved_.layout, read_back.attributes.layout);
@@ -472,6 +489,12 @@ void Placement::count(const RestoredFile& file) {
   restored_ = true;
 }
 
+void notePlaced(Step& step, const RestoredFile& file) {
+  const FileWork& work = file.work;
+  notePlaced(step, work.place,
+             {PlacedName::kFile, work.id, work.directory.handle, work.other_name, file.seen, file.differences});
+}
+
 void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step) {
   const FileWork& work = file.work;
   if (work.mode != FileWork::kAdopt) {
@@ -480,7 +503,8 @@ void countRestored(Context& context, const RestoredFile& file, const ObjectRecor
       bytes += piece.chunk.content.size;
       return true;
     });
-    countName(context, work, record, file.glance, step);
+    countName(context, work, record, step);
+    notePlaced(step, file);
     step.count("bytes", bytes);
     if (file.placed_anew) step.count("placed_anew");
     std::vector<std::string> differences = file.differences;

@@ -9,6 +9,8 @@
 
 namespace sheaf::restoring {
 
+// Its row for the inspection.
+void notePlaced(Step& step, const RestoredFile& file);
 // Counts a restored name, remarks on what it lacks, and keeps it for the file's other names.
 void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step);
 
@@ -43,7 +45,7 @@ class Placement {
   // All at once, for a file of any size. Returns whether the name was restored.
   bool restoreNow(std::vector<std::string> known_differences = {});
   // Makes the name a link to `file`, or failing that a copy.
-  void link(TargetObject& file, const Bytes& glance);
+  void link(TargetObject& file, const Sighting& seen);
 
  private:
   struct Occupant {
@@ -52,27 +54,27 @@ class Placement {
     std::vector<std::string> differences;
     Evidence evidence;
     Decision decision = Decision::kKeep;
+    bool changed_since = false;  // the rule would replace it, if it were an original
   };
 
   const Bytes& name() const { return work_.name(); }
-  Overwrite ruleFor(const TargetObject& holder, const Attributes& found) const {
+  Overwrite ruleFor(TargetObject& holder, const Attributes& found) const {
     return context_.ruleFor(work_.directory, holder, found);
   }
-  bool isFairGame();
   Overwrite rule() const { return ruleIn(work_.directory, context_.parameters); }
   bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
 
   std::optional<Occupant> examine(std::unique_ptr<TargetObject> object, std::optional<Match> compared = {});
   bool isAsGoodAsNew(const Attributes& found);
-  bool wasRestoredInEarlierPass();
+  std::optional<PlacedName> fromEarlierPass();
   bool settle(const Occupant& occupant);
-  void keep(std::string cause);
+  void keep(const Occupant& occupant, std::string cause);
   void goBesideLater();
   std::optional<StagedFile> beginWithName();
   void awaitTurn(uint64_t freed);
   void publishToName(const LargeFile& large, std::optional<Match> compared);
   // Whether it has written the name.
-  bool linkName(TargetObject& file, const Bytes& glance = {});
+  bool linkName(TargetObject& file, const Sighting& seen = {});
   void freeOtherNames(TargetObject& file);
 
   std::unique_ptr<TargetObject> create(const Staging::Slot& slot);
@@ -80,8 +82,10 @@ class Placement {
   std::optional<StagedFile> make(TargetObject::IfTaken if_taken);
   ReadBack seal(TargetObject& file);
   void complete(TargetObject& file, TargetObject& staging, const StagedFile& staged);
+  void countMovedIn(TargetObject& file, const ReadBack& read_back);
   bool isFile(const TargetObject* holder, const Handle& file) const;
   int moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, TargetObject::IfTaken if_taken);
+  int moveOver(TargetObject& file, TargetObject& staging, const Bytes& temporary, const Sighting& judged);
   int acrossProjects(TargetObject& file, TargetObject& directory, absl::FunctionRef<int()> call);
   RestoredFile describe(const TargetObject& file, const ReadBack& read_back) const;
   void count(const RestoredFile& file);
@@ -104,7 +108,7 @@ std::optional<FileWork> keepOrGoBeside(Context& context, const FileWork& work, s
 FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record = {});
 // The key of kWork. Files of one block are neighbours, so that it is read once, and within it those of one directory.
 Bytes workKey(const FileWork& work, const ContentRef& content);
-// Has the next files stage replace what holds the name.
-void replaceLater(FileWork work, const ObjectRecord& record, Step& step);
+// Has the next files stage replace what holds the name, unless that changes meanwhile.
+void replaceLater(FileWork work, const ObjectRecord& record, const Sighting& judged, Step& step);
 
 }  // namespace sheaf::restoring

@@ -24,13 +24,13 @@ enum ScratchTable : TableId {
   kDirectories,                     // id                    -> MadeDirectory
   kClosed,                          // height, id            -> MadeDirectory that its owner may not enter
   kRemarks,                         // kind, parent, name    -> RestoreRemark
-  kEarlierRemarks,                  // those of the pass before
   kFinalRemarks,                    // those of the waves that are done
   kEarlierDirectories,              // those of the pass before
   kReplacing,                       // rank, and as kWork: large files that need room among the target's own
   kInTurn,                          // those of them that are being worked through
   kNextTurn,                        // the key in kInTurn that the next round starts at
   kPlaced,                          // parent, name          -> PlacedName
+  kEarlierPlaced,                   // those of the pass before
 };
 
 enum class TaskKind : uint8_t {
@@ -64,9 +64,8 @@ struct Progress {
   uint32_t wave = 0;
   uint32_t pass = 0;  // a second pass brings back what was removed during the first, and reads a wave back
   Counters before_wave;
-  uint64_t checked = 0;  // the stamp at which the names were last checked
-  uint32_t level = 0;    // of the selected paths
-  uint64_t looker = 0;   // the lead that began the last look
+  uint32_t level = 0;      // of the selected paths
+  uint64_t inspector = 0;  // the lead that began the inspection
 };
 
 constexpr uint32_t kPasses = 2;
@@ -132,11 +131,19 @@ struct ListTask {
 
 struct MadeDirectory {
   DirectoryTask directory;
-  Bytes record;  // empty if it is damaged
-  Bytes rights;  // as they were found, of one that was there before
+  Bytes record;                      // empty if it is damaged
+  std::optional<Attributes> before;  // of one that was there already, if --overwrite covers its attributes
+  Handle parent;                     // zero for the root
 };
 
-inline Bytes rightsOf(const Attributes& a) { return encode(a.mode) + encode(a.uid) + encode(a.gid); }
+// Enough to tell later whether an object is still as it was.
+struct Sighting {
+  static Sighting of(const Attributes& status);
+  bool operator==(const Sighting&) const = default;
+
+  uint64_t looks = 0;  // a hash of its type, mode and owners, and of a file's size and mtime
+  Time ctime;
+};
 
 // The name of a file that gets its contents.
 struct FileWork {
@@ -154,6 +161,7 @@ struct FileWork {
   Bytes other_name;  // in the target, if that is not the saved one
   bool beside = false;
   bool may_lack_links = false;  // the target may hold it under names that were not looked at
+  Sighting judged;              // with kReplace
 
   const Bytes& name() const { return other_name.empty() ? place.name : other_name; }
 };
@@ -163,6 +171,7 @@ struct LargeFile {
   Handle file;
   Handle staging;   // the directory that it is filled in; zero if it holds the name, and is being compared
   Bytes temporary;  // its name there
+  Sighting seen;    // of one that is being compared
 };
 
 struct RestoredFile {
@@ -171,19 +180,20 @@ struct RestoredFile {
   std::vector<std::string> differences;
   int error = 0;
   bool placed_anew = false;
-  Bytes glance;
+  Sighting seen;
 };
 
+// A name that counts as restored, for the inspection.
 struct PlacedName {
-  TargetDirectory directory;
+  enum Kind : uint8_t { kFile, kFurtherName, kDirectory };
+  Kind kind = kFile;
+  ObjectId id;
+  Handle directory;  // that holds it; zero for the root
   Bytes other_name;
-  Bytes glance;
+  Sighting seen;
+  std::vector<std::string> differences;  // that have had their remark
+  ObjectId target_id;                    // if ids last; not of a kFile, which a late walker may replace by a copy
 };
-
-inline Bytes glanceAt(const Attributes& a) {
-  return encode(a.type) + encode(a.type == FileType::kRegular ? a.size : 0) + encode(a.mtime) +
-         encode(a.type == FileType::kSymlink ? 0 : a.mode) + encode(a.uid) + encode(a.gid);
-}
 
 // Fills or compares a part of a large file.
 struct PartTask {

@@ -33,7 +33,7 @@ SavedRoot savedRoot(Repository& repository, const RestoreParameters& parameters)
 
 // Nothing if the restore must stay out of it.
 std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const RestoreParameters& parameters,
-                                Staging& staging, bool first_attempt) {
+                                Staging& staging, bool first_attempt, Overwrite rule) {
   if (parameters.wishes.only_file) return Origin::kForeign;
   const auto& [saved, stands_in, unseen] = top;
   const Attributes found = root.status();
@@ -41,7 +41,7 @@ std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const 
   // Making the staging areas has just changed it.
   if (first_attempt) facts.on_record &= parameters.record.marks ? isMarked(root.attributes()) : isEmpty(root);
   if (hasUnfinishedMode(found) && !isEmpty(root)) settleWhoseItIs(staging, root, found, facts);
-  const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
+  const Entering entering = decideOnDirectory(rule, saved, found, facts);
   if (entering == Entering::kAsUnfinished) return isEmpty(root) ? Origin::kNew : Origin::kUnfinished;
   // A place for chosen paths stays as it is, unless it is as plain as a new filesystem's root.
   const bool plain = found.uid == parameters.own_user && found.mode == 0755;
@@ -51,6 +51,20 @@ std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const 
   }
   if (parameters.selective || stands_in || unseen) return Origin::kForeign;
   return enter(root, found, entering, parameters.own_user);
+}
+
+// Returns the time. Nothing is restored until whatever changes gets a later ctime than `began`, which takes up to a
+// second on Lustre.
+Time awaitTick(Staging& staging, Time began) {
+  constexpr Duration kLongestTick = 2s;
+  Time time = staging.readClock();
+  for (Duration pause = 2ms, waited{}; time == began && waited < kLongestTick;
+       pause = std::min<Duration>(2 * pause, 100ms)) {
+    sleepFor(pause);
+    waited += pause;
+    time = staging.readClock();
+  }
+  return time;
 }
 
 }  // namespace
@@ -111,18 +125,29 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
     std::optional<uint32_t> owner = staging.make(passes, record);
     parameters.own_user = owner.value_or(::geteuid());
     const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
-    const std::optional<Origin> origin = enterRoot(*root, saved, parameters, staging, first_attempt);
+    std::set<Bytes> unused;
+    Originals originals(parameters, staging, unused);
+    const Overwrite rule = originals.ruleFor(parameters.overwrite, *root, root->status());
+    const std::optional<Origin> origin = enterRoot(*root, saved, parameters, staging, first_attempt, rule);
     if (!origin) {
       staging.clearAll();
-      fail(Fault::kUsage,
-           "the target {} belongs to user {}, who could read what is restored. --overwrite takes it over",
-           parameters.target.location, root->status().uid);
+      fail(Fault::kUsage, "the target {} belongs to user {}, who could read what is restored. {}",
+           parameters.target.location, root->status().uid,
+           rule == parameters.overwrite ? "--overwrite takes it over"
+                                        : "It did not when this restore began: give it back");
     }
     if (!owner && origin != Origin::kForeign) owner = staging.make(passes, record);
     // Chosen paths may go below a root that this user cannot write to.
     if (!owner) parameters.staging.attempt.clear();
+    if (!parameters.began) parameters.began = record.since.value_or(wallClock());
     // The kernel's clock for files may lag by a tick.
     if (!record.since) record = {record.snapshot, record.series, Time{wallClock().seconds - 1}, /*marks=*/true};
+    if (rule != Overwrite::kNever && !parameters.selective && !isOwn(*origin))
+      originals.note(*root, root->attributes());
+    if (owner && parameters.overwrite != Overwrite::kNever) {
+      const Time time = awaitTick(staging, *parameters.began);
+      parameters.clock_ahead = std::max<int64_t>(time.seconds - wallClock().seconds, 0);
+    }
     parameters.root = {target.root(), *origin, /*stages_locally=*/!owner, saved.unseen};
     target.sync();
   });

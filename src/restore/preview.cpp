@@ -45,7 +45,11 @@ class Preview {
                // One that has ended is compared as a whole.
                parameters.first_wave <= parameters.wishes.order.size() ? parameters.first_wave : 0),
         target_(target),
-        visit_(visit) {}
+        visit_(visit) {
+    if (target != nullptr)
+      originals_.emplace(parameters, staging_.emplace(*target, parameters.staging, Staging::RootTime::kKept),
+                         no_notes_);
+  }
 
   Directory top() const {
     return {parameters_.places.top, {},
@@ -110,12 +114,16 @@ class Preview {
   // The names of one file must be one file in the target, and no other's.
   void report(Finding& finding, ObjectId id) {
     if (finding.accepted && (copies_.emplace(id, finding.accepted).first->second != finding.accepted ||
-                             originals_.emplace(finding.accepted, id).first->second != id)) {
+                             copied_from_.emplace(finding.accepted, id).first->second != id)) {
       const bool replaces = parameters_.overwrite >= Overwrite::kIfChanged;
       finding.action.kind = replaces ? PlannedAction::kReplace : kindOfKept();
       finding.action.cause = "link";
     }
     visit_(finding.action);
+  }
+
+  Overwrite ruleFor(Overwrite rule, TargetObject& occupant, const Attributes& found) {
+    return originals_ ? originals_->ruleFor(rule, occupant, found) : rule;
   }
 
   PlannedAction::Kind kindOfKept() const {
@@ -164,7 +172,7 @@ class Preview {
     const Attributes found = occupant.attributes();
     const std::vector<std::string> differences = differingFields(saved, found);
     Evidence evidence{parent.origin, differences.empty(), /*dear_to_read=*/record.data == ObjectRecord::kChunked};
-    const Overwrite rule = parameters_.record.isLater(found) ? Overwrite::kNever : parent.rule;
+    const Overwrite rule = ruleFor(parent.rule, occupant, found);
     if (decideOnFile(rule, saved, found, evidence) == Decision::kCompare) {
       Span all{0, saved.size};
       const auto admit = [](uint64_t /*bytes*/) { return Budget::Lease(); };
@@ -180,10 +188,9 @@ class Preview {
     finding.action.cause = differences.empty() && evidence.contents ? "contents" : listOf(differences);
   }
 
-  void judgeDirectory(TargetObject& occupant, const Attributes& saved, Origin parent, bool whole,
-                      Finding& finding) const {
+  void judgeDirectory(TargetObject& occupant, const Attributes& saved, Origin parent, bool whole, Finding& finding) {
     const Attributes found = occupant.attributes();
-    const Overwrite rule = finding.below->rule;
+    const Overwrite rule = ruleFor(finding.below->rule, occupant, found);
     PlannedAction& action = finding.action;
     if (found.type != FileType::kDirectory) {
       action.kind = whole && mayReplace(rule, saved, found) ? PlannedAction::kReplace : PlannedAction::kKeep;
@@ -217,9 +224,12 @@ class Preview {
   Scope scope_;
   Target* target_;
   const std::function<void(const PlannedAction&)>& visit_;
+  std::optional<Staging> staging_;
+  std::set<Bytes> no_notes_;
+  std::optional<Originals> originals_;
   std::set<ObjectId> passed_;
   std::map<ObjectId, ObjectId> copies_;
-  std::map<ObjectId, ObjectId> originals_;
+  std::map<ObjectId, ObjectId> copied_from_;
 };
 
 }  // namespace

@@ -27,6 +27,7 @@ struct tagged::Schema<Receipt> {
     visit(optional(10), &Receipt::filesystem);
     visit(optional(11), &Receipt::ends_series);
     visit(optional(12), &Receipt::given_up);
+    visit(optional(13), &Receipt::began);
   }
 };
 
@@ -148,16 +149,13 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
   if (last_series < series || std::ranges::any_of(receipts, endsSeries)) receipts.clear();
   SnapshotInfo begun = parameters.snapshot;
-  if (std::ranges::any_of(receipts, &Receipt::given_up)) {
-    if (!parameters.record.since) parameters.record = {.since = receipts.front().handed_over, .marks = true};
-    receipts.clear();
-  }
   if (!receipts.empty() && receipts.front().snapshot != begun.id &&
       !tolerate(Fault::kNotFound, [&] { begun = repository.findSnapshot(receipts.front().snapshot); })) {
     warnUser(fmt::format("snapshot {}, which this restore began with, is gone, so it starts anew",
                          receipts.front().snapshot));
     receipts.clear();
   }
+  if (std::ranges::any_of(receipts, &Receipt::given_up)) receipts.clear();
   if (!any_source && begun.source != parameters.snapshot.source) receipts.clear();
   // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
   bool any_left = false;
@@ -172,6 +170,15 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   }
   series = parameters.first_wave > 0 ? last_series : std::max(series, last_series) + 1;
   if (parameters.first_wave > 0 && begun.id == receipts.front().snapshot) parameters.snapshot = begun;
+  for (const auto& [restore, by_series] : readAll(repository, folderOf(parameters), parameters.filesystem)) {
+    for (const auto& [number, of_series] : by_series) {
+      const Receipt& first = of_series.begin()->second;
+      const bool ended = endsSeries(of_series.rbegin()->second);
+      if (ended ? first.snapshot != parameters.snapshot.id : number != last_series) continue;
+      const Time began = first.began == Time{} ? first.handed_over : first.began;
+      parameters.began = std::min(began, parameters.began.value_or(began));
+    }
+  }
   return sum;
 }
 
@@ -190,22 +197,6 @@ void giveUpSeries(Repository& repository, const RestoreParameters& parameters) {
   if (receipts.empty()) return;
   receipts.back().given_up = true;
   storeReceipt(repository, parameters, receipts.back());
-}
-
-void spareWhatIsHandedOver(Repository& repository, RestoreParameters& parameters) {
-  if (parameters.wishes.order.empty() || parameters.overwrite == Overwrite::kNever) return;
-  for (const auto& [restore, by_series] : readAll(repository, folderOf(parameters), parameters.filesystem)) {
-    for (const auto& [number, series] : by_series) {
-      const Receipt& last = series.rbegin()->second;
-      parameters.repeated |= endsSeries(last) && last.snapshot == parameters.snapshot.id;
-    }
-  }
-  if (!parameters.repeated) return;
-  warnUser(
-      "this restore has ended before, and users may have worked in the target since. So it brings what is missing, and "
-      "replaces nothing. With another list, or without --in-order, it would");
-  parameters.overwrite = Overwrite::kNever;
-  parameters.may_keep = false;
 }
 
 bool holdsAnyHandedOver(Target& target, const RestoreParameters& parameters, size_t paths) {

@@ -20,7 +20,8 @@ struct Receipt {
   uint64_t series = 0;  // a restore that begins again at its first path begins a higher one, which voids the others
   Bytes filesystem;     // see Target::filesystem()
   bool ends_series = false;  // a command has told that the restore has ended, so the same command is a new restore
-  bool given_up = false;     // by `abort`, so no command that asks for another snapshot goes on with the series
+  bool given_up = false;     // by `abort`, so no command goes on with the series
+  Time began;                // see RestoreParameters; zero in those of release 0.4.0 and older
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
@@ -33,13 +34,12 @@ std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters&
 // Sets `first_wave` to the first path that has no valid receipt, and takes the snapshot and the series of those before
 // it, but not its `places`. With none, or once theirs has ended, a new series begins. `record` is that of an unfinished
 // attempt, if there is one. Returns the sum of their counters.
+// It takes `began` from a series that has not ended, and from one that has restored the same snapshot.
 // Receipts of another source count only with `any_source`.
 Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters, bool any_source);
 void giveUpSeries(Repository& repository, const RestoreParameters& parameters);
 // For a restore whose end the command is about to tell.
 void endSeries(Repository& repository, const RestoreParameters& parameters);
-// A restore that repeats one which has ended replaces nothing: what differs may be the users' work.
-void spareWhatIsHandedOver(Repository& repository, RestoreParameters& parameters);
 // Whether any of the first `paths` in the order is in the target. Throws TargetError.
 bool holdsAnyHandedOver(Target& target, const RestoreParameters& parameters, size_t paths);
 // For a restore that has ended: a remark on each path that was handed over, and is not in the target any more.

@@ -18,7 +18,8 @@ bool isComplete(const RestoreParameters& parameters, const Counters& counters) {
   const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
   return !any(RestoreRemark::kFailed) && !any(RestoreRemark::kDamaged) && !any(RestoreRemark::kNotFound) &&
          !any(RestoreRemark::kInexact) && !any(RestoreRemark::kMissing) && !any(RestoreRemark::kPending) &&
-         !any(RestoreRemark::kOld) && (!any(RestoreRemark::kKept) || parameters.may_keep);
+         !any(RestoreRemark::kOld) && (!any(RestoreRemark::kKept) || parameters.may_keep) &&
+         counter(counters, kChangedSince) == 0;
 }
 
 void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit) {
@@ -39,6 +40,11 @@ void remark(Step& step, const RestoreRemark& remark) {
   step.put(kRemarks, remarkKey(remark.kind, remark.place), encode(remark));
   step.count(remarkName(remark.kind));
   if (remark.over_quota) step.count(kOverQuota);
+  if (remark.changed_since) step.count(kChangedSince);
+}
+
+RestoreRemark changedSince(const Place& place, std::string differences) {
+  return {.kind = RestoreRemark::kKept, .place = place, .cause = std::move(differences), .changed_since = true};
 }
 
 std::string listOf(const std::vector<std::string>& differences) {

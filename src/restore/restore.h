@@ -20,7 +20,8 @@ struct TargetDirectory {
   Handle handle;
   restoring::Origin origin = restoring::Origin::kNew;
   bool stages_locally = false;
-  bool unseen = false;  // the snapshot's run could not see what it holds, so none of that is replaced
+  bool unseen = false;      // the snapshot's run could not see what it holds, so none of that is replaced
+  bool came_later = false;  // it, or one above it, has taken another's place since the restore began; likewise
 };
 
 struct RestoreParameters {
@@ -40,8 +41,11 @@ struct RestoreParameters {
   Bytes vantage;                    // what the opening command saw (runner/vantage.h)
   Bytes filesystem;                 // the target's
   std::string holder;               // names its hold on the snapshot (repository/holds.h)
-  bool repeated = false;            // `overwrite` is overruled (spareWhatIsHandedOver())
   bool beside_another = false;      // another restore is open in the same place
+  // By the target's clock. The caller gives it if an earlier attempt has begun this restore, or prepareTarget() sets
+  // it.
+  std::optional<Time> began;
+  int64_t clock_ahead = 0;  // the target's, in seconds
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {
@@ -107,9 +111,13 @@ struct RestoreRemark {
   Place place;  // zero for the root; with kNotFound, the name is the whole path
   std::string cause;
   bool over_quota = false;
+  bool changed_since = false;  // it is kept because it has changed since the restore began
 };
 
-// The counter of such remarks. With any, the restore is to be repeated, and leaves its record in the target.
+// The counter of such remarks. No rule that the user has given excuses them.
+constexpr std::string_view kChangedSince = "changed_since";
+
+// Likewise. With any, the restore is to be repeated, and leaves its record in the target.
 constexpr std::string_view kOverQuota = "over_quota";
 
 // The name of the run's counter of that kind. The others are "files", "directories", "bytes", "files_written",

@@ -2,6 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <functional>
+
+#include "target/xattrs.h"
+
 namespace sheaf::restoring {
 namespace {
 
@@ -11,11 +16,52 @@ bool mayBeTorn(const Attributes& saved, const Attributes& found, Origin director
          found.size <= saved.size && found.mtime.seconds == saved.mtime.seconds;
 }
 
+std::optional<Bytes> valueOf(const Attributes& attributes, ByteView name) {
+  const auto xattr = std::ranges::find(attributes.xattrs, name, &Xattr::name);
+  return xattr == attributes.xattrs.end() || onlyRestatesMode(*xattr) ? std::nullopt : std::optional(xattr->value);
+}
+
 bool shutsOwnerOut(uint32_t mode) { return (mode & S_IRWXU) != S_IRWXU; }
 
 }  // namespace
 
 bool hasUnfinishedMode(const Attributes& directory) { return (directory.mode & ~(S_ISGID | S_IRWXU)) == S_ISVTX; }
+
+bool hasChangedSince(Time began, Time ctime, Time now) {
+  // More than a machine is ahead that only has the wrong time zone.
+  constexpr int64_t kMostSecondsAhead = int64_t{2} * 24 * 3600;
+  return ctime > began && ctime.seconds <= std::max(now, began).seconds + kMostSecondsAhead;
+}
+
+bool wasChangedByOthers(const Attributes& before, const Attributes& saved, const Attributes& found) {
+  const auto is_new = [&](const auto& part) {
+    const auto now = std::invoke(part, found);
+    return now != std::invoke(part, before) && now != std::invoke(part, saved);
+  };
+  const auto has_new_value = [&](const Xattr& named) {
+    return is_new([&](const Attributes& in) { return valueOf(in, named.name); });
+  };
+  // An ACL sets the permissions, before the mode sets the other bits.
+  return is_new([](const Attributes& in) { return in.mode & ACCESSPERMS; }) ||
+         is_new([](const Attributes& in) { return in.mode & ~ACCESSPERMS; }) || is_new(&Attributes::uid) ||
+         is_new(&Attributes::gid) || is_new(&Attributes::project) ||
+         std::ranges::any_of(before.xattrs, has_new_value) || std::ranges::any_of(found.xattrs, has_new_value);
+}
+
+Attributes withRightsSetByOthers(Attributes saved, const Attributes& found, bool has_own_owner) {
+  constexpr ByteView kAcl = "system.posix_acl_access";
+  if (!has_own_owner) saved.uid = found.uid;
+  const std::optional<Bytes> acl = valueOf(found, kAcl);
+  // One that it has inherited comes with a default one.
+  const bool has_new_acl = acl && acl != valueOf(saved, kAcl) && !valueOf(found, "system.posix_acl_default");
+  if (!has_new_acl && (hasUnfinishedMode(found) || ((found.mode ^ saved.mode) & ACCESSPERMS) == 0)) return saved;
+  saved.mode = found.mode & ~S_ISVTX;
+  const auto is_acl = [&](const Xattr& xattr) { return xattr.name == kAcl || xattr.name == kNfs4Acl; };
+  std::erase_if(saved.xattrs, is_acl);
+  std::ranges::copy_if(found.xattrs, std::back_inserter(saved.xattrs), is_acl);
+  std::ranges::sort(saved.xattrs);
+  return saved;
+}
 
 bool mayReplace(Overwrite rule, const Attributes& saved, const Attributes& found) {
   if (found.type == FileType::kDirectory || rule == Overwrite::kNever) return false;

@@ -48,6 +48,13 @@ enum class Decision : uint8_t {
   kCompare,  // ask again with its contents
 };
 
+// All three are by the target's clock. A ctime far ahead of `now` comes from a clock that was wrong, and is no news.
+bool hasChangedSince(Time began, Time ctime, Time now);
+// Whether a directory that had `before` has been changed by anything but a restore that was giving it `saved`.
+bool wasChangedByOthers(const Attributes& before, const Attributes& saved, const Attributes& found);
+// What to give a directory that the restore has made: `saved`, but for an owner, a mode or an ACL that others have set.
+Attributes withRightsSetByOthers(Attributes saved, const Attributes& found, bool has_own_owner);
+
 // Whether the rule lets a saved object take the name of one that differs from it.
 bool mayReplace(Overwrite rule, const Attributes& saved, const Attributes& found);
 Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes& found, const Evidence& evidence);

@@ -81,7 +81,7 @@ void planTurns(Planner& run) {
 
 // The counters that tell what the target holds, and not what work it took.
 std::vector<std::string> resultCounters() {
-  std::vector<std::string> names{"files", "directories", "bytes", "placed_anew"};
+  std::vector<std::string> names{"files", "directories", "bytes", "placed_anew", std::string(kChangedSince)};
   for (uint8_t kind = 0; kind < RestoreRemark::kKinds; ++kind)
     names.emplace_back(remarkName(RestoreRemark::Kind{kind}));
   return names;
@@ -90,10 +90,10 @@ std::vector<std::string> resultCounters() {
 // The next pass finds every remark again, and counts every name again.
 void forgetPass(Planner& run) {
   ++run.progress.pass;
-  moveTable(run.stage.tables, kRemarks, kEarlierRemarks);
+  moveTable(run.stage.tables, kPlaced, kEarlierPlaced);
   moveTable(run.stage.tables, kDirectories, kEarlierDirectories);
   run.stage.tables.erase(kChosen);
-  run.stage.tables.erase(kPlaced);
+  run.stage.tables.erase(kRemarks);
   for (const std::string& name : resultCounters()) run.stage.counters[name] = counter(run.progress.before_wave, name);
   for (const std::string_view name : {kRemoved, kOverQuota}) run.stage.counters.erase(std::string(name));
 }
@@ -103,9 +103,17 @@ void planClearingAll(Planner& run) {
   run.stage.tasks.push_back(makeTask(TaskKind::kClearAllButRecord, Bytes()));
 }
 
+void planInspection(Planner& run) {
+  run.progress.inspector = run.lead;
+  run.cover(kPlaced, TaskKind::kInspect);
+}
+
+// The run may have stood still for any time since the inspection began.
+bool hasAnotherLead(Planner& run) { return run.progress.inspector != run.lead; }
+
 void handOver(Planner& run) {
   addTables(run.stage.tables, {{kFinalRemarks, tableOf(run.stage.tables, kRemarks)}});
-  for (const TableId table : {kPlaced, kChosen, kRemarks, kEarlierRemarks, kEarlierDirectories})
+  for (const TableId table : {kPlaced, kChosen, kRemarks, kEarlierPlaced, kEarlierDirectories})
     run.stage.tables.erase(table);
   if (run.order().empty() || run.metQuota()) return;
   const RestoreParameters& parameters = run.parameters;
@@ -116,6 +124,7 @@ void handOver(Planner& run) {
   receipt.filesystem = parameters.filesystem;
   receipt.paths = run.order().size() + 1;
   receipt.handed_over = wallClock();
+  receipt.began = parameters.began.value_or(Time{});
   for (const std::string& name : resultCounters()) {
     receipt.counters[name] = counter(run.stage.counters, name) - counter(run.progress.before_wave, name);
   }
@@ -152,7 +161,7 @@ const std::vector<StageRow<Planner>> kStages{
     // Makes small files, and fills or compares large ones.
     {.id = "files",
      .shown = "files",
-     .reads = {kEarlierRemarks, kLinks},
+     .reads = {kEarlierPlaced, kLinks},
      .drains = {kWork},
      .plan = cover<inputOf(kWork), TaskKind::kMakeFiles>},
     {.id = "publish",
@@ -187,8 +196,7 @@ const std::vector<StageRow<Planner>> kStages{
     {.id = "check",
      .shown = "checking",
      .reads = {kDirectories, kRemarks},
-     .plan = cover<kDirectories, TaskKind::kCheck>,
-     .finish = [](Planner& run) { run.progress.checked = run.stage.stamp; }},
+     .plan = cover<kDirectories, TaskKind::kCheck>},
     {.id = "repeat",
      .shown = "clearing",
      .due = [](Planner& run) { return run.repeatsPass() || !run.isLastWave(); },
@@ -199,26 +207,22 @@ const std::vector<StageRow<Planner>> kStages{
      .shown = "clearing",
      .due = [](Planner& run) { return run.isLastWave(); },
      .plan = planClearingAll},
-    // Hands the directories over. Those that their owner may not enter come last, in one chain of tasks.
+    // Hands the directories over.
     {.id = "finish",
      .shown = "attributes",
-     .reads = {kRemarks},
      .drains = {kDirectories},
      .plan = cover<inputOf(kDirectories), TaskKind::kFinish>},
+    {.id = "inspect",
+     .shown = "looking",
+     .reads = {kPlaced, kRemarks},
+     .plan = planInspection,
+     .jumps = {{hasAnotherLead, "inspect"}}},
+    // The directories that their owner may not enter come last, in one chain of tasks.
     {.id = "close",
      .shown = "closing",
      .drains = {kClosed},
-     .plan = [](Planner& run) { run.cover(inputOf(kClosed), TaskKind::kClose, 0, 1); }},
-    // Whoever gives the verdict has looked at every name.
-    {.id = "look",
-     .shown = "looking",
-     .reads = {kPlaced, kRemarks},
-     .plan =
-         [](Planner& run) {
-           run.progress.looker = run.lead;
-           run.cover(kPlaced, TaskKind::kInspect);
-         },
-     .jumps = {{[](Planner& run) { return run.progress.looker != run.lead; }, "look"}}},
+     .plan = [](Planner& run) { run.cover(inputOf(kClosed), TaskKind::kClose, 0, 1); },
+     .jumps = {{hasAnotherLead, "inspect"}}},
     {.id = "hand over", .finish = handOver, .jumps = {{[](Planner& run) { return run.isLastWave(); }, "end"}}},
     {.id = "next wave", .finish = beginNextWave, .jumps = {{nullptr, "begin"}}},
     {.id = "end", .shown = "sorting", .reads = {kFinalRemarks}, .plan = [](Planner& run) { run.stage.last = true; }},
@@ -283,12 +287,9 @@ class RestoreProgram final : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
-    Progress progress = progressOf(parameters_, stage);
-    if (first_stamp_ == 0) first_stamp_ = stage.stamp;
-    const bool new_process = !isBefore(progress.cursor, "finish") && first_stamp_ >= progress.checked;
-    const Moment moment{progress.wave, progress.pass, new_process};
-    return restoring::makeWorker(
-        {repository_, snapshot(), target(), parameters_, services_.cache, stage.tables, moment});
+    const Progress progress = progressOf(parameters_, stage);
+    return restoring::makeWorker({repository_, snapshot(), target(), parameters_, services_.cache, stage.tables,
+                                  Moment{progress.wave, progress.pass}, unwritten_notes_});
   }
 
   void conclude(const Stage& /*last*/) override { releaseForRun(repository_, parameters_.holder); }
@@ -317,8 +318,8 @@ class RestoreProgram final : public Program {
   std::function<std::shared_ptr<Target>()> open_target_;
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<Target> target_;
-  uint64_t name_ = randomNumber();
-  uint64_t first_stamp_ = 0;  // that this process has worked on
+  std::set<Bytes> unwritten_notes_;
+  uint64_t name_ = randomNumber();  // tells this process from other leads
 };
 
 }  // namespace

@@ -20,15 +20,19 @@ constexpr int kMaxRounds = 10'000;
 constexpr Duration kLookLasts = 100ms;
 
 constexpr ByteView kRecordInfix = "-record-";
-constexpr ByteView kTheirsPrefix = "theirs-";
+// Release 0.4.0 left names that start so too, which go with it.
+constexpr ByteView kNotes = "theirs";
 
-Bytes theirName(ObjectId directory) { return fmt::format("{}{:x}-{:x}", kTheirsPrefix, directory.high, directory.low); }
-
-Bytes oldName(const TargetObject& file, const Attributes& found) {
-  const Bytes status = encode(found.size) + encode(found.mtime) + encode(found.mode) + encode(found.uid);
-  return fmt::format("{}-{:x}", theirName(file.hasLastingId() ? file.handle().id : ObjectId{}),
-                     XXH3_64bits(status.data(), status.size()));
-}
+// There may be millions, so they are spread over 256 directories.
+struct NotePath {
+  explicit NotePath(ByteView note) {
+    const XXH128_hash_t hash = XXH3_128bits(note.data(), note.size());
+    name = fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+    directory = name.substr(0, 2);
+  }
+  Bytes directory;
+  Bytes name;
+};
 
 bool isGone(int error) { return error == ENOENT || error == ESTALE; }
 
@@ -78,6 +82,11 @@ std::unique_ptr<TargetObject> Staging::openRoot() {
 std::unique_ptr<TargetObject> Staging::find(Area area) {
   std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_);
   return top ? requireOwn(std::move(top))->lookUp(nameOf(area)) : nullptr;
+}
+
+std::unique_ptr<TargetObject> Staging::findNotes() {
+  const std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_);
+  return top && top->mayBeOwn() ? top->lookUp(kNotes) : nullptr;
 }
 
 void Staging::restoreTime(TargetObject& root, Time mtime) const {
@@ -130,6 +139,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record) {
     top->remove(name, FileType::kDirectory);
   }
   makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
+  makePrivate(*top, kNotes);
   restoreTime(*root, mtime);
   const Target::Habits habits = target_.habits();
   parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {
@@ -176,27 +186,33 @@ void Staging::removeAreas(const std::function<bool(ByteView)>& doomed) {
   });
 }
 
-void Staging::addName(ByteView name) {
-  // The root may have no room for areas.
-  if (std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_); top && !attempt_.empty()) {
-    makePrivate(*requireOwn(std::move(top)), name);
-  }
+void Staging::addNote(ByteView note) {
+  const NotePath path(note);
+  unlessGone([&] {
+    const std::unique_ptr<TargetObject> directory = makePrivate(*requireOwn(findNotes()), path.directory);
+    const Attributes empty{.type = FileType::kRegular, .mode = S_IRUSR | S_IWUSR};
+    if (const auto file = directory->create(path.name, empty, {directory.get(), path.name})) file->close();
+  });
 }
 
-bool Staging::hasName(ByteView name) {
-  const std::unique_ptr<TargetObject> top = attempt_.empty() ? nullptr : openRoot()->lookUp(top_name_);
-  return top && top->lookUp(name);
+bool Staging::hasNote(ByteView note) {
+  const NotePath path(note);
+  bool has = false;
+  unlessGone([&] { has = requireOwn(requireOwn(findNotes())->lookUp(path.directory))->lookUp(path.name) != nullptr; });
+  return has;
 }
 
-void Staging::recordAsTheirs(ObjectId directory) { addName(theirName(directory)); }
-bool Staging::isTheirs(ObjectId directory) { return hasName(theirName(directory)); }
-
-void Staging::recordAsUnlinked(const TargetObject& file, const Attributes& found) { addName(oldName(file, found)); }
-bool Staging::wasUnlinked(const TargetObject& file, const Attributes& found) { return hasName(oldName(file, found)); }
+Time Staging::readClock() {
+  const std::unique_ptr<TargetObject> top = requireOwn(openRoot()->lookUp(top_name_));
+  const Bytes name = attempt_ + '-' + freshName();
+  const Time time = makePrivate(*top, name)->status().ctime;
+  top->remove(name, FileType::kDirectory);
+  return time;
+}
 
 void Staging::removeOtherAttempts() {
   if (!attempt_.empty())
-    removeAreas([&](ByteView name) { return !name.starts_with(attempt_) && !name.starts_with(kTheirsPrefix); });
+    removeAreas([&](ByteView name) { return !name.starts_with(attempt_) && !name.starts_with(kNotes); });
 }
 
 void Staging::clear(Area area) {
@@ -205,7 +221,7 @@ void Staging::clear(Area area) {
 
 void Staging::clearAll() {
   if (!attempt_.empty())
-    removeAreas([&](ByteView name) { return name.starts_with(attempt_) || name.starts_with(kTheirsPrefix); });
+    removeAreas([&](ByteView name) { return name.starts_with(attempt_) || name.starts_with(kNotes); });
 }
 
 void Staging::clearAllButRecord() {

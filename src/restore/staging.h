@@ -35,7 +35,6 @@ struct RestoreRecord {
   Bytes holder;               // tells its hold from that of the same command elsewhere
 
   bool isRecent(const Attributes& found) const { return since && found.ctime >= *since; }
-  bool isLater(const Attributes& found) const { return since && found.ctime > *since; }
 };
 
 struct Area {
@@ -58,12 +57,11 @@ class Staging {
   std::optional<uint32_t> make(uint32_t passes, RestoreRecord& record);
   // Nothing if no attempt has left anything. Of one of release 0.3.0 it tells only the time.
   std::optional<RestoreRecord> earlierRecord();
-  // A directory of a user's that looks unfinished stays on record as theirs, through all attempts.
-  void recordAsTheirs(ObjectId directory);
-  bool isTheirs(ObjectId directory);
-  // Replacing one name of a file moves the ctime that its other names show.
-  void recordAsUnlinked(const TargetObject& file, const Attributes& found);
-  bool wasUnlinked(const TargetObject& file, const Attributes& found);
+  // A note is any fact, in bytes. It lasts through all attempts. One that comes after the restore's end is dropped.
+  void addNote(ByteView note);
+  bool hasNote(ByteView note);
+  // The time by the target's clock, once make() has succeeded.
+  Time readClock();
   void removeOtherAttempts();
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
@@ -111,12 +109,11 @@ class Staging {
   };
 
   Bytes nameOf(Area area) const;
-  void addName(ByteView name);
-  bool hasName(ByteView name);
   Bytes localName(Area::Use use) const { return top_name_ + (use == Area::kFiles ? "-here" : "-links"); }
   Bytes freshName();
   std::unique_ptr<TargetObject> openRoot();
   std::unique_ptr<TargetObject> find(Area area);
+  std::unique_ptr<TargetObject> findNotes();
   void removeTree(TargetObject& parent, ByteView name, int depth);
   void removeAreas(const std::function<bool(ByteView)>& doomed);
   void restoreTime(TargetObject& root, Time mtime) const;

@@ -100,11 +100,8 @@ ObjectRecord Context::wanted(ByteView encoded) const {
   return record;
 }
 
-// --overwrite is for what was there when the restore began.
-Overwrite Context::ruleFor(const TargetDirectory& directory, const TargetObject& holder, const Attributes& found) {
-  const Overwrite rule = ruleIn(directory, parameters);
-  if (rule == Overwrite::kNever || !parameters.record.isLater(found)) return rule;
-  return staging.wasUnlinked(holder, found) ? rule : Overwrite::kNever;
+Overwrite Context::ruleFor(const TargetDirectory& directory, TargetObject& holder, const Attributes& found) {
+  return directory.came_later ? Overwrite::kNever : originals.ruleFor(ruleIn(directory, parameters), holder, found);
 }
 
 Budget::Lease Context::admit(uint64_t bytes, Step& step) {

@@ -7,6 +7,7 @@
 #include "base/budget.h"
 #include "repository/contents.h"
 #include "restore/comparing.h"
+#include "restore/originals.h"
 #include "restore/plan.h"
 
 namespace sheaf::restoring {
@@ -17,7 +18,6 @@ struct Moment {
 
   uint32_t wave = 0;
   uint32_t pass = 0;
-  bool new_process = false;  // it has started since the names were checked, so that may be long ago
 };
 
 struct WorkerSetting {
@@ -28,6 +28,7 @@ struct WorkerSetting {
   SegmentCache& scratch;
   const Tables& tables;
   Moment moment;
+  std::set<Bytes>& unwritten_notes;
 };
 
 Staging stagingOf(Target& target, const RestoreParameters& parameters);
@@ -45,13 +46,14 @@ struct Context : WorkerSetting {
   Budget content_bytes{kContentBytesInFlight};
   Budget room{kWidth};  // a share for each task that has small files staged
   Staging staging = stagingOf(target, parameters);
+  Originals originals{parameters, staging, unwritten_notes};
   Scope scope{parameters.wishes, parameters.places, parameters.target.layouts, moment.wave};
 
   TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
   // A record as it is to be restored.
   ObjectRecord wanted(ByteView encoded) const;
   // The rule for a name that `found` holds. Throws TargetError.
-  Overwrite ruleFor(const TargetDirectory& directory, const TargetObject& holder, const Attributes& found);
+  Overwrite ruleFor(const TargetDirectory& directory, TargetObject& holder, const Attributes& found);
   // How many calls on the target one batch may have in flight.
   size_t callsAtOnce() const { return std::max<size_t>(1, target.habits().width * kBatchWeight / kWidth); }
   // Waits until so many bytes may be read from the repository and held in memory.
@@ -90,6 +92,7 @@ Bytes remarkKey(RestoreRemark::Kind kind, const Place& place);
 void remark(Step& step, const RestoreRemark& remark);
 // `differences` are names of attributes, and `error` is the errno that explains some, if any does.
 void remarkIfInexact(Step& step, const Place& place, const std::vector<std::string>& differences, int error);
+RestoreRemark changedSince(const Place& place, std::string differences);
 std::string listOf(const std::vector<std::string>& differences);
 std::string whyStayOut(const Attributes& directory);
 // Whether a remark in `remarks` says that the name was not restored.
@@ -184,12 +187,12 @@ void remarkOnNotes(JoinCursor& notes, ObjectId file, const Place& place, Step& s
 void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step);
 
 void checkDirectories(Context& context, const RangeTask& task, Step& step);
-void inspectPlaced(Context& context, const RangeTask& task, Step& step);
 void checkNames(Context& context, const ListTask& task, Step& step);
-// Remarks on the names that these directories, in id order, have lost since they were checked.
-void checkAgain(Context& context, const std::vector<DirectoryTask>& directories, Step& step);
 void finishDirectories(Context& context, const RangeTask& task, Step& step);
 void closeDirectories(Context& context, const RangeTask& task, Step& step);
+
+void notePlaced(Step& step, const Place& place, const PlacedName& placed);
+void inspectPlaced(Context& context, const RangeTask& task, Step& step);
 
 std::unique_ptr<Worker> makeWorker(const WorkerSetting& setting);
 

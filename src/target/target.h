@@ -67,7 +67,7 @@ class TargetObject {
   // False if this user cannot have made it. Some mounts show all that is made as another user's.
   virtual bool mayBeOwn() const = 0;
 
-  // At least the type, mode, owner, size, times and link count, for one request at most.
+  // At least the type, mode, owner, size, times and link count, for one request at most, and from no client's cache.
   virtual Attributes status() = 0;
   virtual Attributes attributes() = 0;
   // Sets as much as the target takes, and removes what `wanted` lacks. It comes after the last write.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "browse/file_reader.h"
 #include "target/target.h"
@@ -48,13 +49,14 @@ class MemoryTarget final : public Target {
   Throttle& throttle() override { return throttle_; }
   void sync() override {
     before_call();
-    synced_ = objects;
+    persist();
   }
   std::unique_ptr<TargetObject> open(const Handle& handle, FileType /*type*/) override {
     return objects.contains(handle.id) ? std::make_unique<Opened>(*this, handle.id) : nullptr;
   }
 
-  void losePower() { objects = synced_; }
+  void persist() { std::tie(synced_, synced_ctimes_) = std::tie(objects, ctimes_); }
+  void losePower() { std::tie(objects, ctimes_) = std::tie(synced_, synced_ctimes_); }
   // As a journal would have it: the names and attributes are there, and of the contents only what was synced.
   std::map<ObjectId, Object> afterLosingOnlyData() const {
     std::map<ObjectId, Object> after = objects;
@@ -78,6 +80,11 @@ class MemoryTarget final : public Target {
     if (--objects.at(id).names == 0) objects.erase(id);
   }
 
+  // Moves its ctime, as any change does.
+  void touch(ObjectId id) { ctimes_[id] = ++ticks_; }
+
+  // Those that were changed in the gap between a look at their name and the move that replaced them.
+  std::set<ObjectId> replaced_unseen;
   std::map<ObjectId, Object> objects{{kRoot, {.attributes = {.type = FileType::kDirectory, .mode = 0755}}}};
   Habits how;
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
@@ -144,6 +151,7 @@ class MemoryTarget final : public Target {
     std::unique_ptr<TargetObject> lookUp(ByteView name) override {
       const Object& self = reach();
       const auto found = self.children.find(spelling(self, name));
+      last_look_ = {Bytes(name), target_.ticks_};
       return found == self.children.end() ? nullptr : target_.open({found->second}, {});
     }
 
@@ -182,6 +190,9 @@ class MemoryTarget final : public Target {
       if (const auto holder = to->children.find(taken); holder != to->children.end()) {
         if (if_taken != IfTaken::kReplace) return EEXIST;
         if (isDirectory(holder->second) != isDirectory(id)) return isDirectory(id) ? ENOTDIR : EISDIR;
+        const auto& [looked_at, when] = static_cast<Opened&>(directory).last_look_;
+        if (looked_at == new_name && when < target_.ctimes_[holder->second])
+          target_.replaced_unseen.insert(holder->second);
         target_.erase(directory.handle().id, taken);
       }
       from->children.erase(Bytes(name));
@@ -213,7 +224,7 @@ class MemoryTarget final : public Target {
     Attributes shown(const Object& object) const {
       Attributes attributes = object.attributes;
       attributes.links = object.names;
-      attributes.ctime = {target_.ctimes_[handle_.id]};
+      attributes.ctime = {0, static_cast<uint32_t>(target_.ctimes_[handle_.id])};
       return attributes;
     }
 
@@ -229,11 +240,11 @@ class MemoryTarget final : public Target {
     MemoryTarget& target_;
     Handle handle_;
     FileType type_;
+    std::pair<Bytes, int64_t> last_look_;
   };
 
-  void touch(ObjectId id) { ctimes_[id] = ++ticks_; }
-
   std::map<ObjectId, int64_t> ctimes_;
+  std::map<ObjectId, int64_t> synced_ctimes_;
   int64_t ticks_ = 0;
   Throttle throttle_;
   uint64_t last_id_ = kRoot.low;

@@ -229,24 +229,35 @@ class Site {
   }
 
   void restore(const SnapshotInfo& snapshot) {
-    RestoreParameters parameters{.snapshot = snapshot,
-                                 .overwrite = world_.chance(0.3) ? Overwrite::kAlways : Overwrite::kNever};
+    RestoreParameters parameters{
+        .snapshot = snapshot,
+        .overwrite = world_.pick(std::array{Overwrite::kNever, Overwrite::kIfChanged, Overwrite::kAlways})};
     parameters.places.top = archive_.rowsOf(snapshot).root;
     parameters.holder = kRestoreKind;
     target_.how = {.width = world_.between(1, 64), .shared_directory_stripes = world_.chance(0.5) ? 1U : 0U};
     target_.before_call = [] {};
+    const SnapshotRows rows = archive_.rowsOf(snapshot);
+    TargetUsers users(world_, target_, rows);
+    if (parameters.overwrite != Overwrite::kNever && world_.chance(0.6)) {
+      // With borders, directories that were there stage locally, where a late walker may leave an empty directory.
+      target_.how.has_borders = false;
+      users.ruin();
+    }
     prepareTarget(cluster_.truth, target_, parameters);
     target_.before_call = [this] { visit(world_, kSource); };
-    cluster_.drive(jobs_, kRestoreKind, encode(parameters),
-                   [this, parameters](auto& repository, ByteView, auto& services) {
-                     return makeRestoreProgram(repository, parameters, services,
-                                               [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
-                   });
+    Group at_work;
+    if (world_.chance(0.5)) at_work.spawn([&] { users.work(); });
+    const Run run = cluster_.drive(
+        jobs_, kRestoreKind, encode(parameters), [this, parameters](auto& repository, ByteView, auto& services) {
+          return makeRestoreProgram(repository, parameters, services,
+                                    [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
+        });
+    at_work.wait();
     target_.losePower();
-    compare(target_, archive_.rowsOf(snapshot));
+    users.judge(counter(run.counters, remarkName(RestoreRemark::kKept)));
     // Paused walkers wake.
     sleepFor(kLongestFault);
-    compare(target_, archive_.rowsOf(snapshot));
+    users.judge(counter(run.counters, remarkName(RestoreRemark::kKept)));
     ++world_.seen["restore"];
   }
 

@@ -50,9 +50,10 @@ TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
 
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 120);
-  for (const char* event : {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned",
-                            "packs rewritten", "false absence", "full run", "short night", "forget beside a restore",
-                            "excludes", "new excludes", "upgrade", "first copy", "later copy", "drill"}) {
+  for (const char* event :
+       {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned", "packs rewritten",
+        "false absence", "full run", "short night", "forget beside a restore", "excludes", "new excludes", "upgrade",
+        "first copy", "later copy", "drill", "edit during a restore"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }

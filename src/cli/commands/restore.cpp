@@ -317,6 +317,7 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   const SnapshotInfo asked = parameters.snapshot;
   parameters.record =
       run.parameters ? run.parameters->record : recordInTarget(target, parameters).value_or(parameters.record);
+  parameters.began = run.parameters ? run.parameters->began : parameters.record.since;
   const bool resumes_run = run.open && !options.dry_run;
   if (!resumes_run && !run.aborted && !parameters.record.snapshot.empty()) {
     tolerate(Fault::kNotFound, [&] {
@@ -344,7 +345,6 @@ Exit showPlan(Session& session, const RestoreOptions& options, Request& request)
   if (tolerate(Fault::kNotFound, [&] { target = openTarget(parameters.target); })) {
     identifyTarget(*target, parameters);
     takeUp(session, options, *target, request);
-    spareWhatIsHandedOver(session.repository(), parameters);
   }
   std::vector<Bytes> paths;
   if (parameters.selective) request.paths.forEach([&](ByteView path) { paths.emplace_back(path); });
@@ -365,6 +365,15 @@ void warnIfTooSmall(Target& target, const RestoreParameters& parameters) {
   if (!room || *room >= parameters.snapshot.bytes) return;
   warn(fmt::format("the target may be too small: it has {} free, and the snapshot's files have {}, holes included",
                    formatBytes(*room), formatBytes(parameters.snapshot.bytes)));
+}
+
+// Only their removal keeps a walker that comes late from changing the target.
+void requireStagingAreas(const RestoreParameters& parameters) {
+  if (!parameters.staging.attempt.empty()) return;
+  fail(Fault::kUsage,
+       "you cannot write to {0}, where a restore with checkpoints keeps its temporary files. Make a directory that you "
+       "can write to the target, with SNAPSHOT:PATH, as in `sheaf restore {1}:PATH {0}/PATH`",
+       parameters.target.location, parameters.snapshot.id);
 }
 
 // Also a small restore, and one whose target has failed as a whole, can be resumed.
@@ -394,7 +403,6 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   const bool was_begun = recordInTarget(*target, parameters).has_value();
   const std::string asked = parameters.snapshot.id;
   const Counters handed_over = takeUp(session, options, *target, request);
-  spareWhatIsHandedOver(repository, parameters);
   // The same command may be at work on other machines, each with a disk of its own at that path.
   const Bytes place = hostName() + encode(target->root().id) + parameters.filesystem;
   if (parameters.record.holder.empty()) parameters.record.holder = repository.sealer().digest(place).substr(0, 8);
@@ -410,6 +418,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     parameters.beside_another =
         parameters.selective && isAnotherOpenAt(repository, parameters.target.location, request.earlier);
     prepareTarget(repository, *target, parameters);
+    if (!scratch.isInMemory()) requireStagingAreas(parameters);
     warnIfTooSmall(*target, parameters);
     run.parameters = encode(parameters);
   };

@@ -27,6 +27,7 @@ constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
 };
 
 const char* textOf(const RestoreRemark& remark) {
+  if (remark.changed_since) return "changed since the restore began, and left so. It differs in";
   const bool lacks_a_part = remark.kind == RestoreRemark::kMissing && !remark.cause.empty();
   return lacks_a_part ? "restored as far as it was saved, but the snapshot lacks" : kRemarkTexts.at(remark.kind);
 }
@@ -45,9 +46,14 @@ Bytes remarkPath(SnapshotReader& snapshot, const Bytes& top, const Place& place)
 void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters, std::set<std::string_view>& advice) {
   const auto names = [&](const char* field) { return remark.cause.find(field) != std::string::npos; };
   if (remark.kind == RestoreRemark::kKept && parameters.overwrite == Overwrite::kNever && !parameters.may_keep) {
-    advice.insert(parameters.repeated
-                      ? "a restore in order that is repeated replaces nothing: give another list, or no --in-order"
-                      : "nothing is replaced without --overwrite, and --suffix restores beside what is there");
+    advice.insert("nothing is replaced without --overwrite, and --suffix restores beside what is there");
+  }
+  if (remark.changed_since && parameters.overwrite != Overwrite::kNever) {
+    advice.insert(parameters.wishes.order.empty()
+                      ? "--overwrite covers only what was there when the restore began. Now that it has ended, the "
+                        "same command would replace those changes too"
+                      : "--overwrite covers only what was there when the restore first began. To replace those changes "
+                        "too, give another list, or no --in-order");
   }
   if (remark.kind != RestoreRemark::kInexact) return;
   if (::geteuid() != 0 && (names("owner") || names("group"))) {
@@ -97,6 +103,7 @@ void printEach(Session& session, const RestoreParameters& parameters,
     Json line{{"type", "remark"}, {"kind", remarkName(remark.kind)}};
     setBytes(line, "path", path);
     setBytes(line, "cause", remark.cause);
+    if (remark.changed_since) line["changed_since"] = true;
     out.print(line);
   });
   out.flush();

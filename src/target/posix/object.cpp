@@ -98,7 +98,7 @@ class PosixObject final : public TargetObject {
 
   Attributes status() override {
     Attributes attributes;
-    mounts_.run(1, [&] { copyStatus(node_.status(), attributes); });
+    mounts_.run(1, [&] { copyStatus(node_.status(AT_STATX_FORCE_SYNC), attributes); });
     return attributes;
   }
 

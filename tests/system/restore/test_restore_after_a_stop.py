@@ -5,9 +5,11 @@ import signal
 
 import pytest
 
-from programs import wait_until
+from mounts import AS_NOBODY, NOBODY, Local, needs_root
+from programs import Sheaf, run, wait_until
+from restore.test_restore_resuming import give_room
 from sample_tree import assert_same
-from trees import write
+from trees import MIB, write
 
 JOBS = ("--jobs", 1, "--walkers", 1, "--checkpoint-interval", 0.05)
 
@@ -23,7 +25,7 @@ def interrupt(restore):
     restore.wait(code=None)
 
 
-def test_what_was_rewritten_during_the_stop_is_restored_again(repo, tmp_path):
+def test_what_was_rewritten_during_the_stop_is_kept_until_the_restore_has_ended(repo, tmp_path):
     source, out = fill(tmp_path / "source", 400, 100_000), fill(tmp_path / "out", 400, 1)
     repo.backup(source)
     command = ("restore", "latest", out, "--overwrite", "if-changed", *JOBS)
@@ -31,7 +33,11 @@ def test_what_was_rewritten_during_the_stop_is_restored_again(repo, tmp_path):
     restore.wait_for("checkpoint", lambda line: line["saved"] > 0)
     interrupt(restore)
     fill(out, 400, 2)
-    repo(*command, "--max-rate", 0)
+    written = {path: path.read_bytes() for path in out.glob("d/[0-9]*")}
+    result = repo(*command, "--max-rate", 0, "--json", code=3)
+    assert {out / line["path"] for line in result.lines("remark") if line["changed_since"]} == set(written)
+    assert result.summary["kept"] == 400 and all(path.read_bytes() == text for path, text in written.items())
+    repo(*command)
     assert_same(source, out)
 
 
@@ -57,3 +63,59 @@ def test_an_outdated_snapshot_replaces_nothing_that_was_written_since(repo, tmp_
     assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("kept", "edited")]
     assert [(tree / name).read_bytes() for name in ("urgent", "edited")] == [b"june"] * 2
     assert [(tree / name).read_bytes() for name in ("ruined", "link")] == [b"january"] * 2
+
+
+@needs_root
+def test_a_link_that_only_the_target_has_is_replaced(repo, owned, tmp_path):
+    """Replacing one name moves the ctime that the others show."""
+    source, out = tmp_path / "source", owned(Local, "tmpfs").path
+    for name in ("a", "b", "directory/c"):
+        write(source / name, name.encode())
+    write(source / "large", os.urandom(6 * MIB))
+    repo.backup(source)
+    write(out / "a", b"garbage")
+    for name in ("b", "directory"):
+        os.link(out / "a", out / name)
+    give_room(out, 2)
+    order = write(tmp_path / "order", b"directory\na\nlarge\n")
+    command = ("restore", "latest", out, "--overwrite", "if-changed", "--in-order", order, *JOBS)
+    repo(*command, code=4)
+    give_room(out, 64)
+    repo.backup(source)
+    repo(*command)
+    assert_same(source, out)
+
+
+@pytest.mark.parametrize("ending", ["same", "join"])
+def test_a_stop_in_the_last_look_brings_another(repo, tmp_path, ending):
+    source, out, scratch = fill(tmp_path / "source", 2500, 1), tmp_path / "out", ("--scratch", tmp_path / "scratch")
+    for name in ("closed", "removed"):
+        (source / name).mkdir(0o755)
+    repo.backup(source)
+    command = ("restore", "latest", out, "--overwrite", "if-changed", *scratch, *JOBS)
+    restore = repo.start(*command, "--max-ops", 5000)
+    restore.wait_for("checkpoint", lambda line: line["phase"] == "looking")
+    restore.kill()
+    repo("limit", *scratch, "--max-ops", 0)
+    fill(out, 2500, 2)
+    (out / "closed").chmod(0o700)
+    (out / "removed").rmdir()
+    summary = repo(*(("join", *scratch, *JOBS) if ending == "join" else command), "--json", code=3).summary
+    assert summary["kept"] == 2501 and summary["failed"] + (out / "removed").exists() == 1
+
+
+@needs_root
+def test_only_a_small_restore_goes_to_a_target_that_cannot_be_written(owned, open_folder):
+    home = open_folder / "home"
+    os.link(write(home / "ann/thesis", b"saved"), home / "ann/link")
+    run("chown", "-R", f"{NOBODY}:{NOBODY}", open_folder)
+    os.chown(home, 0, 0)
+    sheaf = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
+    sheaf("init")
+    sheaf.backup(home)
+    (home / "ann/thesis").write_bytes(b"garbage")
+    command = ("restore", "latest", home, "--path", "ann", "--overwrite", "if-changed")
+    assert "SNAPSHOT:PATH" in sheaf(*command, *JOBS, code=2).stderr
+    assert (home / "ann/thesis").read_bytes() == b"garbage" and "being restored" not in sheaf("hold").stdout
+    sheaf(*command)
+    assert (home / "ann/thesis").read_bytes() == b"saved" and (home / "ann/link").samefile(home / "ann/thesis")

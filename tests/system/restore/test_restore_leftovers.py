@@ -37,6 +37,10 @@ def texts(tree):
     return {(tree / name / "0").read_text() for name in ("urgent", "rest")}
 
 
+def kept(result):
+    return {line["path"] for line in result.lines("remark") if line["kind"] == "kept"}
+
+
 @pytest.mark.parametrize("lose_the_scratch", [False, True])
 def test_the_restore_of_another_source_is_not_resumed(repo, tmp_path, scratch, lose_the_scratch):
     for name in ("home", "lab"):
@@ -63,7 +67,9 @@ def test_the_receipts_of_an_aborted_restore_bind_no_later_snapshot(repo, tmp_pat
         shutil.rmtree(leftover)
     june = save_day(repo, tree, "june")
     work = write(out / "urgent/0", b"a week's work")
-    assert june in repo(*command, code=2).stderr and work.read_bytes() == b"a week's work"
+    result = repo(*command, "--json", code=3)
+    assert result.summary["snapshot"] == june and work.read_bytes() == b"a week's work"
+    assert "urgent/0" in kept(result)
     repo("restore", june, *command[2:])
     assert texts(out) == {"june"}
 
@@ -78,17 +84,19 @@ def test_an_attempt_without_a_run_overwrites_nothing_with_an_older_snapshot(repo
                     env={"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
     assert january in repo(*command, "--dry-run").stderr
     shutil.rmtree(scratch[1])
-    said = repo(*command, code=2).stderr
-    assert january in said and june in said and texts(tree) == {"june"}
+    result = repo(*command, "--json", code=3)
+    assert result.summary["snapshot"] == january and texts(tree) == {"june"}
+    assert kept(result) == {"urgent/0", "rest/0", "rest/large"}
 
 
-def test_a_stopped_restore_mends_what_that_of_another_snapshot_has_replaced(repo, tmp_path):
+def test_a_stopped_restore_names_what_that_of_another_snapshot_has_replaced(repo, tmp_path):
     tree, out = tmp_path / "tree", tmp_path / "out"
     monday, tuesday = (save_day(repo, tree, day) for day in ("monday", "tuesday"))
     stop_after(repo, 2, "restore", tuesday, out, *REPLACING)
     repo("restore", monday, out, *REPLACING)
-    # It reports the times of the directories that the other has finished.
-    repo("restore", tuesday, out, *REPLACING, "--max-rate", 0, code=3)
+    result = repo("restore", tuesday, out, *REPLACING, "--max-rate", 0, "--json", code=3)
+    assert kept(result) == {"urgent/0", "rest/0", "rest/large"} and texts(out) == {"monday"}
+    repo("restore", tuesday, out, *REPLACING)
     assert texts(out) == {"tuesday"}
 
 

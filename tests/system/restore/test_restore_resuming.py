@@ -175,15 +175,22 @@ def test_one_urgent_file_leaves_the_directories_of_an_open_restore_unfinished(re
     assert_same(source, out)
 
 
-def test_a_restore_in_order_whose_snapshot_is_forgotten_starts_anew(repo, source, out, tmp_path):
+@pytest.mark.parametrize("aborted", [True, False])
+def test_a_restore_in_order_whose_snapshot_is_forgotten_starts_anew(repo, source, out, tmp_path, aborted):
     first = repo.json("snapshots")[0]["id"]
     give_room(out, 6)
     repo(*in_order(tmp_path, out), code=4)
-    repo("abort", "--scratch", tmp_path / "scratch")
-    repo.backup(source, "--name", "source")
+    if aborted:
+        repo("abort", "--scratch", tmp_path / "scratch")
+    else:
+        shutil.rmtree(tmp_path / "scratch")
+        repo("hold", "--release", first)
+    second = repo.backup(source, "--name", "source")["snapshot"]
     repo("forget", first)
     give_room(out, 64)
-    assert "starts anew" in (result := repo(*in_order(tmp_path, out))).stdout + result.stderr
+    result = repo(*in_order(tmp_path, out))
+    assert "starts anew" in result.stderr
+    assert [line["snapshot"] for line in result.lines("receipt")] == [second] * 3
     assert_same(source, out)
 
 
