@@ -193,6 +193,7 @@ struct Schema<Hold> {
     visit(optional(4), &Hold::host);
     visit(optional(5), &Hold::of_a_run);
     visit(optional(6), &Hold::lapses);
+    visit(optional(7), &Hold::restore);
   }
 };
 

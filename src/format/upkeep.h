@@ -15,6 +15,7 @@ struct Hold {
   std::string host;
   bool of_a_run = false;  // a restore or a copy, which releases it
   Time lapses;            // unless zero: from then on, forget removes it
+  Bytes restore;          // an OpenRestore, if a restore has placed it
 
   bool operator==(const Hold&) const = default;
   void encodeTo(Encoder& out) const;

@@ -101,13 +101,15 @@ std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
   return holds;
 }
 
-void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std::string& run,
-                const std::string& reason) {
+void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std::string& run, const std::string& reason,
+                Bytes restore) {
   Store& store = repository.store();
   const std::string key = holdKey(snapshot, holderOf(run));
   try {
     if (isWhole(store, key, 1) || isWhole(store, twinKey(key), 1)) return;
-    writeRunsHold(repository, key, newHold(snapshot, reason));
+    Hold hold = newHold(snapshot, reason);
+    hold.restore = std::move(restore);
+    writeRunsHold(repository, key, hold);
   } catch (const Error& error) {
     return warnUser(fmt::format("cannot hold snapshot {}, so see to it that nobody forgets it meanwhile: {}",
                                 snapshot.id, error.what()));

@@ -19,8 +19,8 @@ void releaseHolds(Repository& repository, const Listed& listed);
 std::vector<Hold> readHolds(Repository& repository, const Listed& listed);
 
 // Holds a snapshot for as long as the run of that name is open, if the store can be written. Bears repeating.
-void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std::string& run,
-                const std::string& reason);
+void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std::string& run, const std::string& reason,
+                Bytes restore = {});
 // Only warns if it cannot.
 void releaseForRun(Repository& repository, const std::string& run);
 

@@ -14,7 +14,7 @@
 #include "cli/restore_ending.h"
 #include "cli/restore_scratch.h"
 #include "repository/holds.h"
-#include "repository/listing.h"
+#include "restore/open_restores.h"
 #include "runner/scratch_run.h"
 
 namespace sheaf {
@@ -23,7 +23,6 @@ namespace {
 constexpr uint64_t kMostPathsSized = 200;
 // Each has stages and staging areas of its own.
 constexpr uint64_t kMostPathsInOrder = 1000;
-constexpr std::string_view kHoldReason = "being restored to ";
 constexpr int kMostAttempts = 3;
 constexpr Duration kPatienceWithTwin = 30s;
 
@@ -227,10 +226,8 @@ std::optional<SnapshotInfo> beingRestored(Repository& repository, const RestoreP
     const auto record = recordInTarget(*openTarget(parameters.target), parameters);
     if (record && !record->snapshot.empty()) return repository.findSnapshot(record->snapshot);
   }
-  for (const Listed& listed : readListing(repository)) {
-    for (const Hold& hold : readHolds(repository, listed)) {
-      if (hold.reason.ends_with(" to " + target)) return hold.snapshot;
-    }
+  for (const OpenRestore& open : restoresWithHolds(repository)) {
+    if (open.name == parameters.staging.restore) return repository.findSnapshot(open.snapshot);
   }
   return std::nullopt;
 }
@@ -238,11 +235,7 @@ std::optional<SnapshotInfo> beingRestored(Repository& repository, const RestoreP
 // By its run, or on another machine by its hold. One that was given up has neither.
 bool isAnotherOpenAt(Repository& repository, const std::string& target, const EarlierRun& earlier) {
   std::vector<std::string> targets = earlier.others;
-  for (const Listed& listed : readListing(repository)) {
-    for (const Hold& hold : readHolds(repository, listed)) {
-      if (hold.reason.starts_with(kHoldReason)) targets.push_back(hold.reason.substr(kHoldReason.size()));
-    }
-  }
+  for (const OpenRestore& open : restoresWithHolds(repository)) targets.push_back(open.target);
   return std::ranges::any_of(targets, [own = normalPath(target)](const std::string& other) {
     return pathWithin(own, normalPath(other)) || pathWithin(normalPath(other), own);
   });
@@ -437,9 +430,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   }
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
-  if (!request.small)
-    holdForRun(repository, parameters.snapshot, parameters.holder,
-               std::string(kHoldReason) + parameters.target.location);
+  if (!request.small) holdForRestore(repository, parameters);
   if (const auto& earlier = request.earlier.parameters; earlier && earlier->holder != parameters.holder) {
     releaseForRun(repository, earlier->holder);
   }

@@ -1,0 +1,40 @@
+#include "restore/open_restores.h"
+
+#include "format/tagged.h"
+#include "repository/holds.h"
+#include "repository/listing.h"
+
+namespace sheaf {
+
+template <>
+struct tagged::Schema<OpenRestore> {
+  static void fields(const auto& visit) {
+    visit(required(1), &OpenRestore::name);
+    visit(required(2), &OpenRestore::snapshot);
+    visit(required(3), &OpenRestore::target);
+  }
+};
+
+void OpenRestore::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void OpenRestore::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+OpenRestore OpenRestore::of(const RestoreParameters& parameters) {
+  return {.name = parameters.staging.restore, .snapshot = parameters.snapshot.id, .target = parameters.target.location};
+}
+
+void holdForRestore(Repository& repository, const RestoreParameters& parameters) {
+  holdForRun(repository, parameters.snapshot, parameters.holder, "being restored to " + parameters.target.location,
+             encode(OpenRestore::of(parameters)));
+}
+
+std::vector<OpenRestore> restoresWithHolds(Repository& repository) {
+  std::vector<OpenRestore> restores;
+  for (const Listed& listed : readListing(repository)) {
+    for (const Hold& hold : readHolds(repository, listed)) {
+      if (!hold.restore.empty()) restores.push_back(decode<OpenRestore>(hold.restore));
+    }
+  }
+  return restores;
+}
+
+}  // namespace sheaf
