@@ -141,45 +141,25 @@ std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters&
   return ofLastSeries(readAll(repository, folderOf(parameters), parameters.filesystem));
 }
 
-Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters, bool any_source) {
-  Counters sum;
-  if (parameters.wishes.order.empty()) return sum;
-  std::vector<Receipt> receipts = receiptsOf(repository, parameters);
-  uint64_t& series = parameters.record.series;
-  const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
-  if (last_series < series || std::ranges::any_of(receipts, endsSeries)) receipts.clear();
-  SnapshotInfo begun = parameters.snapshot;
-  if (!receipts.empty() && receipts.front().snapshot != begun.id &&
-      !tolerate(Fault::kNotFound, [&] { begun = repository.findSnapshot(receipts.front().snapshot); })) {
-    warnUser(fmt::format("snapshot {}, which this restore began with, is gone, so it starts anew",
-                         receipts.front().snapshot));
-    receipts.clear();
-  }
-  if (std::ranges::any_of(receipts, &Receipt::given_up)) receipts.clear();
-  if (!any_source && begun.source != parameters.snapshot.source) receipts.clear();
-  // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
-  bool any_left = false;
-  restoring::insist(parameters, "examine", [&] {
-    any_left =
-        std::ranges::any_of(receipts, [&](const Receipt& each) { return !each.path.empty() && holds(target, each); });
-  });
-  for (const Receipt& receipt : receipts) {
-    if (!any_left || receipt.position != parameters.first_wave || receipt.snapshot != receipts.front().snapshot) break;
-    addCounters(sum, receipt.counters);
-    ++parameters.first_wave;
-  }
-  series = parameters.first_wave > 0 ? last_series : std::max(series, last_series) + 1;
-  if (parameters.first_wave > 0 && begun.id == receipts.front().snapshot) parameters.snapshot = begun;
-  for (const auto& [restore, by_series] : readAll(repository, folderOf(parameters), parameters.filesystem)) {
-    for (const auto& [number, of_series] : by_series) {
-      const Receipt& first = of_series.begin()->second;
-      const bool ended = endsSeries(of_series.rbegin()->second);
-      if (ended ? first.snapshot != parameters.snapshot.id : number != last_series) continue;
-      const Time began = first.began == Time{} ? first.handed_over : first.began;
-      parameters.began = std::min(began, parameters.began.value_or(began));
+std::vector<std::vector<Receipt>> seriesOf(Repository& repository, const RestoreParameters& parameters) {
+  std::vector<std::vector<Receipt>> all;
+  for (const auto& [restore, by_number] : readAll(repository, folderOf(parameters), parameters.filesystem)) {
+    for (const auto& [number, series] : by_number) {
+      all.emplace_back();
+      for (const auto& [position, receipt] : series) all.back().push_back(receipt);
     }
   }
-  return sum;
+  return all;
+}
+
+bool hasEnded(const std::vector<Receipt>& series) { return std::ranges::any_of(series, endsSeries); }
+
+bool holdsAnyOf(Target& target, const RestoreParameters& parameters, const std::vector<Receipt>& series) {
+  bool any = false;
+  restoring::insist(parameters, "examine", [&] {
+    any = std::ranges::any_of(series, [&](const Receipt& each) { return !each.path.empty() && holds(target, each); });
+  });
+  return any;
 }
 
 void endSeries(Repository& repository, const RestoreParameters& parameters) {

@@ -31,12 +31,12 @@ struct Receipt {
 void storeReceipt(Repository& repository, const RestoreParameters& parameters, const Receipt& receipt);
 // Those of the same command and the same directory as a target, in its last series: the last for each path, in order.
 std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters& parameters);
-// Sets `first_wave` to the first path that has no valid receipt, and takes the snapshot and the series of those before
-// it, but not its `places`. With none, or once theirs has ended, a new series begins. `record` is that of an unfinished
-// attempt, if there is one. Returns the sum of their counters.
-// It takes `began` from a series that has not ended, and from one that has restored the same snapshot.
-// Receipts of another source count only with `any_source`.
-Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters, bool any_source);
+// Likewise for each of its series, the oldest first.
+std::vector<std::vector<Receipt>> seriesOf(Repository& repository, const RestoreParameters& parameters);
+// Whether a command has told of its end.
+bool hasEnded(const std::vector<Receipt>& series);
+// Whether any listed path of the series is in the target.
+bool holdsAnyOf(Target& target, const RestoreParameters& parameters, const std::vector<Receipt>& series);
 void giveUpSeries(Repository& repository, const RestoreParameters& parameters);
 // For a restore whose end the command is about to tell.
 void endSeries(Repository& repository, const RestoreParameters& parameters);

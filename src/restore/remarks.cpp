@@ -22,7 +22,7 @@ bool isComplete(const RestoreParameters& parameters, const Counters& counters) {
          counter(counters, kChangedSince) == 0;
 }
 
-void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit) {
+void forEachRemark(SegmentCache& cache, ByteView result, const VisitRemark& visit) {
   TableReader remarks(cache, decode<Table>(result));
   for (Cursor cursor = remarks.scan({}); cursor.row() != nullptr; cursor.next()) {
     visit(decode<RestoreRemark>(cursor.row()->value));

@@ -65,6 +65,8 @@ std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& par
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);
 // The wave that a restore in order is at: an index of `wishes.order`, or its size for the rest.
 size_t waveOf(const RestoreParameters& parameters, const Stage& stage);
+// Whether someone has deleted the temporary files that a run at this stage still needs, or all that it has done with.
+bool hasLostItsWork(const RestoreParameters& begun, const Stage& stage, Target& target);
 // Once a run is open: removes the staging areas of earlier runs of the same restore.
 void removeEarlierStaging(Target& target, const RestoreParameters& parameters);
 
@@ -130,7 +132,8 @@ constexpr std::string_view kSuperseded = "superseded";
 // Whether a restore with these counters has brought all that was asked for.
 bool isComplete(const RestoreParameters& parameters, const Counters& counters);
 
+using VisitRemark = std::function<void(const RestoreRemark&)>;
 // The remarks of a restore that has ended with `result`. `cache` is the workspace's.
-void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit);
+void forEachRemark(SegmentCache& cache, ByteView result, const VisitRemark& visit);
 
 }  // namespace sheaf

@@ -6,7 +6,7 @@
 #include "engine/merge.h"
 #include "repository/holds.h"
 #include "restore/entering.h"
-#include "restore/receipts.h"
+#include "restore/resumption.h"
 #include "restore/worker.h"
 
 namespace sheaf {
@@ -269,14 +269,12 @@ class RestoreProgram final : public Program {
 
   Resumption mayResume(ByteView encoded, const Stage& stage) override {
     const auto begun = decode<RestoreParameters>(encoded);
-    bool lost = begun.root.handle.id != parameters_.root.handle.id;
-    if (!lost)
-      insist(begun, "examine",
-             [&] { lost = hasLostStaging(begun, stage, target()) || wasEmptied(begun, stage, target()); });
-    if (lost) return {Resumption::kReplace};
-    if (begun.snapshot.id == parameters_.snapshot.id) return {};
-    return {Resumption::kResume,
-            fmt::format("resuming the restore of snapshot {}, which was the latest when it began", begun.snapshot.id)};
+    RestoreHistory history{{EarlierRun::kOpen, begun}};
+    // Another directory at the target's path cannot be opened as this run's.
+    history.work_is_gone = begun.root.handle.id == parameters_.root.handle.id && hasLostItsWork(begun, stage, target());
+    const Resumed resumed = decideResumption({parameters_, /*any_source=*/true}, history);
+    if (!resumed.takes_up_run) return {Resumption::kReplace};
+    return {Resumption::kResume, resumed.notices.empty() ? "" : resumed.notices.back()};
   }
 
   void advance(Stage& stage) override {
@@ -324,6 +322,14 @@ class RestoreProgram final : public Program {
 
 }  // namespace
 }  // namespace restoring
+
+bool hasLostItsWork(const RestoreParameters& begun, const Stage& stage, Target& target) {
+  bool lost = false;
+  restoring::insist(begun, "examine", [&] {
+    lost = restoring::hasLostStaging(begun, stage, target) || restoring::wasEmptied(begun, stage, target);
+  });
+  return lost;
+}
 
 size_t waveOf(const RestoreParameters& parameters, const Stage& stage) {
   return stage.last ? parameters.wishes.order.size() : restoring::progressOf(parameters, stage).wave;

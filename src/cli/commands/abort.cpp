@@ -9,8 +9,8 @@
 #include "repository/holds.h"
 #include "repository/places.h"
 #include "repository/reserve.h"
-#include "restore/receipts.h"
 #include "runner/deadline.h"
+#include "runner/restore_ending.h"
 #include "upkeep/copy/copy.h"
 
 namespace sheaf {
@@ -33,27 +33,12 @@ void releaseUnusedLog(Repository& repository, const BackupParameters& parameters
   }
 }
 
-void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
-  if (run.kind != kRestoreKind && run.kind != kCopyKind) return;
+void releaseHoldsOfCopy(Session& session, Workspace& workspace, const Run& run) {
   try {
-    if (run.kind == kRestoreKind) {
-      const bool has_holder = run.legible();
-      return releaseForRun(session.repository(),
-                           has_holder ? decode<RestoreParameters>(loadParameters(workspace, run)).holder : run.name);
-    }
     const auto from = decode<CopyParameters>(loadParameters(workspace, run));
     releaseForRun(*openOrigin(from, session.access().key), copyHolder(session.repository()));
   } catch (const Error& error) {
     warn(fmt::format("the run's snapshots may stay held until the same command has ended: {}", error.what()));
-  }
-}
-
-void giveUpReceipts(Repository& repository, Workspace& workspace, const Run& run) {
-  if (run.kind != kRestoreKind || !run.legible()) return;
-  try {
-    giveUpSeries(repository, decode<RestoreParameters>(loadParameters(workspace, run)));
-  } catch (const Error& error) {
-    warn(fmt::format("with --in-order, the same command may go on with this run's snapshot: {}", error.what()));
   }
 }
 
@@ -85,17 +70,18 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
   };
   if (livesInRepository(run)) write([&] { requireKnownPlace(repository); });
   if (const std::optional<Exit> verdict = finishDecided(session, runner, run)) return *verdict;
-  // Long parameters go with the run.
-  giveUpReceipts(repository, runner.workspace(), run);
-  bool abandoned = false;
-  write([&] {
-    // It may have made its snapshot the head, and not have listed it.
-    if (run.state == Run::kDecided && livesInRepository(run))
-      repository.relist(repository.listingUpTo(repository.heads()));
-    abandoned = runner.abandon(run);
-  });
-  if (!abandoned) fail(Fault::kFailed, "{} has just ended, or is about to", run.name);
-  releaseHolds(session, runner.workspace(), run);
+  const auto abandon = [&] {
+    bool abandoned = false;
+    write([&] {
+      // It may have made its snapshot the head, and not have listed it.
+      if (run.state == Run::kDecided && livesInRepository(run))
+        repository.relist(repository.listingUpTo(repository.heads()));
+      abandoned = runner.abandon(run);
+    });
+    if (!abandoned) fail(Fault::kFailed, "{} has just ended, or is about to", run.name);
+  };
+  run.kind == kRestoreKind ? giveUpRestore(repository, runner.workspace(), run, abandon) : abandon();
+  if (run.kind == kCopyKind) releaseHoldsOfCopy(session, runner.workspace(), run);
   if (backup) releaseUnusedLog(repository, *backup);
   if (session.json) {
     printJson({{"type", "aborted"}, {"run", run.id}, {"name", run.name}});

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/damage_met.h"
+#include "cli/output/verdicts.h"
 
 namespace sheaf {
 namespace {
@@ -78,8 +79,6 @@ std::string countsText(const Counters& counters) {
                      formatBytes(counter(counters, "bytes")));
 }
 
-using VisitRemark = std::function<void(const RestoreRemark&)>;
-
 void printEach(Session& session, const RestoreParameters& parameters,
                const std::function<void(const VisitRemark&)>& for_each) {
   std::optional<OpenSnapshot> open;
@@ -116,17 +115,8 @@ void printEach(Session& session, const RestoreParameters& parameters,
   damage.tell(session.repository());
 }
 
-}  // namespace
-
-void printRemarks(Session& session, const RestoreParameters& parameters, SegmentCache& scratch, ByteView result) {
-  printEach(session, parameters, [&](const VisitRemark& visit) { forEachRemark(scratch, result, visit); });
-}
-
-void printRemarks(Session& session, const RestoreParameters& parameters, const std::vector<RestoreRemark>& remarks) {
-  printEach(session, parameters, [&](const VisitRemark& visit) { std::ranges::for_each(remarks, visit); });
-}
-
-void printSummary(Session& session, const RestoreParameters& parameters, const RestoreSummary& summary) {
+void printSummary(Session& session, const RestoreOutcome& summary) {
+  const RestoreParameters& parameters = summary.parameters;
   const Exit exit = summary.exit;
   const char* verdict = exit == Exit::kComplete ? "complete" : (exit == Exit::kPartial ? "partial" : "incomplete");
   if (session.json) {
@@ -143,6 +133,22 @@ void printSummary(Session& session, const RestoreParameters& parameters, const R
     text += fmt::format("{} files have their saved striping, but on data servers that the target chose\n", anew);
   }
   writeOutput(text);
+}
+
+}  // namespace
+
+ShowRemarks remarkPrinter(Session& session) { return std::bind_front(printEach, std::ref(session)); }
+
+Exit printOutcome(Session& session, const RestoreOutcome& outcome) {
+  if (!outcome.parameters.wishes.order.empty() && !session.quiet) {
+    for (const Receipt& receipt : receiptsOf(session.repository(), outcome.parameters)) printReceipt(session, receipt);
+  }
+  printSummary(session, outcome);
+  return outcome.exit;
+}
+
+Exit tellOfRestore(Session& session, SegmentCache& scratch, const RunReport& report) {
+  return printOutcome(session, concludeUnattended(session.repository(), scratch, report, remarkPrinter(session)));
 }
 
 void printReceipt(const Session& session, const Receipt& receipt) {

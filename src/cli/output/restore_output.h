@@ -5,20 +5,13 @@
 #include "cli/output/browsing.h"
 #include "restore/preview.h"
 #include "restore/receipts.h"
+#include "runner/restore_ending.h"
 
 namespace sheaf {
 
-// `result` is the ended run's, and `scratch` its workspace's.
-void printRemarks(Session& session, const RestoreParameters& parameters, SegmentCache& scratch, ByteView result);
-void printRemarks(Session& session, const RestoreParameters& parameters, const std::vector<RestoreRemark>& remarks);
-
-struct RestoreSummary {
-  Exit exit = Exit::kComplete;
-  Counters counters;
-  uint64_t files_written = 0;
-  double seconds = 0;
-};
-void printSummary(Session& session, const RestoreParameters& parameters, const RestoreSummary& summary);
+ShowRemarks remarkPrinter(Session& session);
+// Its receipts and its summary. Returns its exit code.
+Exit printOutcome(Session& session, const RestoreOutcome& outcome);
 
 void printReceipt(const Session& session, const Receipt& receipt);
 

@@ -1,0 +1,207 @@
+#include "cli/arguments/restore_request.h"
+
+#include "base/retry.h"
+#include "browse/tree_walk.h"
+#include "cli/arguments/criteria.h"
+#include "cli/arguments/exclude_advice.h"
+#include "cli/arguments/id_map.h"
+#include "cli/arguments/path_list.h"
+#include "runner/scratch_run.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kMostPathsSized = 200;
+// Each has stages and staging areas of its own.
+constexpr uint64_t kMostPathsInOrder = 1000;
+
+PathList typedPaths(const RestoreOptions& options) {
+  PathList typed;
+  for (const std::string& path : options.paths) {
+    if (path.empty()) fail(Fault::kUsage, "--path may not be empty");
+    typed.add(path);
+  }
+  for (const std::string& file : options.path_files) typed.addFrom(file);
+  if (options.order_file.empty()) return typed;
+  typed.addFrom(options.order_file);
+  if (typed.size() > kMostPathsInOrder) fail(Fault::kUsage, "--in-order takes at most {} paths", kMostPathsInOrder);
+  return typed;
+}
+
+Bytes fromTop(PathsInSource& paths, const ChosenPath& top, ByteView typed) {
+  const Bytes path = paths.find(typed, top.path);
+  if (!pathWithin(path, top.path)) fail(Fault::kUsage, "{} is not below {}", shownPath(typed), shownPath(top.path));
+  return normalPath(ByteView(path).substr(top.path.size()));
+}
+
+RestoreWishes wishesOf(const RestoreOptions& options) {
+  if (options.suffix.find('/') != std::string::npos) fail(Fault::kUsage, "a suffix has no '/'");
+  RestoreWishes wishes{.suffix = options.suffix,
+                       .users = parseIdMap(options.users, parseUser),
+                       .groups = parseIdMap(options.groups, parseGroup)};
+  for (const std::string& file : options.exclude_files) {
+    std::ranges::move(readExcludeFile(file), std::back_inserter(wishes.excludes));
+  }
+  std::ranges::copy(options.excludes, std::back_inserter(wishes.excludes));
+  const ExcludeRules checked(wishes.excludes);
+  warnOfForeignPatterns(wishes.excludes);
+  return wishes;
+}
+
+// Whether the pattern excludes only at certain paths, and none of those is in `top`.
+bool isTiedElsewhere(const Bytes& pattern, ByteView top) {
+  if (pattern.starts_with('!') || pattern.starts_with("**/") || pattern.find('/') >= pattern.size() - 1) return false;
+  const ExcludeRules rule({pattern});
+  Bytes state = rule.rootState();
+  for (const ByteView name : splitPath(top)) {
+    if (rule.match(state, name, /*is_directory=*/true)) return false;
+    state = rule.descend(state, name);
+  }
+  return !top.empty() && state.empty() && !pattern.starts_with("/**/");
+}
+
+// A pattern that misses what it was meant for would leave that to be overwritten.
+void checkExcludes(SnapshotReader& snapshot, const RestoreOptions& options, const RestoreParameters& parameters) {
+  const RestoreWishes& wishes = parameters.wishes;
+  const auto has = [&](ByteView path) { return snapshot.find(normalPath(path)).has_value(); };
+  refuseAbsolutePatterns(wishes.excludes, parameters.snapshot.location, {}, has);
+  for (const std::string& target : {parameters.target.location, options.target}) {
+    refuseAbsolutePatterns(wishes.excludes, target, wishes.top, has);
+  }
+  for (const Bytes& pattern : wishes.excludes) {
+    if (!isTiedElsewhere(pattern, wishes.top)) continue;
+    const Bytes below = pattern.substr(pattern.starts_with('/') ? 1 : 0);
+    const Bytes first = below.substr(0, below.find('/'));
+    const bool is_glob = first.find_first_of("*?[\\") != Bytes::npos;
+    const bool fits_top = is_glob || has(joinPath(wishes.top, first));
+    // It may be one of a backup's, for another part of the source.
+    if (!fits_top || (parameters.overwrite == Overwrite::kNever && (is_glob || has(first)))) continue;
+    fail(Fault::kUsage, "the exclude pattern {} matches nothing in {}, since it starts at the source's root: write {}",
+         sheaf::quoted(pattern), shownPath(wishes.top), sheaf::quoted('/' + joinPath(wishes.top, below)));
+  }
+}
+
+// Whether TARGET is a link that stands where the file is to be, and is not the way to a directory that takes it in.
+bool namesLink(Session& session, const ChosenPath& top, const std::string& typed) {
+  if (top.path.empty() || !isTargetLink(typed)) return false;
+  const std::optional<SnapshotEntry> entry = OpenSnapshot(session.repository(), top.snapshot).reader.find(top.path);
+  if (!entry || entry->isDirectory()) return false;
+  const bool same_name = typed.substr(typed.rfind('/') + 1) == entry->place.name;
+  return same_name || !isTargetDirectory(typed);
+}
+
+// A file that is to become the target is the one chosen path of its directory. As with cp, a target that is a directory
+// takes it in.
+void chooseOneFile(const Bytes& path, const std::string& typed_target, bool names_link, PathList& paths,
+                   RestoreParameters& parameters) {
+  if (paths.size() > 0 || !parameters.wishes.order.empty()) {
+    fail(Fault::kUsage, "{} is no directory, so it has no paths to choose", shownPath(path));
+  }
+  const Bytes name = path.substr(path.rfind('/') + 1);
+  parameters.wishes.top = normalPath(joinPath(path, ".."));
+  parameters.wishes.only_file = {name, name};
+  paths.add(name);
+  std::string& location = parameters.target.location;
+  if (typed_target.ends_with('/') || (!names_link && isTargetDirectory(location))) return;
+  const size_t slash = location.rfind('/');
+  parameters.wishes.only_file->to = location.substr(slash + 1);
+  location.resize(std::max<size_t>(slash, 1));
+}
+
+// Throws if none of a few paths is there, so that a mistyped one makes no target.
+bool isSmall(SnapshotReader& snapshot, const Bytes& top, PathList& paths) {
+  const SnapshotInfo& info = snapshot.snapshot().info;
+  if (paths.everything() && top.empty()) return ScratchRun::isSmall(info.files + info.directories, info.bytes);
+  if (paths.size() > kMostPathsSized) return false;
+  uint64_t entries = 0;
+  uint64_t bytes = 0;
+  const auto add = [&](const Bytes& /*path*/, const SnapshotEntry& entry) {
+    return ScratchRun::isSmall(++entries, bytes += entry.record.attributes.size);
+  };
+  const auto measure = [&](ByteView path) {
+    const std::optional<SnapshotEntry> entry = snapshot.find(joinPath(top, path));
+    if (entry && add({}, *entry) && entry->isDirectory()) walkTree(snapshot, entry->id, {}, {}, add);
+  };
+  // The restore itself finds out what can be saved.
+  if (!tolerate(Fault::kDamaged, [&] { paths.everything() ? measure("") : paths.forEach(measure); })) return false;
+  if (entries == 0) paths.forEach([&](ByteView path) { snapshot.resolve(joinPath(top, path)); });
+  return ScratchRun::isSmall(entries, bytes);
+}
+
+// TARGET stands for the snapshot's root. Where the source's root has been widened or narrowed, it may be another one.
+void checkRoot(Session& session, const SnapshotInfo& snapshot, const std::string& target) {
+  if (target == snapshot.location) return;
+  const std::vector<SnapshotInfo> all = snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {});
+  const auto there = std::ranges::find(all, target, &SnapshotInfo::location);
+  if (there == all.end()) return;
+  const SourceRoots roots(session.repository(), all, "");
+  const Bytes own = roots.rootOf(snapshot);
+  const Bytes targets = roots.rootOf(*there);
+  if (own == targets) return;
+  fail(Fault::kUsage, "snapshot {} is of {}, so its files would not come to their places in {}. Give {}", snapshot.id,
+       shownPath(snapshot.location), shownPath(target),
+       pathWithin(own, targets) ? shownPath(joinPath(target, normalPath(own.substr(targets.size())))) + " as TARGET"
+                                : "the directory that is meant, as in SNAPSHOT:PATH");
+}
+
+void checkChoice(Session& session, const RestoreRequest& request, ByteView hint) {
+  const RestoreParameters& parameters = request.parameters;
+  const bool overwrites = parameters.overwrite != Overwrite::kNever;
+  // The newest snapshot of all may be another source's than was meant.
+  if (overwrites && request.any_source) {
+    fail(Fault::kUsage, "there are several sources. With --overwrite, give --source or an id");
+  }
+  if (parameters.wishes.top.empty() && (overwrites || isAbsolute(hint))) {
+    checkRoot(session, parameters.snapshot, parameters.target.location);
+  }
+}
+
+}  // namespace
+
+RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& options) {
+  PathList typed = typedPaths(options);
+  const ChosenPath top = options.snapshot.findTop(session, typed.first());
+  const bool names_link = namesLink(session, top, options.target);
+  const std::string location = resolveTarget(options.target, names_link ? LastLink::kKept : LastLink::kFollowed);
+  RestoreRequest request{
+      {.snapshot = top.snapshot,
+       .target = {location, /*layouts=*/!options.no_layouts, options.any_servers},
+       .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
+       .may_keep = options.overwrite == "never" || options.overwrite == "if-newer",
+       .wishes = wishesOf(options)}};
+  const auto paths = std::make_shared<PathList>();
+  RestoreParameters& parameters = request.parameters;
+  RestoreWishes& wishes = parameters.wishes;
+  wishes.top = top.path;
+  request.any_source = options.snapshot.isAmbiguous(session, typed.first());
+  checkChoice(session, request, typed.first());
+  PathsInSource in_source(session, top.snapshot);
+  typed.forEach([&](ByteView path) {
+    if (options.order_file.empty()) return paths->add(fromTop(in_source, top, path));
+    if (wishes.order.emplace_back(fromTop(in_source, top, path)).empty())
+      fail(Fault::kUsage, "the root always comes last");
+  });
+  // The same for the same command, even once "latest" has come to mean another snapshot.
+  const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
+                        wishes.fingerprint() + encode(paths->fingerprint());
+  parameters.staging.restore = "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
+  request.for_each_path = [paths](const std::function<void(ByteView)>& visit) { paths->forEach(visit); };
+  request.locate = [&options, names_link, paths](SnapshotReader& snapshot, RestoreParameters& found) {
+    const RestoreWishes& wished = found.wishes;
+    if (!wished.top.empty() && !wished.only_file && !snapshot.resolve(wished.top).isDirectory()) {
+      chooseOneFile(Bytes(wished.top), options.target, names_link, *paths, found);
+    }
+    found.selective = !paths->everything();
+    if (!wished.only_file) checkExcludes(snapshot, options, found);
+    return isSmall(snapshot, wished.top, *paths);
+  };
+  request.open_snapshot = [&session](const SnapshotInfo& info) {
+    const auto open = std::make_shared<OpenSnapshot>(session.repository(), info);
+    return std::shared_ptr<SnapshotReader>(open, &open->reader);
+  };
+  request.runner = options.runner;
+  request.limits = options.limits;
+  return request;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,37 @@
+#pragma once
+
+// All that earlier attempts at a restore have left: in its scratch, in its target and in the repository. What to make
+// of it is decided in resumption.h.
+
+#include "engine/run.h"
+#include "restore/open_restores.h"
+#include "restore/receipts.h"
+
+namespace sheaf {
+
+// What the scratch has of the same command, and of other restores.
+struct EarlierRun {
+  enum State : uint8_t { kNone, kOpen, kAborted };
+  State state = kNone;
+  // Of an open one, as far as this release can read them.
+  std::optional<RestoreParameters> parameters;
+  std::optional<Stage> stage;
+  std::vector<OpenRestore> others;
+};
+
+EarlierRun findEarlierRun(Workspace& scratch, const std::string& name);
+
+struct RestoreHistory {
+  EarlierRun run;
+  bool work_is_gone = false;                       // the target lacks what the open run needs of its own work
+  std::optional<restoring::RestoreRecord> record;  // in the target
+  std::vector<OpenRestore> held;                   // all restores that have a hold
+  std::vector<std::vector<Receipt>> series;        // the oldest first; none is empty
+  bool holds_handed_over = false;                  // the target still has a path of the last series
+  std::map<std::string, SnapshotInfo> snapshots;   // those that the rest names, unless they are forgotten
+};
+
+// `target` is null if it does not exist. Otherwise identifyTarget() has been called on `asked`.
+RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* target, const RestoreParameters& asked);
+
+}  // namespace sheaf

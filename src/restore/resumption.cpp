@@ -1,0 +1,123 @@
+#include "restore/resumption.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+class Decider {
+ public:
+  Decider(const AskedRestore& asked, const RestoreHistory& history) : asked_(asked), history_(history) {
+    open_restores_.insert(open_restores_.end(), history.run.others.begin(), history.run.others.end());
+  }
+
+  Resumed decide() && {
+    if (open_ && !isOfAskedSource(open_->snapshot)) {
+      return {.refusal = fmt::format(
+                  "a restore of {} to this target is open, and this is one of {}. `sheaf abort {}` gives that one up",
+                  open_->snapshot.source, parameters_.snapshot.source, open_->staging.restore)};
+    }
+    resumed_.record = open_ ? open_->record : history_.record.value_or(parameters_.record);
+    resumed_.takes_up_run = open_ && open_->root.handle.id == parameters_.root.handle.id && !history_.work_is_gone;
+    chooseSnapshot();
+    if (!parameters_.wishes.order.empty()) skipWhatIsHandedOver();
+    chooseBeginning();
+    resumed_.beside_another = parameters_.selective && isAnotherOpenHere();
+    if (const std::string& id = resumed_.snapshot.id; id != parameters_.snapshot.id) {
+      resumed_.notices.push_back(
+          resumed_.takes_up_run
+              ? fmt::format("resuming the restore of snapshot {}, which was the latest when it began", id)
+              : fmt::format("going on with snapshot {}, which this restore began with", id));
+    }
+    return std::move(resumed_);
+  }
+
+ private:
+  // The same words mean another source under another configuration, or with another absolute path.
+  bool isOfAskedSource(const SnapshotInfo& snapshot) const {
+    return asked_.any_source || snapshot.source == parameters_.snapshot.source;
+  }
+
+  bool goOnWith(const std::string& id) {
+    const auto found = history_.snapshots.find(id);
+    if (found == history_.snapshots.end() || !isOfAskedSource(found->second)) return false;
+    resumed_.snapshot = found->second;
+    return true;
+  }
+
+  void chooseSnapshot() {
+    if (open_) {
+      if (resumed_.takes_up_run || asked_.lacks_paths) resumed_.snapshot = open_->snapshot;
+      return;
+    }
+    if (history_.run.state != EarlierRun::kNone && !asked_.lacks_paths) return;
+    if (goOnWith(resumed_.record.snapshot) || !asked_.lacks_paths) return;
+    const auto held = std::ranges::find(history_.held, own_.name, &OpenRestore::name);
+    if (held != history_.held.end()) goOnWith(held->snapshot);
+  }
+
+  // The receipts of the last series, if they still count.
+  std::vector<Receipt> validReceipts() {
+    if (history_.series.empty()) return {};
+    const std::vector<Receipt>& last = history_.series.back();
+    if (last.front().series < resumed_.record.series || hasEnded(last)) return {};
+    if (!history_.snapshots.contains(last.front().snapshot)) {
+      resumed_.notices.push_back(
+          fmt::format("snapshot {}, which this restore began with, is gone, so it starts anew", last.front().snapshot));
+      return {};
+    }
+    // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
+    if (std::ranges::any_of(last, &Receipt::given_up) || !history_.holds_handed_over) return {};
+    return last;
+  }
+
+  void skipWhatIsHandedOver() {
+    const std::vector<Receipt> receipts = validReceipts();
+    for (const Receipt& receipt : receipts) {
+      if (receipt.position != resumed_.first_wave || receipt.snapshot != receipts.front().snapshot) break;
+      if (!goOnWith(receipt.snapshot)) break;
+      addCounters(resumed_.handed_over, receipt.counters);
+      ++resumed_.first_wave;
+    }
+    const uint64_t last = history_.series.empty() ? 0 : history_.series.back().front().series;
+    uint64_t& series = resumed_.record.series;
+    series = resumed_.first_wave > 0 ? last : std::max(series, last) + 1;
+  }
+
+  void beginNoLaterThan(std::optional<Time> time) {
+    if (time) resumed_.began = std::min(*time, resumed_.began.value_or(*time));
+  }
+
+  void chooseBeginning() {
+    beginNoLaterThan(open_ ? open_->began : resumed_.record.since);
+    for (const std::vector<Receipt>& series : history_.series) {
+      const Receipt& first = series.front();
+      const bool counts =
+          hasEnded(series) ? first.snapshot == resumed_.snapshot.id : &series == &history_.series.back();
+      // Receipts of release 0.4.0 and older have only a later time, by another clock.
+      if (counts) beginNoLaterThan(first.began == Time{} ? first.handed_over : first.began);
+    }
+  }
+
+  bool isAnotherOpenHere() const {
+    return std::ranges::any_of(open_restores_, [own = normalPath(own_.target)](const OpenRestore& other) {
+      return pathWithin(own, normalPath(other.target)) || pathWithin(normalPath(other.target), own);
+    });
+  }
+
+  const AskedRestore& asked_;
+  const RestoreHistory& history_;
+  const RestoreParameters& parameters_ = asked_.parameters;
+  const std::optional<RestoreParameters>& open_ = history_.run.parameters;
+  const OpenRestore own_ = OpenRestore::of(parameters_);
+  std::vector<OpenRestore> open_restores_ = history_.held;
+  Resumed resumed_{.snapshot = parameters_.snapshot};
+};
+
+}  // namespace
+
+Resumed decideResumption(const AskedRestore& asked, const RestoreHistory& history) {
+  return Decider(asked, history).decide();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,86 @@
+#include "runner/restore_ending.h"
+
+#include <algorithm>
+
+#include "base/retry.h"
+#include "base/warnings.h"
+#include "repository/holds.h"
+#include "restore/preview.h"
+#include "restore/receipts.h"
+
+namespace sheaf {
+namespace {
+
+void addFailures(const RestoreParameters& parameters, const std::vector<RestoreRemark>& remarks,
+                 const ShowRemarks& show, Counters& counters) {
+  show(parameters, [&](const VisitRemark& visit) { std::ranges::for_each(remarks, visit); });
+  counters[std::string(remarkName(RestoreRemark::kFailed))] += remarks.size();
+}
+
+void warnIfItFails(std::string_view consequence, const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    warnUser(fmt::format("{}: {}", consequence, error.what()));
+  }
+}
+
+}  // namespace
+
+void showRemarksOfRun(const RestoreParameters& parameters, SegmentCache& scratch, const Run& run,
+                      const ShowRemarks& show) {
+  show(parameters, [&](const VisitRemark& visit) { forEachRemark(scratch, run.result, visit); });
+}
+
+RestoreOutcome concludeRestore(Repository& repository, Target& target, const RestoreParameters& parameters,
+                               const RunReport& report, const ShowRemarks& show) {
+  RestoreOutcome outcome{parameters, report.exit, report.run.counters, counter(report.counters, "files_written"),
+                         report.seconds};
+  if (outcome.exit != Exit::kComplete) return outcome;
+  if (counter(outcome.counters, kOverQuota) > 0) {
+    warnUser("a quota of the target has refused some names; once it is raised, the same command restores them");
+    outcome.exit = Exit::kIncomplete;
+    return outcome;
+  }
+  addFailures(parameters, pathsGoneSince(repository, target, parameters), show, outcome.counters);
+  if (!isComplete(parameters, outcome.counters)) outcome.exit = Exit::kPartial;
+  return outcome;
+}
+
+RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch, const RunReport& report,
+                                  const ShowRemarks& show) {
+  const auto parameters = decode<RestoreParameters>(report.run.parameters);
+  showRemarksOfRun(parameters, scratch, report.run, show);
+  return concludeRestore(repository, *openTarget(parameters.target), parameters, report, show);
+}
+
+RestoreOutcome concludeLate(Repository& repository, Target& target, const RestoreParameters& parameters,
+                            const std::string& asked, Counters counters, const ShowRemarks& show) {
+  warnUser("this restore has ended meanwhile, so the target is only compared. The same command again is a new restore");
+  std::vector<RestoreRemark> remarks;
+  if (asked != parameters.snapshot.id) {
+    remarks.push_back({RestoreRemark::kFailed, {{}, "."}, fmt::format("snapshot {} has come since", asked)});
+  } else if (isComplete(parameters, counters) && pathsGoneSince(repository, target, parameters).empty()) {
+    if (const std::optional<PlannedAction> action = firstDifference(repository, parameters, target))
+      remarks.push_back({RestoreRemark::kFailed, {{}, action->path}, "it has changed since, and others may have"});
+  }
+  addFailures(parameters, remarks, show, counters);
+  endSeries(repository, parameters);
+  return concludeRestore(repository, target, parameters, {.run = {.counters = counters}}, show);
+}
+
+void giveUpRestore(Repository& repository, Workspace& scratch, const Run& run, const std::function<void()>& abandon) {
+  std::string holder = run.name;
+  // First, since long parameters go with the run.
+  warnIfItFails("with --in-order, the same command may go on with this run's snapshot", [&] {
+    if (!run.legible()) return;
+    const auto parameters = decode<RestoreParameters>(loadParameters(scratch, run));
+    holder = parameters.holder;
+    giveUpSeries(repository, parameters);
+  });
+  abandon();
+  warnIfItFails("the run's snapshot may stay held until the same command has ended",
+                [&] { releaseForRun(repository, holder); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,239 @@
+#include "runner/restore_run.h"
+
+#include "base/process.h"
+#include "base/retry.h"
+#include "base/warnings.h"
+#include "repository/holds.h"
+#include "restore/resumption.h"
+#include "runner/restore_scratch.h"
+#include "runner/scratch_run.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kMostAttempts = 3;
+constexpr Duration kPatienceWithTwin = 30s;
+
+void askToResume(const std::string& cause) { warnUser(cause + "; the same command resumes the restore"); }
+
+// Only their removal keeps a walker that comes late from changing the target.
+void requireStagingAreas(const RestoreParameters& parameters) {
+  if (!parameters.staging.attempt.empty()) return;
+  fail(Fault::kUsage,
+       "you cannot write to {0}, where a restore with checkpoints keeps its temporary files. Make a directory that you "
+       "can write to the target, with SNAPSHOT:PATH, as in `sheaf restore {1}:PATH {0}/PATH`",
+       parameters.target.location, parameters.snapshot.id);
+}
+
+// Also a small restore, and one whose target has failed as a whole, can be resumed.
+RunReport drive(ScratchRun& scratch, Target& target) {
+  RunReport report;
+  try {
+    report = scratch.drive();
+  } catch (const Error& error) {
+    report = {.failure = error.what(), .exit = isResumable(error.fault()) ? Exit::kIncomplete : Exit::kFailed};
+  }
+  if (report.exit != Exit::kFailed) return report;
+  try {
+    target.sync();
+  } catch (const Error&) {
+    report.exit = Exit::kIncomplete;
+  }
+  return report;
+}
+
+class RestoreRun {
+ public:
+  RestoreRun(Caller& caller, const RestoreRequest& request, bool dry_run)
+      : caller_(caller), request_(request), earlier_(lookIntoScratch(caller, request.runner, name(), dry_run)) {
+    try {
+      locate();
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNotFound) throw;
+      lack_of_paths_ = error;
+    }
+  }
+
+  void plan(const std::function<void(const RestoreParameters&)>& begin,
+            const std::function<void(const PlannedAction&)>& visit) {
+    takeUp();
+    begin(parameters_);
+    std::vector<Bytes> paths;
+    if (parameters_.selective) request_.for_each_path([&](ByteView path) { paths.emplace_back(path); });
+    const std::shared_ptr<SnapshotReader> snapshot = request_.open_snapshot(parameters_.snapshot);
+    previewRestore(repository_, *snapshot, parameters_, target_.get(), std::move(paths), visit);
+  }
+
+  // Nothing if the same small restore, begun by another command, has taken the staging area away.
+  std::optional<RestoreOutcome> attempt(const RestoreDisplay& display) {
+    takeUp();
+    if (!target_) {
+      target_ = openTarget(parameters_.target, attributesOfNewRoot(repository_, parameters_));
+      followHistory();
+    }
+    const bool may_have_hold = parameters_.record.since || !parameters_.record.holder.empty();
+    nameHolder();
+    ScratchRun scratch(caller_, request_.runner, small_);
+    if (!open(scratch, display)) {
+      releaseForRun(repository_, parameters_.holder);
+      return concludeLate(repository_, *target_, parameters_, request_.parameters.snapshot.id, handed_over_,
+                          display.remarks);
+    }
+    const RunReport report = driveUnderHold(scratch);
+    const Counters& counters = report.run.counters;
+    if (scratch.isInMemory() && counter(counters, kSuperseded) > 0 && !isComplete(parameters_, counters)) {
+      // Starting anew would do the same to that one.
+      for (const Instant until = now() + kPatienceWithTwin; now() < until && recordInTarget(*target_, parameters_);)
+        sleepFor(100ms);
+      return std::nullopt;
+    }
+    if (report.exit == Exit::kComplete) {
+      if (!small_ || may_have_hold) releaseForRun(repository_, parameters_.holder);
+      showRemarksOfRun(parameters_, scratch.cache(), report.run, display.remarks);
+      endSeries(repository_, parameters_);
+      // If it has been mounted anew meanwhile, the root that is open here has lost the mounts below it.
+      if (!parameters_.wishes.order.empty())
+        tolerate(Fault::kNotFound, [&] { target_ = openTarget(parameters_.target); });
+    } else {
+      askToResume(report.failure);
+    }
+    return concludeRestore(repository_, *target_, parameters_, report, display.remarks);
+  }
+
+ private:
+  const std::string& name() const { return request_.parameters.staging.restore; }
+
+  // Sets all that depends on the snapshot.
+  void locate() {
+    const std::shared_ptr<SnapshotReader> snapshot = request_.open_snapshot(parameters_.snapshot);
+    const bool needs_checkpoints = request_.limits.operations || request_.limits.bytes ||
+                                   !parameters_.wishes.order.empty() || earlier_.state == EarlierRun::kOpen;
+    small_ = request_.locate(*snapshot, parameters_) && !needs_checkpoints;
+    parameters_.places =
+        findPlaces(*snapshot, parameters_.wishes, sparedPaths(caller_, request_.runner, parameters_.target.location));
+  }
+
+  // Opens the target if it exists, and takes over what earlier attempts have done.
+  void takeUp() {
+    // The snapshot that is gone on with may show that a single file is meant, whose directory is then the target.
+    for (std::string opened; opened != parameters_.target.location;) {
+      opened = parameters_.target.location;
+      target_.reset();
+      if (!lack_of_paths_ || isTargetDirectory(opened))
+        tolerate(Fault::kNotFound, [&] { target_ = openTarget(parameters_.target); });
+      followHistory();
+    }
+  }
+
+  void followHistory() {
+    if (target_) identifyTarget(*target_, parameters_);
+    AskedRestore asked{parameters_, request_.any_source, lack_of_paths_.has_value()};
+    asked.parameters.snapshot = request_.parameters.snapshot;
+    const Resumed resumed =
+        decideResumption(asked, gatherHistory(repository_, earlier_, target_.get(), asked.parameters));
+    if (!resumed.refusal.empty()) fail(Fault::kUsage, "{}", resumed.refusal);
+    if (lack_of_paths_ && resumed.snapshot.id == asked.parameters.snapshot.id) throw Error(*lack_of_paths_);
+    for (const std::string& notice : resumed.notices) warnUser(notice);
+    parameters_.record = resumed.record;
+    parameters_.began = resumed.began;
+    parameters_.first_wave = resumed.first_wave;
+    parameters_.beside_another = resumed.beside_another;
+    handed_over_ = resumed.handed_over;
+    if (std::exchange(parameters_.snapshot, resumed.snapshot).id != resumed.snapshot.id) locate();
+  }
+
+  // The same command may be at work on other machines, each with a disk of its own at that path.
+  void nameHolder() {
+    const Bytes place = hostName() + encode(target_->root().id) + parameters_.filesystem;
+    Bytes& holder = parameters_.record.holder;
+    if (holder.empty()) holder = repository_.sealer().digest(place).substr(0, 8);
+    parameters_.holder = name() + '.' + toHex(holder);
+  }
+
+  void prepare(Workspace& scratch, NewRun& run, const RestoreDisplay& display) {
+    RestoreSelection selection(scratch.sealer, scratch.store, run.id);
+    if (parameters_.selective) request_.for_each_path([&](ByteView path) { selection.add(path); });
+    run.start = selection.startStage();
+    run.start.counters = handed_over_;
+    prepareTarget(repository_, *target_, parameters_);
+    run.parameters = encode(parameters_);
+    const bool whole = !parameters_.selective && parameters_.wishes.top.empty() && parameters_.wishes.excludes.empty();
+    if (!whole || parameters_.root.origin != restoring::Origin::kNew) return;
+    // Holes and compression may yet make it fit, and room can be made while it runs.
+    const std::optional<uint64_t> room = freeBytesOf(*target_, parameters_);
+    if (room && *room < parameters_.snapshot.bytes) display.lack_of_room(*room, parameters_.snapshot);
+  }
+
+  bool worksIn(ByteView mount) const {
+    if (!hasAnythingFor(repository_, parameters_, mount)) return false;
+    bool chosen = !parameters_.selective;
+    request_.for_each_path([&](ByteView path) { chosen |= pathWithin(path, mount) || pathWithin(mount, path); });
+    return chosen;
+  }
+
+  // False if no run is open, and every path has been handed over.
+  bool open(ScratchRun& scratch, const RestoreDisplay& display) {
+    struct AllHandedOver {};
+    const auto prepare_new = [&](NewRun& run) {
+      if (parameters_.first_wave > parameters_.wishes.order.size()) throw AllHandedOver();
+      prepare(scratch.workspace(), run, display);
+      if (!scratch.isInMemory()) requireStagingAreas(parameters_);
+    };
+    const auto works_in = [&](ByteView mount) { return worksIn(mount); };
+    try {
+      parameters_ =
+          decode<RestoreParameters>(scratch.open({name(), kRestoreKind, encode(parameters_), prepare_new, works_in}));
+    } catch (const AllHandedOver&) {
+      return false;
+    }
+    parameters_.may_keep = request_.parameters.may_keep;
+    scratch.limit(request_.limits);
+    return true;
+  }
+
+  RunReport driveUnderHold(ScratchRun& scratch) {
+    if (!small_) holdForRestore(repository_, parameters_);
+    if (earlier_.parameters && earlier_.parameters->holder != parameters_.holder)
+      releaseForRun(repository_, earlier_.parameters->holder);
+    removeEarlierStaging(*target_, parameters_);
+    RunReport report;
+    const auto work = [&] { report = drive(scratch, *target_); };
+    small_ ? holdBriefly(repository_, parameters_.snapshot, "a small restore", work) : work();
+    return report;
+  }
+
+  Caller& caller_;
+  const RestoreRequest& request_;
+  const EarlierRun earlier_;
+  Repository& repository_ = caller_.repository();
+  RestoreParameters parameters_ = request_.parameters;
+  std::optional<Error> lack_of_paths_;  // in the snapshot that the command means today
+  bool small_ = false;
+  Counters handed_over_;
+  std::unique_ptr<Target> target_;
+};
+
+}  // namespace
+
+std::optional<RestoreOutcome> runRestore(Caller& caller, const RestoreRequest& request, const RestoreDisplay& display) {
+  RestoreRun run(caller, request, /*dry_run=*/false);
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    try {
+      if (std::optional<RestoreOutcome> outcome = run.attempt(display)) return outcome;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNoSpace) throw;
+      askToResume(error.what());
+      return std::nullopt;
+    }
+  }
+  askToResume("the restore's temporary files keep being removed");
+  return std::nullopt;
+}
+
+void planRestore(Caller& caller, const RestoreRequest& request,
+                 const std::function<void(const RestoreParameters&)>& begin,
+                 const std::function<void(const PlannedAction&)>& visit) {
+  RestoreRun(caller, request, /*dry_run=*/true).plan(begin, visit);
+}
+
+}  // namespace sheaf
