@@ -12,6 +12,10 @@ struct tagged::Schema<OpenRestore> {
     visit(required(1), &OpenRestore::name);
     visit(required(2), &OpenRestore::snapshot);
     visit(required(3), &OpenRestore::target);
+    visit(optional(4), &OpenRestore::root);
+    visit(optional(5), &OpenRestore::overwrites);
+    visit(optional(6), &OpenRestore::began);
+    visit(optional(7), &OpenRestore::holder);
   }
 };
 
@@ -19,7 +23,13 @@ void OpenRestore::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void OpenRestore::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 OpenRestore OpenRestore::of(const RestoreParameters& parameters) {
-  return {.name = parameters.staging.restore, .snapshot = parameters.snapshot.id, .target = parameters.target.location};
+  return {.name = parameters.staging.restore,
+          .snapshot = parameters.snapshot.id,
+          .target = parameters.target.location,
+          .root = encode(parameters.root.handle.id) + parameters.filesystem,
+          .overwrites = parameters.overwrites,
+          .began = parameters.began.value_or(Time{}),
+          .holder = parameters.record.holder};
 }
 
 void holdForRestore(Repository& repository, const RestoreParameters& parameters) {

@@ -13,6 +13,10 @@ struct OpenRestore {
   std::string name;
   std::string snapshot;
   std::string target;
+  Bytes root;  // tells it from other directories at that path
+  Bytes overwrites;
+  Time began;
+  Bytes holder;  // as in its record
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

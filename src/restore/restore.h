@@ -42,10 +42,11 @@ struct RestoreParameters {
   Bytes filesystem;                 // the target's
   std::string holder;               // names its hold on the snapshot (repository/holds.h)
   bool beside_another = false;      // another restore is open in the same place
+  int64_t clock_ahead = 0;          // the target's, in seconds
   // By the target's clock. The caller gives it if an earlier attempt has begun this restore, or prepareTarget() sets
   // it.
   std::optional<Time> began;
-  int64_t clock_ahead = 0;  // the target's, in seconds
+  Bytes overwrites;  // equal for commands that differ only in their rule and snapshot; empty if the rule is kNever
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {

@@ -22,6 +22,7 @@ class Decider {
     chooseSnapshot();
     if (!parameters_.wishes.order.empty()) skipWhatIsHandedOver();
     chooseBeginning();
+    followOpenRestores();
     resumed_.beside_another = parameters_.selective && isAnotherOpenHere();
     if (const std::string& id = resumed_.snapshot.id; id != parameters_.snapshot.id) {
       resumed_.notices.push_back(
@@ -96,6 +97,24 @@ class Decider {
           hasEnded(series) ? first.snapshot == resumed_.snapshot.id : &series == &history_.series.back();
       // Receipts of release 0.4.0 and older have only a later time, by another clock.
       if (counts) beginNoLaterThan(first.began == Time{} ? first.handed_over : first.began);
+    }
+  }
+
+  // The record leaves the target some stages before the end, and a lost scratch then leaves only the hold.
+  void followOpenRestores() {
+    for (const OpenRestore& other : open_restores_) {
+      if (other.root != own_.root) continue;
+      if (other.name == own_.name) {
+        beginNoLaterThan(other.began);
+        if (resumed_.record.holder.empty()) resumed_.record.holder = other.holder;
+      } else if (!own_.overwrites.empty() && other.overwrites == own_.overwrites &&
+                 other.snapshot == resumed_.snapshot.id) {
+        beginNoLaterThan(other.began);
+        resumed_.notices.push_back(fmt::format(
+            "an earlier restore of this snapshot to this target is still open, so what has changed since that began is "
+            "kept. `sheaf abort {}` ends it, or without its scratch `sheaf hold --release {}`",
+            other.name, other.snapshot));
+      }
     }
   }
 

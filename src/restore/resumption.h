@@ -7,7 +7,8 @@
 // 3. Receipts skip their paths and name the snapshot, unless their series has ended, was given up, has a later one, or
 //    has no path left in the target.
 // 4. The restore began at the earliest time that any of these gives, even one that is not gone on with. A series that
-//    has ended gives its time to a restore of the same snapshot.
+//    has ended gives its time to a restore of the same snapshot. So does an open restore that puts the same snapshot
+//    over the same paths, however its command was spelled.
 
 #include "restore/history.h"
 

@@ -23,7 +23,8 @@ struct Case {
                       .overwrite = Overwrite::kAlways,
                       .wishes = {.order = {"a", "b"}},
                       .staging = {"restore-1"},
-                      .root = {{{1, 1}}}}};
+                      .root = {{{1, 1}}},
+                      .overwrites = "all"}};
   RestoreHistory history{.snapshots = {{kJanuary.id, kJanuary}, {kJune.id, kJune}}};
 };
 
@@ -44,6 +45,7 @@ void aborted(Case& c) { c.history.run.state = EarlierRun::kAborted; }
 void workIsGone(Case& c) { c.history.work_is_gone = true; }
 void otherRoot(Case& c) { c.asked.parameters.root.handle.id = {2, 2}; }
 void otherName(Case& c) { c.asked.parameters.staging.restore = "restore-2"; }
+void otherPaths(Case& c) { c.asked.parameters.overwrites = "some"; }
 void givenUp(Case& c) { c.history.series[0][0].given_up = true; }
 void ended(Case& c) {
   c.history.series[0].push_back({.snapshot = kJanuary.id, .position = 2, .series = 1, .ends_series = true});
@@ -98,7 +100,11 @@ TEST(Resumption, OfEachHistory) {
       {{receipt, laterSeries}, "june", 30, 0, 3},
       {{receipt, ended}, "june", 0, 0, 2},
       {{receipt, ended, sameSnapshot}, "january", 30, 0, 2},
-      {{hold, lacksPaths}, "january", 0, 0, 1},
+      {{hold}, "june", 40, 0, 1},
+      {{hold, otherRoot}, "june", 0, 0, 1},
+      {{hold, otherName, sameSnapshot}, "january", 40, 0, 1},
+      {{hold, otherName, sameSnapshot, otherPaths}, "january", 0, 0, 1},
+      {{hold, lacksPaths}, "january", 40, 0, 1},
       {{hold, otherName, lacksPaths}, "june", 0, 0, 1},
   };
   for (const Row& row : rows) {

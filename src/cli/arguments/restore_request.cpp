@@ -185,6 +185,10 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
   const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
                         wishes.fingerprint() + encode(paths->fingerprint());
   parameters.staging.restore = "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
+  if (parameters.overwrite != Overwrite::kNever) {
+    parameters.overwrites =
+        session.repository().sealer().digest(encode(location) + wishes.fingerprint() + encode(paths->fingerprint()));
+  }
   request.for_each_path = [paths](const std::function<void(ByteView)>& visit) { paths->forEach(visit); };
   request.locate = [&options, names_link, paths](SnapshotReader& snapshot, RestoreParameters& found) {
     const RestoreWishes& wished = found.wishes;

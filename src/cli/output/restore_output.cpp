@@ -51,8 +51,8 @@ void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters
   }
   if (remark.changed_since && parameters.overwrite != Overwrite::kNever) {
     advice.insert(parameters.wishes.order.empty()
-                      ? "--overwrite covers only what was there when the restore began. Now that it has ended, the "
-                        "same command would replace those changes too"
+                      ? "--overwrite covers only what was there when the restore began. Once no restore to this target "
+                        "is open, the same command replaces those changes too"
                       : "--overwrite covers only what was there when the restore first began. To replace those changes "
                         "too, give another list, or no --in-order");
   }

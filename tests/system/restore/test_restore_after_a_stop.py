@@ -1,6 +1,7 @@
 """A restore that replaces files stands still, and others write to its target meanwhile."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -86,7 +87,7 @@ def test_a_link_that_only_the_target_has_is_replaced(repo, owned, tmp_path):
     assert_same(source, out)
 
 
-@pytest.mark.parametrize("ending", ["same", "join"])
+@pytest.mark.parametrize("ending", ["same", "join", "no scratch"])
 def test_a_stop_in_the_last_look_brings_another(repo, tmp_path, ending):
     source, out, scratch = fill(tmp_path / "source", 2500, 1), tmp_path / "out", ("--scratch", tmp_path / "scratch")
     for name in ("closed", "removed"):
@@ -97,6 +98,8 @@ def test_a_stop_in_the_last_look_brings_another(repo, tmp_path, ending):
     restore.wait_for("checkpoint", lambda line: line["phase"] == "looking")
     restore.kill()
     repo("limit", *scratch, "--max-ops", 0)
+    if ending == "no scratch":
+        shutil.rmtree(scratch[1])
     fill(out, 2500, 2)
     (out / "closed").chmod(0o700)
     (out / "removed").rmdir()

@@ -103,6 +103,8 @@ class Scene:
             shutil.rmtree(self.scratch[1])
         if "no record" in ending:
             shutil.rmtree(next(self.out.glob(".sheaf-*")))
+        if "other words" in ending:
+            command = [{"latest": self.snapshot, "always": "if-changed"}.get(word, word) for word in command]
         left = self.without_directory_times()
         planned = {line["path"]: line["action"] for line in self.repo(*command, "-n", "--json").lines("action")}
         assert {path: planned.get(path) for path in edited} == dict.fromkeys(edited, "keep")
@@ -126,7 +128,8 @@ def scene(repo, owned, tmp_path):
     ("if-changed", False, "same"), ("always", False, "join"), ("if-newer", False, "same"), (None, False, "same"),
     ("if-changed", False, "newer"), ("if-changed", False, "no scratch"), ("always", False, "abort"),
     ("if-changed", True, "newer, join"), ("if-changed", True, "no scratch"), ("if-changed", True, "abort"),
-    ("if-changed", True, "abort, newer, no record")])
+    ("if-changed", True, "abort, newer, no record"), ("always", False, "no scratch, no record"),
+    ("always", False, "other words")])
 def test_what_is_done_during_a_stop_is_kept_and_told(scene, rule, ordered, ending):
     """The target is full once the small files are in."""
     command = scene.command(rule, ordered)
@@ -139,7 +142,7 @@ def test_what_is_done_during_a_stop_is_kept_and_told(scene, rule, ordered, endin
     told = scene.go_on(command, ending, edited)
     assert len(edited) >= 2 * len(FILE_EDITS)
     # Without the notes that lie beside the record, it cannot tell its own traces from a user's.
-    assert "no record" in ending or not [path for path in told if "still" in path]
+    assert ending.endswith(("no record", "other words")) or not [path for path in told if "still" in path]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
