@@ -73,8 +73,10 @@ void giveUpRestore(Repository& repository, Workspace& scratch, const Run& run, c
   std::string holder = run.name;
   // First, since long parameters go with the run.
   warnIfItFails("with --in-order, the same command may go on with this run's snapshot", [&] {
-    if (!run.legible()) return;
-    const auto parameters = decode<RestoreParameters>(loadParameters(scratch, run));
+    // Release 0.4.0 had the same fields up to `holder`. Older ones named their hold after the run.
+    RestoreParameters parameters;
+    tolerate(Fault::kDamaged, [&] { parameters = decode<RestoreParameters>(loadParameters(scratch, run)); });
+    if (parameters.staging.restore != run.name || parameters.holder.empty()) return;
     holder = parameters.holder;
     giveUpSeries(repository, parameters);
   });
