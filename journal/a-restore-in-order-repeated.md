@@ -1,5 +1,7 @@
 # A restore in order could be done only once
 
+What this says of overwriting has been replaced by [two rules](overwrite-covers-originals.md).
+
 **Found by** a tester of restores.
 
 **How it showed.** `restore --in-order` had ended. Files were lost again, and the same command said `complete`, exited 0 and restored nothing, as long as
