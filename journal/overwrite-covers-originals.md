@@ -43,7 +43,12 @@ A small one has one process, and keeps its notes in memory.
 
 ## Cost
 
-COST
+| | 0.4.0 | Now |
+|---|---|---|
+| Calls on files and descriptors, for 1,000 files of 500 bytes into tmpfs (`strace -f -c`) | 21,786 | 32,213 |
+| Bytes read by a resumed `--overwrite` | All, twice | Once |
+
+That is two lookups for each name, and one more for each that is replaced. The first trial had only the lookup before the verdict, and took 3.38 s for 100,000 such files, against 2.99 s.
 
 ## Tests
 

@@ -88,7 +88,7 @@ class RestoreRun {
       return std::nullopt;
     }
     if (report.exit == Exit::kComplete) {
-      if (!small_ || may_have_hold) releaseForRun(repository_, parameters_.holder);
+      if (!scratch.isInMemory() || may_have_hold) releaseForRun(repository_, parameters_.holder);
       showRemarksOfRun(parameters_, scratch.cache(), report.run, display.remarks);
       endSeries(repository_, parameters_);
       // If it has been mounted anew meanwhile, the root that is open here has lost the mounts below it.
@@ -192,13 +192,13 @@ class RestoreRun {
   }
 
   RunReport driveUnderHold(ScratchRun& scratch) {
-    if (!small_) holdForRestore(repository_, parameters_);
+    if (!scratch.isInMemory()) holdForRestore(repository_, parameters_);
     if (earlier_.parameters && earlier_.parameters->holder != parameters_.holder)
       releaseForRun(repository_, earlier_.parameters->holder);
     removeEarlierStaging(*target_, parameters_);
     RunReport report;
     const auto work = [&] { report = drive(scratch, *target_); };
-    small_ ? holdBriefly(repository_, parameters_.snapshot, "a small restore", work) : work();
+    scratch.isInMemory() ? holdBriefly(repository_, parameters_.snapshot, "a small restore", work) : work();
     return report;
   }
 

@@ -80,8 +80,8 @@ def test_an_attempt_without_a_run_overwrites_nothing_with_an_older_snapshot(repo
     command = ("restore", "latest", tree, *scratch, *REPLACING)
     repo(*command, "--max-ops", 1, "--stop-at", "0s", code=4)
     require("faketime", "it is in Debian's faketime")
-    june = save_day(repo, tree, "june", prefix=["faketime", "-f", "+150d"],
-                    env={"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
+    save_day(repo, tree, "june", prefix=["faketime", "-f", "+150d"],
+             env={"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
     assert january in repo(*command, "--dry-run").stderr
     shutil.rmtree(scratch[1])
     result = repo(*command, "--json", code=3)
