@@ -3,9 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <atomic>
-#include <filesystem>
-#include <fstream>
+#include <array>
+#include <cstring>
 #include <optional>
 
 #include "base/descriptor.h"
@@ -13,29 +12,24 @@
 namespace sheaf {
 namespace {
 
-// Neither way asks a server. The first needs a filesystem with file handles.
-std::optional<int> mountIdAt(int directory, const char* name, bool follow) {
-  int id = -1;
-  file_handle none{};
-  ::name_to_handle_at(directory, name, &none, &id, AT_EMPTY_PATH | (follow ? AT_SYMLINK_FOLLOW : 0));
-  if (id >= 0) return id;
-  Descriptor named;
-  if (*name != '\0') {
-    named = Descriptor(::openat(directory, name, O_PATH | O_CLOEXEC | (follow ? 0 : O_NOFOLLOW)));
-    if (!named) return std::nullopt;
-  }
-  std::ifstream about(fmt::format("/proc/self/fdinfo/{}", named ? named.get() : directory));
-  for (std::string word; about >> word && word != "mnt_id:";) continue;
-  return about >> id ? std::optional(id) : std::nullopt;
+std::optional<int> mountIdInProc(int fd) {
+  const Descriptor file(::open(fmt::format("/proc/self/fdinfo/{}", fd).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text{};
+  if (!file || ::read(file.get(), text.data(), text.size() - 1) < 0) return std::nullopt;
+  constexpr std::string_view kLabel = "mnt_id:";
+  if (const char* line = std::strstr(text.data(), kLabel.data())) return std::strtol(line + kLabel.size(), nullptr, 10);
+  errno = ENOSYS;
+  return std::nullopt;
 }
 
-// A file has no "..", so its path is walked. That is spared for the mount that has last shown a directory.
-bool isMountedFile(int directory, const char* name, int id) {
-  if (*name != '\0') return directory != AT_FDCWD && mountIdAt(directory, "", false).value_or(id) != id;
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory), error);
-  return !error && mountIdAt(AT_FDCWD, path.c_str(), false) == id &&
-         mountIdAt(AT_FDCWD, path.parent_path().c_str(), false).value_or(id) != id;
+std::optional<int> mountIdAt(int directory, const char* name, bool follow) {
+  int id = -1;
+  file_handle no_room{};  // So the call fails, but it has told the id by then.
+  ::name_to_handle_at(directory, name, &no_room, &id, AT_EMPTY_PATH | (follow ? AT_SYMLINK_FOLLOW : 0));
+  if (id >= 0) return id;
+  if (*name == '\0') return mountIdInProc(directory);
+  const Descriptor named(::openat(directory, name, O_PATH | O_CLOEXEC | (follow ? 0 : O_NOFOLLOW)));
+  return named ? mountIdInProc(named.get()) : std::nullopt;
 }
 
 }  // namespace
@@ -47,19 +41,6 @@ int statusAt(int directory, const char* name, int flags, unsigned mask, struct s
   if (!id) return -1;
   status->stx_mask |= STATX_MNT_ID;
   status->stx_mnt_id = *id;
-  static std::atomic<int> with_directories = -1;
-  if (!S_ISDIR(status->stx_mode)) {
-    status->stx_attributes_mask |= STATX_ATTR_MOUNT_ROOT;
-    if (*id != with_directories && isMountedFile(directory, name, *id)) status->stx_attributes |= STATX_ATTR_MOUNT_ROOT;
-    return 0;
-  }
-  with_directories = *id;
-  // A directory that cannot be searched stays unknown.
-  const std::string above = *name == '\0' ? ".." : fmt::format("{}/..", name);
-  if (const std::optional<int> outer = mountIdAt(directory, above.c_str(), false)) {
-    status->stx_attributes_mask |= STATX_ATTR_MOUNT_ROOT;
-    if (outer != id) status->stx_attributes |= STATX_ATTR_MOUNT_ROOT;
-  }
   return 0;
 }
 

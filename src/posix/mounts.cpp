@@ -62,18 +62,10 @@ std::vector<Mount> listMounts() {
 }
 
 Mount mountOf(const Status& status) {
-  if ((status.stx_mask & STATX_MNT_ID) == 0) fail(Fault::kFailed, "mounted filesystems need Linux 5.8 or later");
   for (Mount& mount : listMounts()) {
     if (mount.id == status.stx_mnt_id) return std::move(mount);
   }
   return {.id = status.stx_mnt_id};
-}
-
-uint64_t uniqueMountIdAt(const std::string& path) {
-  Status status{};
-  const int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
-  const bool told = ::statx(AT_FDCWD, path.c_str(), flags, kUniqueMountId, &status) == 0;
-  return told && (status.stx_mask & kUniqueMountId) != 0 ? status.stx_mnt_id : 0;
 }
 
 Mount mountOf(const Node& node) {

@@ -6,8 +6,6 @@
 
 namespace sheaf::posix {
 
-constexpr unsigned kUniqueMountId = 0x4000;  // for statx, since Linux 6.8
-
 struct Mount {
   uint64_t id = 0;  // the kernel's, which means nothing to another process, and is used again after an unmount
   std::string point;
@@ -28,9 +26,6 @@ Mount mountOf(const Status& status);
 Mount mountOf(const Node& node);
 // Whether `mount` shows the very thing that `above` has at its place, as a directory that is bound onto itself does.
 bool showsSameAs(const Mount& mount, const Mount& above);
-// Of the mount that shows at `path`. Unlike Mount::id it is never used again. Zero before Linux 6.8, and if there is no
-// such path. It does not ask that mount's server.
-uint64_t uniqueMountIdAt(const std::string& path);
 
 // Of a file in /proc or /sys. Empty if there is none.
 std::string firstLine(const std::string& path);
@@ -41,6 +36,8 @@ class MountWatch {
   MountWatch();
   // Since the last call.
   bool changed() const;
+  // It does not if it was made in a shortage of descriptors.
+  bool works() const { return static_cast<bool>(table_); }
 
  private:
   Node table_;

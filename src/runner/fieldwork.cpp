@@ -6,7 +6,7 @@
 #include "base/blocking.h"
 #include "browse/source_diff.h"
 #include "exclude/exclude.h"
-#include "posix/mounts.h"
+#include "posix/mount_identity.h"
 #include "runner/vantage.h"
 #include "upkeep/verify/verify.h"
 
@@ -115,12 +115,16 @@ std::set<Bytes> mountsAtWork(const Vantage& opener) {
 }
 
 // Of the mounts that the run works in, by their paths.
-std::map<std::string, uint64_t> mountingsOf(const Vantage& opener, const Field& field) {
-  std::map<std::string, uint64_t> mountings;
-  for (const Bytes& place : mountsAtWork(opener)) mountings[field.directory + '/' + place] = 0;
-  if (mountings.empty()) return {};
+using Mountings = std::map<std::string, posix::Mounting>;
+Mountings mountingsOf(const Vantage& opener, const Field& field) {
+  const std::set<Bytes> places = mountsAtWork(opener);
+  if (places.empty() || !field.writes) return {};
+  Mountings mountings;
   offload([&] {
-    for (auto& [path, id] : mountings) id = posix::uniqueMountIdAt(path);
+    for (const Bytes& place : places) {
+      const std::string path = field.directory + '/' + place;
+      mountings.try_emplace(path, path);
+    }
   });
   return mountings;
 }
@@ -243,7 +247,7 @@ class ComparingProgram final : public Program {
     const bool asks_again = joins_ && occasion == Occasion::kReport && watched_.crosses;
     if (agreed_ && !asks_again) return;
     const auto opener = decode<Vantage>(watched_.vantage);
-    const auto mountings = watched_.writes ? mountingsOf(opener, watched_) : mountings_;
+    Mountings mountings = mountingsOf(opener, watched_);
     Vantage here;
     try {
       here = agreed_ ? askAgain(*agreed_, watched_) : lookLike(opener, watched_);
@@ -258,9 +262,8 @@ class ComparingProgram final : public Program {
       fail(Fault::kFailed, "{}: go on as the user who began it", *difference);
     }
     // It may have been away for less time than lies between two looks.
-    for (const auto& [path, id] : std::exchange(mountings_, mountings)) {
-      const uint64_t own = mountings.at(path);
-      if (id != 0 && own != 0 && id != own) fail(Fault::kUnavailable, "{} has been mounted anew", path);
+    for (const auto& [path, last] : std::exchange(mountings_, std::move(mountings))) {
+      if (last.differsFrom(mountings_.at(path))) fail(Fault::kUnavailable, "{} has been mounted anew", path);
     }
     agreed_ = std::move(here);
   }
@@ -272,7 +275,7 @@ class ComparingProgram final : public Program {
   Field watched_;  // empty unless this process compares all along
   posix::MountWatch mounts_;
   std::optional<Vantage> agreed_;
-  std::map<std::string, uint64_t> mountings_;
+  Mountings mountings_;
   Budget comparing_{1};
 };
 

@@ -6,6 +6,7 @@
 
 #include "posix/layouts.h"
 #include "posix/listing.h"
+#include "posix/mount_identity.h"
 #include "posix/rights.h"
 #include "source/posix/holes.h"
 #include "source/posix/subvolumes.h"
@@ -28,14 +29,14 @@ bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& req
   return now == *request.known_directory;
 }
 
-bool isTop(const Status& status) { return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0; }
+bool isTop(const Found& found) { return isMountRoot(found.node, found.status); }
 
 // Whether the name showed another filesystem last time: a mount has gone, or has come.
 bool hasOtherMount(const Tree& tree, const Found& found, ObjectId known) {
   if (!tree.crossesMounts() || !known) return false;
   const uint32_t last = isForeign(known) ? volumeOf(known) : Volume::kOwn;
   if (last == found.trail.volume) return false;
-  if (!isTop(found.status)) return isForeign(known) && !Tree::isOfLiveSubvolume(known);
+  if (!isTop(found)) return isForeign(known) && !Tree::isOfLiveSubvolume(known);
   // Up to release 0.3.0 a mount was numbered by its path.
   return last != foreignVolume(found.trail.path);
 }
@@ -55,8 +56,7 @@ bool showsNothing(Found& found) {
 }
 
 bool mayBeBare(Found& found, ObjectId known) {
-  if (!S_ISDIR(found.status.stx_mode) || !isTop(found.status) || !isForeign(known) || known != found.handle.id)
-    return false;
+  if (!S_ISDIR(found.status.stx_mode) || !isTop(found) || !isForeign(known) || known != found.handle.id) return false;
   return found.parts->canTurnBare() && showsNothing(found) && found.unreadable == 0;
 }
 
@@ -162,7 +162,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   // What it has bared must not be taken for what the name holds.
   if (request.known_mounts != nullptr && tree.crossings().hasGoneFrom(found.trail.path, *request.known_mounts))
     refuseErrno(kMountGone);
-  if (request.known_mounts != nullptr && tree.crossesMounts() && isTop(found.status))
+  if (request.known_mounts != nullptr && tree.crossesMounts() && isTop(found))
     capture.newly_covers = tree.crossings().newlyCovers(found.trail.path, found.status, *request.known_mounts);
   capture.handle = found.handle;
   capture.version = versionOf(found.status);

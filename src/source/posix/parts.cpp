@@ -2,6 +2,7 @@
 
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
+#include "posix/mount_identity.h"
 #include "posix/rights.h"
 #include "source/changes/fanotify.h"
 #include "source/changes/lustre.h"
@@ -116,8 +117,7 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   const Bytes name = filesystemName(parts.volume, root);
   const bool nameless = name == parts.volume.mount().type + ":";
   // An overlay's top is known by the upper layer alone, and is there also when the lower one's disk is not.
-  const bool overlay =
-      traits.handles == Traits::kOverlay && (root.status().stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  const bool overlay = traits.handles == Traits::kOverlay && isMountRoot(root, root.status());
   info.identity_is_weak =
       one_root || nameless || overlay || traits.image || parts.identity->trust() == Trust::Ids::kByPath;
   if (one_root) info.birth = birthOf(parts.volume, root);

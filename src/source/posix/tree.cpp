@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <linux/openat2.h>
-#include <sys/mount.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 #include "base/codec.h"
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
+#include "posix/quiet_mount.h"
 #include "posix/rights.h"
 
 namespace sheaf::posix {
@@ -31,14 +31,6 @@ Node openAs(Opening opening, Open open, int gone_error = 0) {
     if (node || errno == gone_error) return node;
   }
   return open(O_PATH);
-}
-
-// A private copy of the mount that keeps no access times. O_NOATIME does not cover symlinks.
-Node quietCopy(const Node& directory) {
-  const Node copy(::open_tree(directory.fd(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC), O_PATH);
-  mount_attr change{.attr_set = MOUNT_ATTR_NOATIME, .attr_clr = MOUNT_ATTR__ATIME};
-  if (!copy || ::mount_setattr(copy.fd(), "", AT_EMPTY_PATH, &change, sizeof change) != 0) return {};
-  return copy.open(".", O_RDONLY | O_DIRECTORY);
 }
 
 ObjectId mountPointId(ByteView path) { return makeId(foreignVolume(path), 0, 0); }
@@ -104,7 +96,7 @@ Tree::Tree(const SourceOptions& options, const Traits* traits)
     const Node live = checked(left_out_->live().open(".", O_RDONLY | O_DIRECTORY));
     live_subvolumes_.emplace(live, mountOf(live.status()), kLiveSubvolumes, options.recall);
   }
-  if (opens_by_id_ && own_->traits().local) quiet_mount_ = quietCopy(node);
+  if (opens_by_id_ && own_->traits().local) quiet_mount_ = quietCopy(node, own_->volume.mount());
 }
 
 Trail Tree::trailTo(const Found& directory, ByteView name) const {

@@ -2,6 +2,7 @@
 
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <xxhash.h>
 
 #include <set>
@@ -10,6 +11,7 @@
 #include "base/process.h"
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
+#include "posix/mount_identity.h"
 #include "source/identity/filesystem.h"
 #include "source/posix/crossings.h"
 #include "source/posix/subvolumes.h"
@@ -43,9 +45,8 @@ Instance instanceOf(const Node& root, const Mount& mount) {
     const std::string device = fmt::format("/sys/dev/block/{}:{}/", status.stx_dev_major, status.stx_dev_minor);
     const Bytes used = top + encode(uint64_t{about.f_bfree}) + encode(uint64_t{about.f_ffree});
     if (const std::string uuid = firstLine(device + "dm/uuid"); uuid.starts_with("LVM-")) return {used + uuid};
-    // The kernel counts every disk that it is given.
-    const std::string count = firstLine(device + "diskseq");
-    return {count.empty() ? "" : used + firstLine("/proc/sys/kernel/random/boot_id") + count, true};
+    const Bytes disk = nameOfDisk(makedev(status.stx_dev_major, status.stx_dev_minor));
+    return {disk.empty() ? "" : used + firstLine("/proc/sys/kernel/random/boot_id") + disk, true};
   }
   // The filesystem itself refuses, as it does in its snapshots, whose file handles tell them apart.
   const bool refuses =

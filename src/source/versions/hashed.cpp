@@ -8,12 +8,12 @@
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
-#include <sys/sysmacros.h>
 #include <xxhash.h>
 
 #include <deque>
 #include <mutex>
 
+#include "posix/mount_identity.h"
 #include "source/versions/times.h"
 
 namespace sheaf::posix {
@@ -93,15 +93,8 @@ bool isOnDisk(const Node& file, const Status& status) {
 // Stands for the bytes of an image for as long as it stays mounted on this machine. Nothing if the kernel does not
 // tell.
 std::optional<uint64_t> mountingOf(const Node& file, const Mount& mount) {
-  // Such a device goes with its last mount. Unlike a mount's id, its count is the same in every namespace.
-  const std::string device = fmt::format("/sys/dev/block/{}:{}/", major(mount.number), minor(mount.number));
-  Bytes name = firstLine(device + "loop/autoclear") == "1" ? firstLine(device + "diskseq") : "";
-  if (name.empty()) {
-    Status status{};
-    checked(::statx(file.fd(), "", AT_EMPTY_PATH, kUniqueMountId, &status));
-    if ((status.stx_mask & kUniqueMountId) == 0) return std::nullopt;
-    name = fmt::format("mount {}", status.stx_mnt_id);
-  }
+  Bytes name = nameOfMounting(file, mount);
+  if (name.empty()) return std::nullopt;
   const Bytes boot = firstLine("/proc/sys/kernel/random/boot_id");
   name += boot;
   return boot.empty() ? std::nullopt : std::optional(XXH3_64bits(name.data(), name.size()));

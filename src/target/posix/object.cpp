@@ -10,6 +10,7 @@
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/lustre_directories.h"
+#include "posix/mount_identity.h"
 #include "target/posix/attributes.h"
 #include "target/xattrs.h"
 
@@ -451,9 +452,7 @@ void TargetMounts::expect(const std::set<Bytes>& points) {
 }
 
 void TargetMounts::requireMounted(const Node& node, ByteView path) const {
-  if (!points_.contains(path)) return;
-  const Status status = node.status(AT_STATX_DONT_SYNC);
-  if ((status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return;
+  if (!points_.contains(path) || isMountRoot(node, node.status(AT_STATX_DONT_SYNC))) return;
   throw MountAway(fmt::format("{} was a mount point when the run began: is it mounted here?",
                               (std::filesystem::path(options.location) / path).native()));
 }
