@@ -1,0 +1,29 @@
+# The same promises on RHEL 8's kernel
+
+**The problem.** The headers of RHEL 8.9's kernel have no mount ids in `statx`. Under a filter that hides what those headers lack (`tests/posix/mocks/as_rhel8.cpp`), release 0.4.0 refused every directory.
+Other missing calls made no noise: a guard simply did less. Two of those are missing on RHEL 9 and Debian 12 too.
+
+**The rule.** Each fact that a guard needs has a second way, chosen by trying the call and never by the release, since RHEL takes calls from later kernels. Most are in `posix/mount_identity.cpp`.
+
+| Fact | New kernels | Second way |
+|---|---|---|
+| A file's mount | `statx` | `name_to_handle_at` with no room for the handle, or else `/proc/self/fdinfo` |
+| Whether it is a mount's root | `statx` | Its path is the mount's point in the table |
+| A restore's target is still the same mounting | A unique id | Hold the mount, so that its plain id is not used again |
+| A device holds the same disk; an image is still mounted | `diskseq` | The inode number of the folder in `/sys` that comes and goes with the disk |
+| A copy of the mount that moves no atime, and shows what mounts cover | `mount_setattr` | Change the mount in a namespace that one thread has for a moment, and copy it from there |
+| Which filesystem this is, but for ext4, XFS and btrfs | `FS_IOC_GETFSUUID` | There was one: such a root must have one of the last snapshot's names |
+
+## What lost
+
+**A mount's root is a directory whose `..` has another id.** That was the trial. It missed `/`, and knew nothing of a directory that cannot be searched. It needed a special case for mounted files, and ran for every status.
+Worse, the look-up of `..` checks a permission, which can ask a server that the caller has taken care not to ask. Only `--cross-mounts`, overlays and a restore's lower mounts need the answer, so now only they ask.
+
+**To hold a restore's mounts** was [turned down before](a-mount-that-came-back-in-time.md), since it makes `umount` fail. But nothing else is a proof: a mount that comes back gets the lowest free id, mostly its own, and the table then reads as before.
+To take an unchanged table after an event for a remount would miss one that an automounter's change falls together with. So mounts are held, but only where there are no unique ids.
+
+**A filesystem's UUID from udev's links** was written and taken out. That name goes into the ids of crossed mounts, which would then change with the state of udev, or inside a container.
+
+**An image on a device that outlives its mount** has nothing that stands for its mounting on an old kernel. Its files are hashed, as before, which is slow and right.
+
+The filter traces its command, since seccomp alone cannot change what `statx` answers, and a preloaded library would not reach into the tests' chroot. So tests that use `strace` are skipped under it.
