@@ -15,6 +15,8 @@ set(debian_packages libabsl-dev libboost1.81-dev libcli11-dev libfmt-dev libfuse
                     libtomlplusplus-dev libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev)
 
 add_library(portable_support STATIC header_libraries.cpp old_glibc.cpp)
+# So most of the optimising is found in the cache of the first link.
+set_target_properties(portable_support PROPERTIES INTERPROCEDURAL_OPTIMIZATION OFF CXX_VISIBILITY_PRESET hidden)
 set(own_libraries ${SHEAF_FOLDERS} simfs_client)
 list(TRANSFORM own_libraries PREPEND sheaf_)
 
@@ -32,7 +34,7 @@ foreach(program sheaf simfs)
                                             pthread dl rt)
   # An RPATH, unlike a RUNPATH, comes before the LD_LIBRARY_PATH of whatever other modules are loaded.
   target_link_options(${portable} PRIVATE --sysroot=${conda}/x86_64-conda-linux-gnu/sysroot --gcc-install-dir=${gcc}
-                      -nostdlib++ -L${conda}/lib LINKER:--as-needed,--gc-sections,--exclude-libs=ALL,--disable-new-dtags)
+                      -nostdlib++ -L${conda}/lib LINKER:--as-needed,--gc-sections,--exclude-libs=libzstd.a,--disable-new-dtags)
   set_target_properties(${portable} PROPERTIES OUTPUT_NAME ${program} INSTALL_RPATH $ORIGIN/../lib/sheaf
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   install(TARGETS ${portable} COMPONENT portable EXCLUDE_FROM_ALL)

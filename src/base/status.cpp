@@ -24,8 +24,9 @@ std::optional<int> mountIdInProc(int fd) {
 
 std::optional<int> mountIdAt(int directory, const char* name, bool follow) {
   int id = -1;
-  file_handle no_room{};  // So the call fails, but it has told the id by then.
-  ::name_to_handle_at(directory, name, &no_room, &id, AT_EMPTY_PATH | (follow ? AT_SYMLINK_FOLLOW : 0));
+  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> room;
+  auto* unused = new (room.data()) file_handle{.handle_bytes = MAX_HANDLE_SZ};
+  ::name_to_handle_at(directory, name, unused, &id, AT_EMPTY_PATH | (follow ? AT_SYMLINK_FOLLOW : 0));
   if (id >= 0) return id;
   if (*name == '\0') return mountIdInProc(directory);
   const Descriptor named(::openat(directory, name, O_PATH | O_CLOEXEC | (follow ? 0 : O_NOFOLLOW)));

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from kernel import RECORDS_CHANGES
+
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
@@ -22,7 +24,7 @@ def run_seeds(*options):
 @pytest.mark.parametrize("first", range(0, 96, 12))
 def test_seeds(first):
     tally = run_seeds("--first", first, "--seeds", 12)
-    assert tally["proof log"] and tally["proof relisting"] and tally["changes"] > 1000
+    assert bool(tally.get("proof log")) == RECORDS_CHANGES and tally["proof relisting"] and tally["changes"] > 1000
     assert sum(count for name, count in tally.items() if name.startswith("fault")) > 0
 
 

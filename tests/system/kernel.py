@@ -26,3 +26,5 @@ AS_RHEL8: list[object] = [] if IS_TRACED else [BIN / "as_rhel8"]
 needs_fanotify = pytest.mark.skipif(not RECORDS_CHANGES, reason="needs the fanotify of Linux 5.17")
 needs_strace = pytest.mark.skipif(IS_TRACED, reason="the tests are being traced already")
 needs_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86-64")
+# Each is a command to run Sheaf under.
+KERNELS = [pytest.param([], id="own"), pytest.param(AS_RHEL8, id="rhel8", marks=needs_x86_64)]

@@ -49,8 +49,8 @@ Rules when(uint16_t test, uint32_t value, const Rules& then) {
 bool filterCalls() {
   Rules ioctls = argument(1);
   constexpr auto kGetFilesystemUuid = _IOR(0x15, 0, char[17]);
-  for (const auto request : {kGetFilesystemUuid, BLKGETDISKSEQ, FS_IOC_GET_ENCRYPTION_POLICY_EX,
-                             FS_IOC_GET_ENCRYPTION_KEY_STATUS, FS_IOC_ADD_ENCRYPTION_KEY}) {
+  for (const auto request :
+       {kGetFilesystemUuid, BLKGETDISKSEQ, FS_IOC_GET_ENCRYPTION_POLICY_EX, FS_IOC_GET_ENCRYPTION_KEY_STATUS}) {
     ioctls = ioctls + when(BPF_JEQ, request, error(ENOTTY));
   }
   const Rules trace = answer(SECCOMP_RET_TRACE);

@@ -2,12 +2,12 @@
 
 import contextlib
 import os
-import re
 import signal
 from pathlib import Path
 
 import pytest
 
+from kernel import KERNELS
 from mounts import Local, needs_root
 from programs import run, wait_until
 from runs.test_joiners import ONE, assert_turned_away, fill, machine, stop_early
@@ -15,7 +15,6 @@ from sources.test_lustre_mock import Mock
 
 pytestmark = needs_root
 FILES = 200
-LINUX = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
 
 
 @pytest.fixture
@@ -177,8 +176,9 @@ def test_nothing_is_made_beneath_a_mount_that_is_away(repo, owned, tmp_path, cra
     assert os.listdir(kept / "project") == ["0"] and os.listdir(point) == []
 
 
-@pytest.mark.skipif(LINUX < (6, 8), reason="mounts have unique ids since Linux 6.8")
-def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owned, tmp_path):
+@pytest.mark.parametrize("kernel", KERNELS)
+def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owned, tmp_path, kernel):
+    repo.prefix = kernel
     point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
     kept = bind(owned, point)
     try:

@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from kernel import needs_strace
 from mounts import Local, SimfsMount, needs_root
 from programs import run
 from trees import MIB, assert_identical, write
@@ -92,6 +93,7 @@ def test_a_target_of_whole_seconds_says_what_it_cut_and_knows_its_files(repo, so
         assert result.summary["files_written"] == written
 
 
+@needs_strace
 def test_every_file_and_directory_is_synced_where_syncfs_does_nothing(repo, source, owned, simfs_up, tmp_path):
     out = owned(SimfsMount, simfs_up("--preset", "empty")).path / "out"
     trace = ("strace", "-f", "-y", "-o", tmp_path / "trace", "-e", "trace=fsync")
