@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/arguments/help.h"
+#include "cli/arguments/shell_habits.h"
 #include "cli/arguments/source_name.h"
 
 namespace sheaf {
@@ -48,6 +49,11 @@ std::vector<CLI::Option*> allOptions(CLI::App& app) {
     std::ranges::copy(allOptions(*command), std::back_inserter(options));
   }
   return options;
+}
+
+// Where its value may have come from.
+std::string originOf(const CLI::Option& option) {
+  return option.get_envname().empty() ? option.get_name() : option.get_name() + " or " + option.get_envname();
 }
 
 bool isList(const CLI::Option& option) { return option.nonpositional() && option.get_expected_max() > 1; }
@@ -153,6 +159,8 @@ CommandLine::CommandLine(Session& session)
     if (!option->nonpositional() && option->get_name() == "PATH") continue;
     option->transform([this, option](const std::string& value) {
       if (option->nonpositional() || value.empty()) checkValue(value);
+      // A path in a snapshot is only looked up, and may well name an editor's ~lock.
+      if (option->get_name() != "--path") refuseUnexpandedPath(option->get_single_name(), value, originOf(*option));
       return value;
     });
   }

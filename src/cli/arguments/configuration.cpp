@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/arguments/help.h"
+#include "cli/arguments/shell_habits.h"
 #include "cli/arguments/source_name.h"
 
 namespace sheaf {
@@ -90,17 +91,11 @@ void refuseConfirmation(const Setting& setting) {
 
 // No shell reads the file.
 void refuseShellHabits(const Setting& setting) {
-  if (setting.key.ends_with("-command") || setting.key.ends_with("-view") || setting.key == "suffix" ||
-      setting.key == "name")
-    return;
   for (const std::string& value : setting.values) {
-    if (setting.key == "exclude") {
-      if (value.find('\n') != std::string::npos)
-        fail(Fault::kUsage, "{}: 'exclude' takes a list of patterns, not lines; for a newline in a name, write ?",
-             setting.where);
-    } else if (value.starts_with('~') || value.starts_with("$HOME") || value.starts_with("${")) {
-      fail(Fault::kUsage, "{}: no shell expands ~ or $ here; write the whole path, or begin it with ./", setting.where);
-    }
+    refuseUnexpandedPath(setting.key, value, setting.where);
+    if (setting.key == "exclude" && value.find('\n') != std::string::npos)
+      fail(Fault::kUsage, "{}: 'exclude' takes a list of patterns, not lines; for a newline in a name, write ?",
+           setting.where);
   }
 }
 
