@@ -50,6 +50,12 @@ bool LaterPaths::Reader::has(ByteView path) {
   return false;
 }
 
+bool LaterPaths::Reader::latestExcludes(ByteView path) {
+  const Bytes& root = paths_.roots_.front();
+  // A root that has been narrowed leaves out all else.
+  return !pathWithin(path, root) || open(0).excludes(normalPath(path.substr(root.size())));
+}
+
 bool LaterPaths::Reader::hasMoved(ObjectId id, ByteView path) {
   if (!earliest().record(id)) return false;
   const std::optional<SnapshotEntry> there = find(paths_.snapshots_.size() - 1, path);

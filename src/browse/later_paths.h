@@ -26,6 +26,7 @@ class LaterPaths {
    public:
     Reader(const LaterPaths& paths, SegmentCache& cache) : paths_(paths), cache_(cache) {}
     bool has(ByteView path);
+    bool latestExcludes(ByteView path);
     // Whether the earliest has that object, but not at that path.
     bool hasMoved(ObjectId id, ByteView path);
     SnapshotReader& earliest() { return open(paths_.snapshots_.size() - 1); }

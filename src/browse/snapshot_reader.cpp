@@ -104,6 +104,18 @@ std::optional<SnapshotEntry> SnapshotReader::find(ByteView path) {
   return entry;
 }
 
+bool SnapshotReader::excludes(ByteView path) {
+  ObjectId directory = root();
+  for (const ByteView name : splitPath(path)) {
+    const std::optional<Bytes> value = names_.get(nameKey(directory, name));
+    if (!value) return false;
+    const NameRow row = decodeName(*value);
+    if (row.excluded) return true;
+    directory = row.id;
+  }
+  return false;
+}
+
 SnapshotEntry SnapshotReader::resolve(ByteView path) {
   std::optional<SnapshotEntry> entry = findAny(path);
   if (!entry) {

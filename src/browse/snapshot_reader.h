@@ -52,6 +52,8 @@ class SnapshotReader {
 
   // Symbolic links are not followed.
   std::optional<SnapshotEntry> find(ByteView path);
+  // Whether the run met the path, or a directory on the way to it, and left that out by a rule.
+  bool excludes(ByteView path);
   // Throws an Error(kNotFound) that names the cause.
   SnapshotEntry resolve(ByteView path);
 

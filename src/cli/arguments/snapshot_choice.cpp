@@ -201,6 +201,15 @@ SnapshotInfo findAmong(Session& session, const std::string& which, const std::se
 
 bool isAbsolute(ByteView typed) { return typed.starts_with('/') || typed.starts_with("simfs://"); }
 
+Bytes fromWorkingDirectory(Session& session, const Bytes& typed, const std::string& source) {
+  const Bytes first = typed.substr(0, typed.find('/'));
+  if (first != "." && first != "..") return typed;
+  std::error_code removed;
+  const Bytes absolute = std::filesystem::absolute(typed, removed).lexically_normal();
+  const std::set<std::string> holders = sourcesHolding(session, absolute);
+  return (source.empty() ? !holders.empty() : holders.contains(session.sourceNamed(source))) ? absolute : typed;
+}
+
 bool looksLikeSnapshot(const std::string& text) {
   return isIdOrLatest(text) || (isDate(text) && !std::filesystem::exists(text));
 }

@@ -9,6 +9,9 @@ namespace sheaf {
 
 // Whether a path names its source too.
 bool isAbsolute(ByteView typed);
+// For commands that name no snapshot. Makes a path that begins with "." or ".." absolute, if the working directory
+// puts it in `source`, or in any source if that is empty. Any other stays as it is.
+Bytes fromWorkingDirectory(Session& session, const Bytes& typed, const std::string& source);
 
 struct ChosenPath {
   SnapshotInfo snapshot;

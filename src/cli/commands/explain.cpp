@@ -1,11 +1,13 @@
 // Whether a path is backed up, as of when, and if not, why.
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "backup/saved_rules.h"
 #include "base/retry.h"
 #include "browse/file_reader.h"
-#include "browse/skipped.h"
+#include "browse/lacking.h"
 #include "cli/arguments/source_roots.h"
 #include "cli/output/browsing.h"
 #include "exclude/exclude.h"
@@ -72,6 +74,60 @@ std::optional<SkippedName> staleAbove(SnapshotReader& snapshot, ObjectId directo
   return note ? firstNoteOn(snapshot, note->id, note->place) : std::nullopt;
 }
 
+// By its own notes, and those above it.
+Explanation explainDirectoryItself(SnapshotReader& snapshot, const Way& way, const ObjectRecord& record) {
+  if (const std::optional<SkippedName> note = firstNoteOn(snapshot, way.reached, {})) {
+    const Lack lack = lackOf(note->note);
+    if ((lack.leaves_tree_stale || lack.explains_skip) && !hasSavedFiles(snapshot, way.reached))
+      return skippedAs("skipped", "is NOT backed up: it", *note);
+    return record.old ? skippedAs("old", "is backed up only as an earlier run left it, since it", *note)
+                      : skippedAs("in_part", "is backed up only in part: it", *note);
+  }
+  if (const std::optional<SkippedName> above = staleAbove(snapshot, way.reached)) {
+    if (!hasSavedFiles(snapshot, way.reached))
+      return skippedAs("skipped", "is NOT backed up: " + shownPath(above->path), *above);
+    return skippedAs("old", "is backed up, and may have changed since: " + shownPath(above->path), *above);
+  }
+  return {"saved",
+          "is backed up, with all below it that is not excluded",
+          {{"mtime", formatTime(record.attributes.mtime)}}};
+}
+
+void addCounts(Explanation& explanation, const Tally& names, const SkippedName& example) {
+  struct Kind {
+    Lack::Why why;
+    const char* field;
+    const char* word;
+  };
+  constexpr Kind kKinds[] = {{Lack::kError, "errors", "unreadable"},
+                             {Lack::kPending, "pending", "pending"},
+                             {Lack::kOutOfReach, "out_of_reach", "out of reach"},
+                             {Lack::kUnproved, "unproved", "unproved"},
+                             {Lack::kSkipped, "skipped", "skipped"}};
+  std::vector<std::string> counts;
+  for (const Kind& kind : kKinds) {
+    explanation.details["below"][kind.field] = names.of(kind.why);
+    if (names.of(kind.why) > 0) counts.push_back(fmt::format("{} {}", names.of(kind.why), kind.word));
+  }
+  explanation.text += fmt::format(". Below it: {}. For one, {} {}; `sheaf skipped` lists them all",
+                                  fmt::join(counts, ", "), shownPath(example.path), example.meaning);
+}
+
+Explanation explainDirectory(SnapshotReader& snapshot, const Way& way, const ObjectRecord& record) {
+  Explanation explanation = explainDirectoryItself(snapshot, way, record);
+  const Lacking lacking = lackingBelow(snapshot, way.path);
+  if (explanation.state == "saved" && lacking.example) {
+    explanation = hasSavedFiles(snapshot, way.reached)
+                      ? Explanation{"in_part", "is backed up only in part"}
+                      : Explanation{"skipped", "is NOT backed up: no file in it is saved"};
+  } else if (explanation.state == "saved" && lacking.unproved) {
+    explanation =
+        skippedAs("in_part", "may be backed up only in part: " + shownPath(lacking.unproved->path), *lacking.unproved);
+  }
+  if (lacking.example) addCounts(explanation, lacking.names, *lacking.example);
+  return explanation;
+}
+
 Explanation explainPresent(SnapshotReader& snapshot, const Way& way) {
   const ObjectId id = way.reached;
   const ObjectRecord record = snapshot.requireRecord(id);
@@ -80,6 +136,7 @@ Explanation explainPresent(SnapshotReader& snapshot, const Way& way) {
   if (record.data == ObjectRecord::kMissing) {
     return note ? skippedAs("skipped", "is NOT backed up: it", *note) : Explanation{"skipped", "is NOT backed up"};
   }
+  if (record.attributes.type == FileType::kDirectory) return explainDirectory(snapshot, way, record);
   if (const auto above = note ? std::nullopt : staleAbove(snapshot, way.parent)) {
     const std::string lead = "is backed up as it was modified at " + modified + ", and may have changed since: ";
     return skippedAs("old", lead + shownPath(above->path), *above);
@@ -248,7 +305,8 @@ void print(const Session& session, const ExplainOptions& options, const Snapshot
 }
 
 // A relative path may be of any source. Each that knows something of it answers, or else all do.
-Exit explain(Session& session, const ExplainOptions& options) {
+Exit explain(Session& session, ExplainOptions options) {
+  options.path = fromWorkingDirectory(session, options.path, options.source);
   const bool of_any = !isAbsolute(options.path) && session.isAmbiguous("latest", options.source);
   std::vector<std::pair<SnapshotInfo, Explanation>> answers;
   for (const std::string& source : of_any ? session.sourceNames() : std::set{options.source}) {
@@ -261,13 +319,13 @@ Exit explain(Session& session, const ExplainOptions& options) {
   return Exit::kComplete;
 }
 
-const Command kCommand("explain", "Tell whether a path is backed up, as of when, and if not, why",
-                       [](CLI::App& app) -> Action {
-                         auto options = std::make_shared<ExplainOptions>();
-                         app.add_option("PATH", options->path, "Absolute, or from the source's root")->required();
-                         app.add_option("--source", options->source, "The source with this name or location");
-                         return [options](Session& session) { return explain(session, *options); };
-                       });
+const Command kCommand(
+    "explain", "Tell whether a path is backed up, as of when, and if not, why", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<ExplainOptions>();
+      app.add_option("PATH", options->path, "Absolute, from the source's root, or from here with ./")->required();
+      app.add_option("--source", options->source, "The source with this name or location");
+      return [options](Session& session) { return explain(session, *options); };
+    });
 
 }  // namespace
 }  // namespace sheaf

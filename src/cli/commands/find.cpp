@@ -65,17 +65,20 @@ class Finder : public EntryVisitor {
   LinePrinter out_;
 };
 
-// A path, and the last snapshot that has it.
-void printSighting(LinePrinter& out, const EntryStyle& style, const SnapshotInfo& last, bool deleted, const Bytes& path,
-                   const SnapshotEntry& entry) {
+// A path, and the last snapshot that has it. Its `fate` is "deleted", "excluded", or empty if that is the latest.
+void printSighting(LinePrinter& out, const EntryStyle& style, const SnapshotInfo& last, std::string_view fate,
+                   const Bytes& path, const SnapshotEntry& entry) {
   Bytes line;
   formatEntry(style, path, entry, line);
   if (style.json) {
-    const Json more{
-        {"source", last.source}, {"snapshot", last.id}, {"time", formatTime(last.time())}, {"deleted", deleted}};
+    const Json more{{"source", last.source},
+                    {"snapshot", last.id},
+                    {"time", formatTime(last.time())},
+                    {"deleted", fate == "deleted"},
+                    {"excluded", fate == "excluded"}};
     line.replace(line.rfind('}'), 1, "," + more.dump().substr(1));
   } else if (!style.zero) {
-    line.insert(0, fmt::format("{}  {}  {:<7}  ", last.id, formatTime(last.time()), deleted ? "deleted" : ""));
+    line.insert(0, fmt::format("{}  {}  {:<8} ", last.id, formatTime(last.time()), fate));
   }
   const char end = line.back();
   line.pop_back();
@@ -86,7 +89,7 @@ class LatestFinder final : public Finder {
  public:
   LatestFinder(const FindOptions& options, const SnapshotInfo& latest) : Finder(options), latest_(latest) {}
   void visit(ByteView directory, const SnapshotEntry& entry, bool /*first*/) override {
-    printSighting(out_, options_.style, latest_, /*deleted=*/false, joinPath(directory, entry.place.name), entry);
+    printSighting(out_, options_.style, latest_, /*fate=*/"", joinPath(directory, entry.place.name), entry);
   }
 
  private:
@@ -132,7 +135,8 @@ class LostFinder final : public Finder {
   }
 
   void print(const Bytes& path, const SnapshotEntry& entry) {
-    printSighting(out_, options_.style, losses_.last, /*deleted=*/true, path, entry);
+    const bool is_excluded = later_.latestExcludes(joinPath(losses_.root, path));
+    printSighting(out_, options_.style, losses_.last, is_excluded ? "excluded" : "deleted", path, entry);
   }
 
  private:
@@ -188,7 +192,7 @@ bool findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, 
 
 Exit findInAll(Session& session, FindOptions options) {
   if (!options.path.empty()) fail(Fault::kUsage, "--all and --deleted search every snapshot, so name none");
-  options.path = options.snapshot.name;
+  options.path = fromWorkingDirectory(session, options.snapshot.name, options.snapshot.source);
   Exit exit = Exit::kComplete;
   const auto snapshots = snapshotsOf(session, options.snapshot.source, options.path, [&](const Error& error) {
     warn(error.what());

@@ -105,7 +105,7 @@ void printVersion(LinePrinter& out, bool json, const Version& version) {
 }
 
 Exit listVersions(Session& session, const VersionsOptions& options) {
-  const Bytes& path = options.path;
+  const Bytes path = fromWorkingDirectory(session, options.path, options.source);
   std::vector<Sighting> sightings;
   Exit exit = Exit::kComplete;
   const auto leave_out = [&](const std::string& cause) {
@@ -145,14 +145,13 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
   return exit;
 }
 
-const Command kCommand("versions", "List the saved versions of a path, also after its deletion",
-                       [](CLI::App& app) -> Action {
-                         auto options = std::make_shared<VersionsOptions>();
-                         app.add_option("PATH", options->path, "Absolute, or from the snapshots' root")->required();
-                         app.add_option("--source", options->source,
-                                        "Only in the snapshots of the source with this name or location");
-                         return [options](Session& session) { return listVersions(session, *options); };
-                       });
+const Command kCommand(
+    "versions", "List the saved versions of a path, also after its deletion", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<VersionsOptions>();
+      app.add_option("PATH", options->path, "Absolute, from the snapshots' root, or from here with ./")->required();
+      app.add_option("--source", options->source, "Only in the snapshots of the source with this name or location");
+      return [options](Session& session) { return listVersions(session, *options); };
+    });
 
 }  // namespace
 }  // namespace sheaf

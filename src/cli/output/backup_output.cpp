@@ -4,6 +4,7 @@
 #include "backup/rolling/rolling.h"
 #include "backup/walk/dry_run.h"
 #include "cli/output/output.h"
+#include "cli/output/pending_output.h"
 
 namespace sheaf {
 namespace {
@@ -58,8 +59,8 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
         info.out_of_reach, info.id);
   }
   if (info.pending > 0) {
-    fmt::print("{} pending, with {} in the files among them: the next run goes on. See `sheaf skipped {}`\n",
-               info.pending, formatBytes(info.pending_bytes), info.id);
+    fmt::print("{} pending, {}: the next run goes on. See `sheaf skipped {}`\n", info.pending,
+               pendingSize(info.pending_bytes), info.id);
   }
   if (info.skipped + info.errors > 0) {
     fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);

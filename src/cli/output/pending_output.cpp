@@ -20,17 +20,22 @@ Json sharesJson(const char* field, const std::vector<PendingShare>& shares) {
 
 void printShares(const char* kind, const std::vector<PendingShare>& shares) {
   for (const auto& [name, entries, unlisted, bytes, since] : shares) {
-    fmt::print("  {} {}: {} entries, {}{}, since {}\n", kind, sheaf::quoted(name), entries, formatBytes(bytes),
-               unlisted > 0 ? fmt::format(" and {} directories not yet listed", unlisted) : "", formatLocalTime(since));
+    fmt::print("  {} {}: {} entries, {}{}, since {}\n", kind, sheaf::quoted(name), entries, pendingSize(bytes),
+               unlisted > 0 ? fmt::format(", with {} directories not yet listed", unlisted) : "",
+               formatLocalTime(since));
   }
 }
 
 }  // namespace
 
+std::string pendingSize(uint64_t known_bytes) {
+  return known_bytes == 0 ? "of unknown size" : "of at least " + formatBytes(known_bytes);
+}
+
 std::string pendingSentence(const SnapshotInfo& info, const PendingWork& work) {
   std::string text =
-      fmt::format("{} entries and at least {} are pending, the oldest since {}.", info.pending,
-                  formatBytes(info.pending_bytes), formatLocalTime(info.oldest_pending.value_or(info.started)));
+      fmt::format("{} entries {} are pending, the oldest since {}.", info.pending, pendingSize(info.pending_bytes),
+                  formatLocalTime(info.oldest_pending.value_or(info.started)));
   if (!work.main_directory.empty())
     text += fmt::format(" Most of it is in {}.", sheaf::quoted('/' + work.main_directory));
   if (work.nights_left) text += fmt::format(" Nights left at that night's pace: at least {}.", *work.nights_left);

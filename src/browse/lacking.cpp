@@ -1,0 +1,48 @@
+#include "browse/lacking.h"
+
+#include <set>
+
+namespace sheaf {
+namespace {
+
+// What was deleted during the run is not lacking.
+bool isLacking(const SkippedName& skipped, const Lack& lack) {
+  if (lack.why != Lack::kSkipped || skipped.leaves_gap || skipped.kept == "old") return true;
+  return lack.leaves_tree_stale || lack.copy != Lack::kFaithful || (lack.explains_skip && !lack.left_its_name);
+}
+
+}  // namespace
+
+Lacking lackingBelow(SnapshotReader& snapshot, ByteView directory) {
+  Lacking lacking;
+  forEachSkipped(snapshot, [&](const SkippedName& skipped) {
+    const Lack lack = lackOf(skipped.note);
+    if (lack.why == Lack::kUnproved && lack.extent == Lack::kAnywhere) lacking.unproved = skipped;
+    if (skipped.path != directory && pathWithin(skipped.path, directory) && isLacking(skipped, lack)) {
+      lacking.names.add(lack.why, 1);
+      if (!lacking.example || skipped.path < lacking.example->path) lacking.example = skipped;
+    }
+    return true;
+  });
+  return lacking;
+}
+
+bool hasSavedFiles(SnapshotReader& snapshot, ObjectId directory) {
+  // A damaged catalog could lead in a circle.
+  std::set<ObjectId> met{directory};
+  for (std::vector<ObjectId> waiting{directory}; !waiting.empty();) {
+    Cursor names = snapshot.names().scan(prefixRange(idKey(waiting.back())));
+    for (waiting.pop_back(); names.row() != nullptr; names.next()) {
+      const NameRow row = decodeName(names.row()->value);
+      if (row.excluded) continue;
+      if (row.type != FileType::kDirectory) {
+        if (snapshot.requireRecord(row.id).data != ObjectRecord::kMissing) return true;
+      } else if (met.insert(row.id).second) {
+        waiting.push_back(row.id);
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace sheaf
