@@ -12,6 +12,8 @@
 #include "repository/config.h"
 #include "repository/markers.h"
 #include "repository/twins.h"
+#include "store/layout.h"
+#include "store/s3/address.h"
 
 namespace sheaf {
 namespace {
@@ -43,6 +45,35 @@ Record openRecord(Repository& repository, const std::string& key, const Ledger::
 // A birth that is unknown on either side says nothing.
 bool isAnother(const Births& births, const std::string& place, const std::string& birth) {
   return !birth.empty() && births.contains(place) && births.at(place) != birth;
+}
+
+// Objects would be scattered over servers that are not one store. One that does not answer says nothing, and a member
+// that has just started may deny an object for a moment.
+void requireOneStore(Repository& repository) {
+  constexpr Duration kPatience = 3s;
+  const Location location = parseLocation(repository.access().location);
+  if (location.kind != Location::kS3) return;
+  const std::vector<std::string> ways = locationsByEndpoint(location.rest);
+  if (ways.size() < 2 || !readConfig(repository.store())) return;
+  std::set<std::string> having;
+  std::set<std::string> lacking;
+  parallelFor(ways.size(), ways.size(), [&](size_t i) {
+    try {
+      within(kPatience, [&] {
+        const std::unique_ptr<Store> store = openStore(ways[i]);
+        for (; !tolerate(Fault::kNotFound, [&] { store->get(stored::kConfig.key()); }); sleepFor(kPatience / 10))
+          lacking.insert(ways[i]);
+        lacking.erase(ways[i]);
+        having.insert(ways[i]);
+      });
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): see above
+    }
+  });
+  if (having.empty() || lacking.empty()) return;
+  fail(Fault::kFailed,
+       "{} and {} are separate stores: the second does not hold this repository. A comma joins only the "
+       "endpoints of one bucket. For a second store, use `sheaf copy`",
+       *having.begin(), *lacking.begin());
 }
 
 Sighting lookThrough(Repository& repository, const Places& known) {
@@ -86,6 +117,7 @@ void noteLocation(Repository& repository, const std::string& here, IfNew if_new)
   for (;;) {
     const Ledger::Value value = repository.ledger().get(kPlaces);
     auto known = openRecord<Places>(repository, kPlaces, value);
+    if (if_new == IfNew::kAdopt || !known.contains(here)) requireOneStore(repository);
     if (known.contains(here)) return;
     if (const std::optional<std::string> host = placeAroundLedger(repository)) known.insert(*host);
     const Sighting sighting = known.empty() ? Sighting{.same_store = true} : lookThrough(repository, known);

@@ -47,6 +47,13 @@ std::pair<std::string, std::string> splitS3Location(std::string_view text) {
   return {std::string(text.substr(0, slash)), std::string(text.substr(std::min(slash, text.size())))};
 }
 
+std::vector<std::string> locationsByEndpoint(std::string_view text) {
+  const auto [hosts, rest] = splitS3Location(text);
+  std::vector<std::string> locations = parseEndpoints(hosts, "https://");
+  for (std::string& location : locations) location = fmt::format("s3:{}{}", location, rest);
+  return locations;
+}
+
 S3Address parseS3Address(std::string_view text, const AwsProfile& profile) {
   if (text.starts_with("//")) fail(Fault::kUsage, "an S3 location names its server: write s3:URL/BUCKET/PREFIX");
   const auto [hosts, rest] = splitS3Location(text);

@@ -20,6 +20,8 @@ struct S3Address {
 
 // The endpoints and the path of what follows "s3:".
 std::pair<std::string, std::string> splitS3Location(std::string_view text);
+// The same store through each of its endpoints alone, as locations with "s3:".
+std::vector<std::string> locationsByEndpoint(std::string_view text);
 // "URL/bucket/prefix", where the URL may name several hosts. Throws Error(kUsage).
 S3Address parseS3Address(std::string_view text, const AwsProfile& profile);
 

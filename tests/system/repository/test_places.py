@@ -7,6 +7,7 @@ import pytest
 
 from mounts import Local, Overlay, needs_root, unmount
 from programs import PASSWORD, Sheaf, run, wait_until
+from servers import Minio
 from trees import write
 
 SMALL = ["--jobs", 1, "--walkers", 2]
@@ -193,3 +194,14 @@ def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, 
     shutil.copy(disk.image.rename(tmp_path / "original"), disk.image)
     disk.mount()
     assert stopped_check() != first
+
+
+def test_a_separate_server_after_a_comma_is_refused_as_such(owned, minio, tree, tmp_path):
+    second = owned(Minio)
+    repo = owned(Sheaf, minio.location(), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo("init", "--ledger", tmp_path / "ledger")
+    for pair in ((minio, second), (second, minio)):
+        both = minio.location().replace(minio.address, ",".join(server.address for server in pair))
+        for command in (("backup", tree, *SMALL), ("rebuild-ledger", "--ledger", tmp_path / "new")):
+            assert "are separate stores" in repo("-r", both, *command, code=1).stderr
+    repo.backup(tree, *SMALL)
