@@ -1,6 +1,7 @@
 #include "cli/session.h"
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -49,6 +50,7 @@ RepositoryAccess Session::unlock(const std::string& place, const std::function<B
 
 const RepositoryAccess& Session::access() {
   if (!access_) {
+    tried_unlocking_ = true;
     access_ = unlock(requireLocation(), [this] { return password(); });
     if (!ledger.empty()) access_->ledger = ledger;
   }
@@ -60,6 +62,11 @@ Repository& Session::repository() {
     repository_ = std::make_unique<Repository>(access());
   }
   return *repository_;
+}
+
+bool Session::unlocksUnasked() {
+  if (tried_unlocking_) return access_.has_value();
+  return !givenPassword().empty() || isatty(STDIN_FILENO) == 0;
 }
 
 ShowNotice Session::watchRun(const Run& run) {
@@ -117,6 +124,14 @@ std::string Session::sourceToRemoveFrom(const std::string& text) {
 std::string Session::configuredSourceName() const {
   if (!configured_name.empty() || configured_source.empty()) return configured_name;
   return defaultName(resolvedLocation(configured_source));
+}
+
+std::set<std::string> Session::configuredSourceNames() {
+  std::set<std::string> names;
+  for (const auto& [name, path] : configured_paths) names.insert(name);
+  if (!configured_name.empty() || (!configured_source.empty() && sourceNames().empty()))
+    names.insert(configuredSourceName());
+  return names;
 }
 
 const std::vector<std::string>& Session::excludeFile(const std::string& path) {

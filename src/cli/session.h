@@ -43,6 +43,8 @@ class Session : public Caller {
   // These unlock the repository on first use.
   const RepositoryAccess& access() override;
   Repository& repository() override;
+  // Whether they are likely to succeed, and will show no prompt.
+  bool unlocksUnasked();
   ShowNotice watchRun(const Run& run) override;
   // The name of the source that `text` names; empty if `text` is. A name, in the repository or in the configuration,
   // comes before a location. Throws if there is no snapshot of it.
@@ -55,6 +57,9 @@ class Session : public Caller {
   std::string configurationPlace() const;
   // The name under which `backup` saves the configuration's source; empty without one.
   std::string configuredSourceName() const;
+  // Those of all its sources. One without a name may be given one on the command line, so it counts only while the
+  // repository has no snapshot.
+  std::set<std::string> configuredSourceNames();
   // The patterns in it. It is read once for all sources, since it may be a pipe.
   const std::vector<std::string>& excludeFile(const std::string& path);
   // An id, a prefix of one, or "latest"; `source` is as for sourceNamed(). Without one, "latest" is the configured
@@ -69,6 +74,7 @@ class Session : public Caller {
 
   std::map<std::string, std::vector<std::string>> exclude_files_;
   std::optional<Bytes> given_password_;  // a pipe can be read only once
+  bool tried_unlocking_ = false;
   std::optional<RepositoryAccess> access_;
   std::unique_ptr<Repository> repository_;
 };

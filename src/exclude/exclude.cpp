@@ -46,8 +46,12 @@ void refuseInvisible(ByteView line, const std::string& path, size_t number) {
        number, path);
 }
 
-// The parts between the slashes, with "**" where the pattern allows any number of directories.
-std::vector<std::string> globsOf(ByteView text, ByteView pattern) {
+}  // namespace
+
+std::vector<std::string> globsOf(ByteView pattern) {
+  ByteView text = pattern;
+  if (text.starts_with('!')) text.remove_prefix(1);
+  if (text.ends_with('/')) text.remove_suffix(1);
   const auto refuse = [&](std::string_view why) { fail(Fault::kUsage, "the exclude pattern '{}' {}", pattern, why); };
   const bool anchored = text.find('/') != ByteView::npos;
   if (text.starts_with('/')) text.remove_prefix(1);
@@ -67,8 +71,6 @@ std::vector<std::string> globsOf(ByteView text, ByteView pattern) {
   if (globs.back() == "**") globs.emplace_back("*");
   return globs;
 }
-
-}  // namespace
 
 std::vector<std::string> readExcludeFile(const std::string& path) {
   Bytes text = readWhole(path);
@@ -103,13 +105,11 @@ ExcludeRules::ExcludeRules(const std::vector<std::string>& patterns) {
 }
 
 void ExcludeRules::add(const std::string& pattern, Edges& edges) {
-  ByteView text = pattern;
   const auto rule = static_cast<uint32_t>(rules_.size());
-  rules_.push_back(!text.starts_with('!'));
-  if (text.starts_with('!')) text.remove_prefix(1);
-  const bool directories_only = text.ends_with('/');
-  if (directories_only) text.remove_suffix(1);
-  const std::vector<std::string> globs = globsOf(text, pattern);
+  rules_.push_back(!pattern.starts_with('!'));
+  has_exceptions_ = has_exceptions_ || !rules_.back();
+  const bool directories_only = pattern.ends_with('/');
+  const std::vector<std::string> globs = globsOf(pattern);
   uint32_t node = kRoot;
   for (size_t i = 0; i + 1 < globs.size(); ++i) node = follow(node, globs[i], pattern, edges);
   if (node != kEverywhere) follow(kPathEnds, globs.back(), pattern, edges);
@@ -169,12 +169,22 @@ Bytes ExcludeRules::descend(ByteView state, ByteView name) const {
   return dependsOnPath() ? encodeState(step(state, name)) : Bytes();
 }
 
-std::optional<size_t> ExcludeRules::match(ByteView state, ByteView name, bool is_directory) const {
+std::optional<size_t> ExcludeRules::lastMatch(ByteView state, ByteView name, bool is_directory) const {
   std::optional<uint32_t> last;
   for (const uint32_t node : step(state, name)) {
     last = std::max(last, is_directory ? nodes_[node].directories_rule : nodes_[node].rule);
   }
+  return last;
+}
+
+std::optional<size_t> ExcludeRules::match(ByteView state, ByteView name, bool is_directory) const {
+  const std::optional<size_t> last = lastMatch(state, name, is_directory);
   return last && rules_[*last] ? last : std::nullopt;
+}
+
+std::optional<size_t> ExcludeRules::exception(ByteView state, ByteView name, bool is_directory) const {
+  const std::optional<size_t> last = has_exceptions_ ? lastMatch(state, name, is_directory) : std::nullopt;
+  return last && !rules_[*last] ? last : std::nullopt;
 }
 
 }  // namespace sheaf

@@ -27,6 +27,9 @@ inline bool isCacheTag(ByteView contents) {
   return contents.starts_with("Signature: 8a477f597d28d172789f06886806bc55");
 }
 
+// The parts between a pattern's slashes, with "**" where it allows any number of directories. Throws as ExcludeRules.
+std::vector<std::string> globsOf(ByteView pattern);
+
 class ExcludeRules {
  public:
   ExcludeRules() = default;
@@ -44,6 +47,8 @@ class ExcludeRules {
   Bytes descend(ByteView state, ByteView name) const;
   // The index of the pattern that excludes the entry, if one does.
   std::optional<size_t> match(ByteView state, ByteView name, bool is_directory) const;
+  // Likewise of the ! pattern that has the last word on it.
+  std::optional<size_t> exception(ByteView state, ByteView name, bool is_directory) const;
 
  private:
   // The patterns form a tree, whose edges are the globs between their slashes. A state is a sorted list of its nodes.
@@ -64,7 +69,9 @@ class ExcludeRules {
   Bytes encodeState(const std::vector<uint32_t>& reached) const;
   // Where the name leads from a directory in that state.
   std::vector<uint32_t> step(ByteView state, ByteView name) const;
+  std::optional<size_t> lastMatch(ByteView state, ByteView name, bool is_directory) const;
 
+  bool has_exceptions_ = false;
   std::vector<bool> rules_;  // whether each excludes, and is no exception
   std::vector<Node> nodes_ = std::vector<Node>(kFixedNodes);
   GlobSets globs_;  // a set for each node, whose numbers are nodes

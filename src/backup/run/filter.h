@@ -35,7 +35,7 @@ class Filter {
   ExcludeRules rules_;
 };
 
-// For so many of the user's first patterns, the run counts the entries that each leaves out.
+// For so many of the user's first patterns, the run counts the entries that each leaves out or takes back.
 constexpr size_t kCountedRules = 64;
 // The name lasts for ever, as a step needs.
 std::string_view ruleCounter(size_t rule);

@@ -135,6 +135,9 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
     if (rule && walk.filter.isRestoreRule(*rule))
       listRestoreStaging(walk, {parent.handle.id, facts.entry->listed.name}, step);
     if (rule && *rule < kCountedRules) step.count(ruleCounter(*rule));
+  } else if (const auto rule = walk.filter.rules().exception(parent.rules, facts.entry->listed.name,
+                                                             facts.type == FileType::kDirectory)) {
+    if (*rule < kCountedRules) step.count(ruleCounter(*rule));
   }
   if (facts.newly_covers && facts.excluded == Facts::kIncluded)
     listNewlyCovered({parent.handle.id, facts.entry->listed.name}, step);

@@ -4,6 +4,7 @@
 
 #include "backup/run/filter.h"
 #include "cli/output/output.h"
+#include "exclude/reach.h"
 
 namespace sheaf {
 namespace {
@@ -31,6 +32,13 @@ constexpr Lookalike kLookalikes[] = {
        return text.find('{') < text.find(',') && text.find(',') < text.rfind('}') && has(text, "}");
      },
      "braces are not expanded; write one pattern for each"},
+    {[](ByteView text) { return text.find(':') == 2 && has("fm: sh: re: pp: pf:", text.substr(0, 3)); },
+     "that is Borg's prefix; write the pattern alone, with * and ** for wildcards"},
+    {[](ByteView text) {
+       return has(text, ", ") || has(text, ",*") || has(text, ",/") || has(text, "/,") || has(text, ";*") ||
+              has(text, "; *") || has(text, " *.");
+     },
+     "a list is not split; write one pattern for each"},
     {[](ByteView text) { return has(text, " #"); }, "a comment needs a line of its own"},
     {[](ByteView text) { return text.size() > 1 && has("\"'", text.substr(0, 1)) && text.back() == text.front(); },
      "the quotes count as part of the name"},
@@ -60,8 +68,19 @@ void refuseAbsolutePatterns(const std::vector<Bytes>& patterns, std::string root
   }
 }
 
-void warnOfForeignPatterns(const std::vector<Bytes>& patterns) {
+void reviewPatterns(const std::vector<Bytes>& patterns) {
   std::vector<std::string> messages;
+  for (const auto& [exception, blocker, directory, wholly] : findBlockedExceptions(patterns)) {
+    if (wholly) {
+      fail(Fault::kUsage,
+           "the exclude pattern '{0}' can take nothing back, since '{1}' leaves out the directory {2}, in which "
+           "nothing is then looked at. Put '!{2}/' and '{2}/*' before it, or remove it",
+           patterns[exception], patterns[blocker], directory);
+    }
+    messages.push_back(fmt::format(
+        "the exclude pattern '{}' takes nothing back in the directories that '{}' leaves out; '!{}/' would open them",
+        patterns[exception], patterns[blocker], directory));
+  }
   for (const Bytes& pattern : patterns) {
     const auto* found = std::ranges::find_if(kLookalikes, [&](const Lookalike& kind) { return kind.fits(pattern); });
     if (found == std::end(kLookalikes)) continue;
@@ -71,11 +90,19 @@ void warnOfForeignPatterns(const std::vector<Bytes>& patterns) {
   warnOfSome(messages);
 }
 
-void warnOfIdlePatterns(const std::vector<Bytes>& patterns, const Counters& counters) {
+void warnOfIdlePatterns(const std::vector<Bytes>& patterns, const std::vector<Bytes>& earlier,
+                        const Counters& counters) {
   std::vector<std::string> messages;
   for (size_t rule = 0; rule < std::min(patterns.size(), kCountedRules); ++rule) {
     const Bytes& pattern = patterns[rule];
-    if (pattern.starts_with('!') || counter(counters, ruleCounter(rule)) > 0) continue;
+    if (counter(counters, ruleCounter(rule)) > 0 || std::ranges::count(earlier, pattern) > 0) continue;
+    if (pattern.starts_with('!')) {
+      messages.push_back(fmt::format(
+          "the exclude pattern '{}' took nothing back; it has no effect below an excluded directory, nor against a "
+          "later pattern",
+          pattern));
+      continue;
+    }
     const bool anchored_unawares =
         !pattern.starts_with('/') && !pattern.starts_with("**") && pattern.find('/') < pattern.size() - 1;
     messages.push_back(fmt::format(

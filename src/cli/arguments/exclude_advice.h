@@ -2,7 +2,6 @@
 
 // Refusals of, and warnings of, exclude patterns that are valid, but probably not what was meant.
 
-#include "backup/run/parameters.h"
 #include "engine/task.h"
 
 namespace sheaf {
@@ -11,9 +10,11 @@ namespace sheaf {
 // `has` that path repeated in it. `root` stands for the tree's directory `top`.
 void refuseAbsolutePatterns(const std::vector<Bytes>& patterns, std::string root, ByteView top,
                             const std::function<bool(ByteView path)>& has);
-// Before a run: those that look like a shell's, rsync's or another tool's syntax.
-void warnOfForeignPatterns(const std::vector<Bytes>& patterns);
-// After a full run, which alone is sure to have met every entry: those that left nothing out.
-void warnOfIdlePatterns(const std::vector<Bytes>& patterns, const Counters& counters);
+// Before a run. Refuses a ! pattern that an earlier one keeps from taking anything back, since what it names would be
+// left out. Warns of one that is kept from some directories, and of what looks like another tool's syntax.
+void reviewPatterns(const std::vector<Bytes>& patterns);
+// After a run that has met every entry: those that had no effect, unless an `earlier` run has had them too.
+void warnOfIdlePatterns(const std::vector<Bytes>& patterns, const std::vector<Bytes>& earlier,
+                        const Counters& counters);
 
 }  // namespace sheaf

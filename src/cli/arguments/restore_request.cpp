@@ -44,7 +44,7 @@ RestoreWishes wishesOf(const RestoreOptions& options) {
   }
   std::ranges::copy(options.excludes, std::back_inserter(wishes.excludes));
   const ExcludeRules checked(wishes.excludes);
-  warnOfForeignPatterns(wishes.excludes);
+  reviewPatterns(wishes.excludes);
   return wishes;
 }
 

@@ -5,6 +5,8 @@
 #include "backup/log_lag.h"
 #include "backup/program.h"
 #include "backup/result.h"
+#include "backup/saved_rules.h"
+#include "base/location.h"
 #include "base/retry.h"
 #include "cli/arguments/criteria.h"
 #include "cli/arguments/exclude_advice.h"
@@ -16,6 +18,7 @@
 #include "cli/output/snapshot_output.h"
 #include "engine/local_caps.h"
 #include "engine/survey.h"
+#include "monitor/standing.h"
 #include "runner/backup_run.h"
 #include "runner/backup_view.h"
 #include "runner/deadline.h"
@@ -99,6 +102,40 @@ bool leavesTimeToLookAgain(const RunReport& report, const Options& options) {
   return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(report.run.result, left);
 }
 
+// For what must neither change nor long delay the command's own answer.
+void tryBriefly(const std::function<void()>& act) {
+  constexpr Duration kPatience = 3s;
+  try {
+    within(kPatience, act);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): see above
+  }
+}
+
+// New patterns make a run look at every entry.
+void tellOfIdlePatterns(Session& session, const std::vector<Bytes>& patterns, const Run& run) {
+  const BackupResult result = backupResultOf(run.result);
+  if (patterns.empty() || result.snapshot.verdict == Verdict::kIncomplete) return;
+  if (result.snapshot.mode == BackupMode::kFull) return warnOfIdlePatterns(patterns, {}, run.counters);
+  if (result.snapshot.mode != BackupMode::kRescan || !result.base) return;
+  const SnapshotInfo& base = *result.base;
+  tryBriefly([&] { warnOfIdlePatterns(patterns, rulesOf(session.repository().load(base)).excludes, run.counters); });
+}
+
+// For `status`.
+void leaveWordOfFailure(Session& session, const BackupParameters& parameters, const std::string& message) {
+  if (session.stop_requested) return;
+  tryBriefly([&] {
+    if (!session.unlocksUnasked()) return;
+    // Its path may be what has failed, so that is not looked up again.
+    std::string location = parseLocation(parameters.location).absolute();
+    while (location.size() > 1 && location.ends_with('/')) location.pop_back();
+    const std::string name = parameters.name.empty() ? defaultName(location) : parameters.name;
+    noteFailedBackup(
+        session.repository(), name,
+        /*is_expected=*/parameters.location == session.configured_source || name == session.configured_name, message);
+  });
+}
+
 Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper& views) {
   BackupParameters& parameters = options.parameters;
   std::unique_ptr<Source> source;
@@ -138,10 +175,9 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
       report = runner.drive(opened.run);
     }
   }
-  if (report.run.state == Run::kClosed && !session.quiet &&
-      backupResultOf(report.run.result).snapshot.mode == BackupMode::kFull) {
-    warnOfIdlePatterns(decode<BackupParameters>(opened.run.parameters).excludes, report.run.counters);
-  }
+  if (report.run.state == Run::kClosed)
+    tellOfIdlePatterns(session, decode<BackupParameters>(opened.run.parameters).excludes, report.run);
+  if (report.exit == Exit::kFailed) leaveWordOfFailure(session, parameters, report.failure);
   return printBackupSummary(session, report, parameters.name, resultOf(session, runner, report.run, parameters),
                             source->info().trust);
 }
@@ -200,8 +236,7 @@ Exit backUpSource(Session& session, Options& options) {
   return exit;
 }
 
-Exit backUp(Session& session, Options options) {
-  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by);
+void completeParameters(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
   session.detailed_exit = options.detailed_exit;
   parameters.configuration = session.options;
@@ -216,7 +251,7 @@ Exit backUp(Session& session, Options options) {
     std::ranges::copy(session.excludeFile(file), std::back_inserter(patterns));
   parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
   const ExcludeRules checked(parameters.excludes);
-  warnOfForeignPatterns(parameters.excludes);
+  reviewPatterns(parameters.excludes);
   const std::string typed = parameters.location;
   parameters.location = normalLocation(typed);
   for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
@@ -227,7 +262,21 @@ Exit backUp(Session& session, Options options) {
     });
   }
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
-  return options.dry_run ? tryOut(session, options) : backUpSource(session, options);
+}
+
+Exit backUp(Session& session, Options options) {
+  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by);
+  std::exception_ptr failure;
+  std::string message;
+  try {
+    completeParameters(session, options);
+    return options.dry_run ? tryOut(session, options) : backUpSource(session, options);
+  } catch (const Error& error) {
+    failure = std::current_exception();
+    message = error.what();
+  }
+  if (!options.dry_run) leaveWordOfFailure(session, options.parameters, message);
+  std::rethrow_exception(failure);
 }
 
 Exit release(Session& session, BackupParameters parameters) {

@@ -8,6 +8,7 @@
 #include "cli/output/pending_output.h"
 #include "cli/output/progress.h"
 #include "engine/survey.h"
+#include "monitor/standing.h"
 #include "restore/restore.h"
 #include "runner/backup_run.h"
 
@@ -139,23 +140,56 @@ void printAsText(const Status& status) {
   if (!status.running) fmt::print("  The same command resumes it, and `sheaf abort {}` gives it up.\n", run.name);
 }
 
-// The newest snapshots that are incomplete. A run's record tells which it made or builds on, unless it was given up.
-std::vector<SnapshotInfo> incompleteHeads(Session& session, Workspace& workspace, const RunChoice& choice) {
-  std::vector<SnapshotInfo> heads;
-  for (const Run& run : listRuns(workspace)) {
-    if (run.kind != kBackupKind || !choice.names(run)) continue;
-    const bool legible = run.legible();
-    std::optional<SnapshotInfo> head;
-    if (legible && run.state == Run::kClosed) head = backupResultOf(run.result).snapshot;
-    if (!legible || run.state == Run::kAborted)
-      head = session.repository().head(run.name.substr(backupRunName("").size()));
-    tolerate(Fault::kNotFound, [&] {
-      const Bytes state = legible && run.live() ? loadStage(workspace, run).state : Bytes();
-      if (!state.empty()) head = backupResultOf(state).base;
-    });
-    if (head && head->pending > 0) heads.push_back(*head);
+Json standingJson(const SourceStanding& standing) {
+  const auto& [name, newest, failure] = standing;
+  Json line{{"type", "source"}, {"source", name}, {"snapshot", nullptr}, {"verdict", nullptr}, {"failure", nullptr}};
+  if (newest) {
+    line.update({{"snapshot", newest->id}, {"verdict", verdictName(newest->verdict)}});
+    line.update({{"time", formatTime(newest->time())}, {"errors", newest->errors}, {"pending", newest->pending}});
   }
-  return heads;
+  if (failure) {
+    setBytes(line, "failure", failure->message);
+    line["failed"] = formatTime(failure->time);
+  }
+  return line;
+}
+
+std::string newestText(const SnapshotInfo& info) {
+  std::vector<std::string> lacks;
+  const auto add = [&](uint64_t count, const char* what) {
+    if (count > 0) lacks.push_back(fmt::format("{} {}", count, what));
+  };
+  add(info.errors, "unreadable");
+  add(info.pending, "pending");
+  add(info.unproved, "unproved");
+  add(info.out_of_reach, "out of reach");
+  const int64_t age = std::clamp<int64_t>(wallClock().seconds - info.time().seconds, 0, INT32_MAX);
+  return fmt::format("its newest snapshot, {}, is {}{}{}, as of {} ({} ago)", info.id, verdictName(info.verdict),
+                     lacks.empty() ? "" : " with ", fmt::join(lacks, " and "), formatLocalTime(info.time()),
+                     formatDuration(age * 1s));
+}
+
+void printStanding(const SourceStanding& standing, bool json) {
+  if (json) return printJson(standingJson(standing));
+  const auto& [name, newest, failure] = standing;
+  fmt::print("{}: {}.", name, newest ? newestText(*newest) : "it has NO snapshot");
+  if (failure)
+    fmt::print(" A backup FAILED at {}: {}", formatLocalTime(failure->time), sheaf::quoted(failure->message));
+  fmt::print("\n");
+}
+
+void printSources(Session& session, const RunChoice& choice, const std::vector<Status>& runs) {
+  for (const SourceStanding& standing : sourceStandings(session.repository(), session.configuredSourceNames())) {
+    const std::string run_name = backupRunName(standing.name);
+    const auto isItsRun = [&](const Status& status) { return status.run.name == run_name; };
+    if (!choice.names({.name = run_name}) && std::ranges::none_of(runs, isItsRun)) continue;
+    printStanding(standing, session.json);
+    if (!standing.newest || standing.newest->pending == 0) continue;
+    // Its source may have been removed since.
+    tolerate(Fault::kNotFound, [&] {
+      printPending(*standing.newest, describePendingWork(session.repository(), *standing.newest), session.json);
+    });
+  }
 }
 
 Exit status(Session& session, const RunChoice& choice) {
@@ -170,11 +204,8 @@ Exit status(Session& session, const RunChoice& choice) {
   std::ranges::for_each(found, session.json ? printAsJson : printAsText);
   if (found.empty() && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
   if (found.empty() && !session.json) fmt::print("no run is open\n");
-  for (const SnapshotInfo& head : incompleteHeads(session, places.front()->workspace(), choice)) {
-    // Its source may have been removed since.
-    tolerate(Fault::kNotFound,
-             [&] { printPending(head, describePendingWork(session.repository(), head), session.json); });
-  }
+  // The runs of a scratch place need no ledger.
+  if (choice.runner.scratch.empty()) printSources(session, choice, found);
   return Exit::kComplete;
 }
 

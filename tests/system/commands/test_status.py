@@ -87,3 +87,30 @@ def test_what_is_pending_is_told_by_directory_and_owner(repo, tmp_path):
     assert f'sheaf_pending_owner_bytes{{source="{pending["source"]}",owner="{os.geteuid()}"}}' in repo("metrics").stdout
     repo.backup(root, *SMALL)
     assert repo("status", "--json").lines("pending") == []
+
+
+def test_each_source_has_a_line_that_tells_of_a_failure_until_its_next_snapshot(repo, tmp_path):
+    tables = "".join(f'[[source]]\nname = "{name}"\npath = "{tmp_path / name}"\n' for name in ("home", "projects"))
+    config = ("--config", write(tmp_path / "site.toml", tables.encode()))
+
+    def told(*options):
+        lines = repo("status", "--json", *options).lines("source")
+        return {line["source"]: (line["verdict"], bool(line["failure"])) for line in lines}
+    assert told(*config) == {"home": (None, False), "projects": (None, False)}
+    write(tmp_path / "home/file", b"x")
+    repo("backup", *config, *SMALL, code=1)
+    assert told(*config) == {"home": ("complete", False), "projects": (None, True)}
+    assert "projects: it has NO snapshot. A backup FAILED at" in repo("status", *config).stdout
+
+    write(tmp_path / "projects/file", b"x")
+    (tmp_path / "home").rename(tmp_path / "away")
+    repo("backup", *config, *SMALL, code=1)
+    repo("backup", tmp_path / "mistyped", code=1)
+    assert told() == told(*config) == {"home": ("complete", True), "projects": ("complete", False)}
+    assert told("home") == {"home": ("complete", True)}
+    assert "No such file or directory" in repo("status").stdout
+
+    (tmp_path / "away").rename(tmp_path / "home")
+    repo("backup", "home", *config, *SMALL)
+    repo("forget", "--source", "projects", "--all")
+    assert told() == {"home": ("complete", False)}

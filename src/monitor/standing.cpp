@@ -1,0 +1,51 @@
+#include "monitor/standing.h"
+
+#include "base/codec.h"
+#include "base/retry.h"
+#include "repository/places.h"
+
+namespace sheaf {
+namespace {
+
+const std::string kFailures = "failures/";
+constexpr size_t kLongestMessage = 2000;
+
+// The id of the source's newest snapshot at that time, if any; the time; and the message.
+using FailureRecord = std::pair<std::string, std::pair<Time, std::string>>;
+
+std::string idOf(const std::optional<SnapshotInfo>& head) { return head ? head->id : ""; }
+
+}  // namespace
+
+void noteFailedBackup(Repository& repository, const std::string& source, bool is_expected, const std::string& message) {
+  const std::optional<SnapshotInfo> head = repository.head(source);
+  if (!head && !is_expected) return;
+  repository.requireOwnLedger();
+  refuseIfCopy(repository);
+  const std::string key = kFailures + source;
+  const FailureRecord record{idOf(head), {wallClock(), message.substr(0, kLongestMessage)}};
+  Ledger& ledger = repository.ledger();
+  ledger.swap(key, ledger.get(key).version, repository.sealer().seal(key, encode(record)));
+}
+
+std::vector<SourceStanding> sourceStandings(Repository& repository, const std::set<std::string>& expected) {
+  std::map<std::string, SourceStanding> by_name;
+  for (const std::string& name : expected) by_name[name] = {name};
+  for (const SnapshotInfo& head : repository.heads()) {
+    if (!head.removed) by_name[head.source] = {head.source, head};
+  }
+  for (const auto& entry : repository.ledger().list(kFailures)) {
+    const auto standing = by_name.find(entry.first.substr(kFailures.size()));
+    if (standing == by_name.end()) continue;
+    tolerate(Fault::kDamaged, [&] {
+      const auto [after, failure] = decode<FailureRecord>(repository.sealer().open(entry.first, entry.second.bytes));
+      if (after == idOf(standing->second.newest)) standing->second.failure = {failure.first, failure.second};
+    });
+  }
+  std::vector<SourceStanding> standings;
+  standings.reserve(by_name.size());
+  for (auto& [name, standing] : by_name) standings.push_back(std::move(standing));
+  return standings;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,29 @@
+#pragma once
+
+// How each source stands, for the morning's look at the status.
+
+#include <set>
+
+#include "repository/repository.h"
+
+namespace sheaf {
+
+struct FailedBackup {
+  Time time;
+  std::string message;
+};
+
+struct SourceStanding {
+  std::string name;
+  std::optional<SnapshotInfo> newest;
+  std::optional<FailedBackup> failure;  // the last since that was published
+};
+
+// A backup that fails may have opened no run, so it leaves word in the ledger. The next snapshot makes that void.
+// A source that has no snapshot may be a typing error, and is noted only if it `is_expected`.
+void noteFailedBackup(Repository& repository, const std::string& source, bool is_expected, const std::string& message);
+
+// Of each source that has a snapshot or is `expected`, by name.
+std::vector<SourceStanding> sourceStandings(Repository& repository, const std::set<std::string>& expected);
+
+}  // namespace sheaf
