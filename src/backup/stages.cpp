@@ -179,6 +179,8 @@ const Row kStages[] = {
   {.id = "catch-up/files",      .shown = "settling", .due = has<kContestedFiles>,
                                 .reads = {kCatalog, kClaims, kLateMarks}, .drains = {kContestedFiles},
                                 .plan = planArbitratingFiles, .repeats = true},
+  {.id = "catch-up/guard",      .shown = "seal", .due = has<kLateHistory>, .reads = {kCatalog, kLateHistory},
+                                .plan = planJoin<BackupTask::kGuard>},
   {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying},
   {.id = "catch-up/keep",       .shown = "seal", .due = lostMovesOfWalk, .reads = {kCatalog}, .plan = planKeeping,
                                 .jumps = {{nullptr, "reread"}}},

@@ -119,6 +119,8 @@ class Season {
     sleepFor(24h);
     const Time began = wallClock();
     const Tree& evening = evenings_.try_emplace(began, filesystem_).first->second;
+    // Nothing else could tell of a file that was opened while the log had no reader, and stays open.
+    filesystem_.options.tells_open_files = std::exchange(log_lost_at_night_, false) && filesystem_.options.persistent;
     const Oracle oracle(filesystem_);
     const uint64_t calls = calls_ + weather_.calls_for_a_level * evening.depth;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
@@ -127,6 +129,7 @@ class Season {
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);
       if (++made == gap) loseLog();
+      log_lost_at_night_ |= made == gap;
       if (random_() % 100 < churn_percent) filesystem_.change({3, 2, 4, 1, 3, 2, 1});
     });
     const Snapshot snapshot = site_.repository.load(info);
@@ -209,6 +212,7 @@ class Season {
   std::set<Bytes> left_;
   int idle_ = 0;
   bool stormy_ = true;
+  bool log_lost_at_night_ = false;
 };
 
 void runSeason(uint64_t seed, const Weather& weather) {

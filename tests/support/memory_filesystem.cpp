@@ -45,7 +45,10 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
   if (tags && letter + 1 == options.names) target.name = kCacheTagName;
   if (kind == kCreate || kind == kMkdir) {
     const bool large = kind == kCreate && std::bernoulli_distribution(options.large_share)(random);
-    if (!at(target)) make(target, kind == kMkdir ? FileType::kDirectory : FileType::kRegular, large);
+    if (at(target)) return;
+    const ObjectId made = make(target, kind == kMkdir ? FileType::kDirectory : FileType::kRegular, large);
+    // It takes no draw, so that seeds keep their meaning.
+    if (kind == kMkdir && made.low % 7 == 0) objects_.at(made).attributes.mode = 0700;
     return;
   }
   const ObjectId id = pick(random, objects_).first;
@@ -130,6 +133,7 @@ void MemoryFilesystem::write(ObjectId id, bool resize) {
   uint64_t& size = objects_.at(id).attributes.size;
   if (resize) size = size != kSpanBytes ? kSpanBytes : options.tag_share > 0 ? kTagBytes : kLargeBytes;
   touch(id, true);
+  notePublic(id);
   watch({Change::kOther, id});
   if (!held) close(id);
 }
@@ -141,17 +145,55 @@ void MemoryFilesystem::chgrp(ObjectId id) {
   watch({Change::kOther, id});
 }
 
+void MemoryFilesystem::chmod(ObjectId id, uint32_t mode) {
+  objects_.at(id).attributes.mode = mode;
+  notePublic(id);
+  chgrp(id);
+}
+
+void MemoryFilesystem::noteCuts() {
+  at_cuts_.emplace();
+  for (const auto& [id, object] : objects_) at_cuts_->emplace(id, object.version);
+  last_id_at_cuts_ = last_id_;
+}
+
+bool MemoryFilesystem::isAfterCuts(ObjectId id, uint64_t version) const {
+  return at_cuts_ && (at_cuts_->contains(id) ? version > at_cuts_->at(id) : id.low > last_id_at_cuts_);
+}
+
+bool MemoryFilesystem::isPublic(ObjectId id) const {
+  const auto leads_there = [this](const Place& place) { return isPublic(place.parent); };
+  return id == kTop || ((find(id)->attributes.mode & 07) != 0 && std::ranges::any_of(find(id)->places, leads_there));
+}
+
+void MemoryFilesystem::notePublic(ObjectId top) {
+  for (std::vector<ObjectId> open(isPublic(top) ? 1 : 0, top); !open.empty();) {
+    const ObjectId id = open.back();
+    open.pop_back();
+    const Object& object = *find(id);
+    if ((object.attributes.mode & 07) == 0) continue;
+    if (!isDirectory(object)) public_[id] = object.version;
+    for (const auto& [name, child] : object.children) open.push_back(child);
+  }
+}
+
+void MemoryFilesystem::noteIfTag(ObjectId id) {
+  for (const Place& place : objects_.at(id).places) {
+    if (place.name == kCacheTagName && isCache(place.parent) && holds(kRoot, place.parent))
+      tags_closed.push_back(place.parent);
+  }
+}
+
 void MemoryFilesystem::openForWriting(ObjectId id) {
+  noteIfTag(id);
   ++objects_.at(id).writers;
   record(serverOf(id), {Change::kOpenedForWriting, id});
 }
 
 void MemoryFilesystem::close(ObjectId id) {
   --objects_.at(id).writers;
-  for (const Place& place : objects_.at(id).places) {
-    if (place.name == kCacheTagName && isCache(place.parent) && holds(kRoot, place.parent))
-      tags_closed.push_back(place.parent);
-  }
+  ++objects_.at(id).closes;
+  noteIfTag(id);
   record(serverOf(id), {Change::kClosedAfterWriting, id});
 }
 
@@ -252,6 +294,7 @@ void MemoryFilesystem::move(size_t server, Change change) {
   }
   object.attributes.links = object.places.size();
   touch(change.id, false);
+  if (change.to) notePublic(change.id);
   if (object.places.empty()) objects_.erase(change.id);
   record(server, change);
 }

@@ -67,6 +67,7 @@ class MemoryFilesystem {
     std::set<Place> places;
     std::map<Bytes, ObjectId> children;
     uint32_t writers = 0;
+    uint64_t closes = 0;
   };
 
   struct Log {
@@ -78,7 +79,7 @@ class MemoryFilesystem {
 
   MemoryFilesystem(uint64_t seed, const Options& options);
 
-  // One random change, or none if the draw makes no sense.
+  // One random change, or none if the draw makes no sense. One in seven of its directories is closed to others.
   void change(const ChurnMix& mix);
 
   ObjectId make(const Place& place, FileType type, bool large = false);
@@ -91,6 +92,7 @@ class MemoryFilesystem {
   // With `resize`, a small file becomes a cache tag if there are such, or else large; any other becomes small.
   void write(ObjectId id, bool resize = false);
   void chgrp(ObjectId id);
+  void chmod(ObjectId id, uint32_t mode);
   void openForWriting(ObjectId id);
   void close(ObjectId id);
   void logOpenFiles();
@@ -109,6 +111,12 @@ class MemoryFilesystem {
   const std::map<ObjectId, Object>& objects() const { return objects_; }
   bool isCache(ObjectId directory) const;
   bool holds(ObjectId directory, ObjectId id) const;
+  // A test's harness calls the first once a run has taken its cuts. The second tells the versions that came after that.
+  void noteCuts();
+  bool isAfterCuts(ObjectId id, uint64_t version) const;
+  void forgetCuts() { at_cuts_.reset(); }
+  // Whether others could ever read that version of the file, or a later one, by any path.
+  bool wasPublic(ObjectId id, uint64_t version) const { return public_.contains(id) && public_.at(id) >= version; }
   size_t serverOf(ObjectId id) const { return id.low % logs.size(); }
   // What a file of this size holds in a version. Every span names the file and the version.
   static Contents contents(ObjectId id, uint64_t version, uint64_t size);
@@ -121,7 +129,7 @@ class MemoryFilesystem {
   // Whether a call on this object fails with EIO.
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
-  std::vector<ObjectId> tags_closed;  // their directories, for each close after writing below the root
+  std::vector<ObjectId> tags_closed;  // their directories, for each open or close for writing below the root
   std::set<ObjectId> on_tape;
   std::set<ObjectId> leased;  // by a holder who never gives way
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.
@@ -137,13 +145,19 @@ class MemoryFilesystem {
   void move(size_t server, Change change);
   void touch(ObjectId id, bool modified);
   void closeAll();
+  void noteIfTag(ObjectId id);
+  bool isPublic(ObjectId id) const;
+  void notePublic(ObjectId top);
 
   std::map<ObjectId, Object> objects_;
   std::map<ObjectId, uint64_t> migrations_;  // how many each object has had
+  std::map<ObjectId, uint64_t> public_;      // the latest such version
+  std::optional<std::map<ObjectId, uint64_t>> at_cuts_;
   std::vector<ObjectId> migrating_;
   std::vector<Change> unlogged_;  // of the record that is being made
   bool record_goes_on_ = false;
   uint64_t last_id_ = kRoot.low;
+  uint64_t last_id_at_cuts_ = 0;
   int64_t clock_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "backup/run/stand_ins.h"
 #include "base/codec.h"
+#include "base/fiber.h"
 #include "format/lack.h"
 #include "repository/contents.h"
 #include "table/reader.h"
@@ -57,6 +58,14 @@ ObjectId undoMigrations(SnapshotRows& rows) {
 
 bool isInherited(ObjectId id, const ObjectRecord& record) {
   return (record.old || isStandIn(id)) && record.version == UINT64_MAX;
+}
+
+uint64_t versionOf(const Contents& contents) { return std::stoull(contents.bytes.substr(contents.bytes.size() - 8)); }
+
+bool isPublic(const SnapshotRows& rows, ObjectId id) {
+  if ((rows.records.at(id).attributes.mode & 07) == 0) return false;
+  const auto leads_there = [&](const Place& place) { return isPublic(rows, place.parent); };
+  return id == rows.root || std::ranges::any_of(rows.backlinks.at(id), leads_there);
 }
 
 std::vector<Bytes> pathTo(const SnapshotRows& rows, Place place) {
@@ -167,14 +176,15 @@ ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
 }
 
 Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& excludes)
-    : filesystem_(filesystem), rules_(excludes) {
+    : filesystem_(filesystem), rules_(excludes), began_(wallClock()) {
   for (const auto& [id, object] : filesystem.objects()) {
     if (std::set<Place> places = placesInside(id); !places.empty()) always_[id] = std::move(places);
     for (const Place& place : object.places) had_.insert({place, id});
     if (object.places.size() > 1) together_[id].insert(object.places);
-    oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime};
+    oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime, object.closes};
   }
   lasting_ = always_;
+  filesystem.forgetCuts();
   for (const auto& [id, places] : always_) {
     if (filesystem.find(id)->attributes.type != FileType::kDirectory) filled_.insert(places.begin(), places.end());
   }
@@ -267,9 +277,25 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
+  // A run that has lost its log lists the root, and cannot know what has moved.
+  if (broken.empty() && info.proof == Proof::kLog && !hasNote(rows, rows.root, Note::kPending))
+    broken = checkSecrets(rows);
   // A directory is rightly kept if its cache tag cannot be read.
   const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
+}
+
+// Below a directory that has moved or changed, a file may be held back since it was open, or by its time.
+bool Oracle::mayBeBusy(ObjectId id) const {
+  if (touched_.contains(id)) return true;
+  const MemoryFilesystem::Object& file = *filesystem_.find(id);
+  const bool was_open = file.writers > 0 || file.closes != oldest_.at(id).closes;
+  const auto lies_above = [&](ObjectId changed) {
+    return std::ranges::any_of(file.places,
+                               [&](const Place& place) { return filesystem_.holds(changed, place.parent); });
+  };
+  return (carried_.contains(id) || std::ranges::any_of(touched_, lies_above)) &&
+         (was_open || file.attributes.mtime >= began_);
 }
 
 std::string Oracle::checkLinks(const SnapshotRows& rows, ObjectId id) const {
@@ -287,6 +313,9 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
   std::set<ObjectId> named;
   for (const auto& [place, row] : rows.names) {
     const Place plain = withoutSuffix(place);
+    // It has the last copy of a name whose file is listed. checkInheritedCopies() sees to that.
+    const auto holder = had_.lower_bound({plain, {}});
+    if (isStandIn(row.id) && hasNote(rows, row.id) && holder != had_.end() && holder->first == plain) continue;
     if (!had_.contains({plain, row.id})) return about(row.id, "has a name that it never had during the run");
     if (plain != place && !hasNote(rows, row.id)) return about(row.id, "is renamed and not listed");
     named.insert(row.id);
@@ -314,7 +343,12 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
     const ObjectRecord& record = rows.records.at(id);
     const bool skipped = record.old || record.data == ObjectRecord::kMissing;
     if (!skipped && rows.backlinks.at(id).size() < lasting_.at(id).size()) return about(id, "lacks one of its links");
-    if (!touched_.contains(id) && !std::ranges::includes(rows.backlinks.at(id), places)) {
+    // A name of a skipped file may show the last copy of the file that it had before.
+    const auto is_there = [&, id = id](const Place& place) {
+      return rows.backlinks.at(id).contains(place) ||
+             (skipped && rows.names.contains(place) && isStandIn(rows.names.at(place).id));
+    };
+    if (!touched_.contains(id) && !std::ranges::all_of(places, is_there)) {
       return about(id, "is untouched and has the wrong names");
     }
   }
@@ -329,14 +363,14 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   const bool has_left =
       !opens_by_id && carried_.contains(id) && placesInside(id).empty() && hasNote(rows, id, Note::kVanished);
   if (skipped && complete && filesystem_.find(id) != nullptr && !has_left &&
-      !(touched_.contains(id) && hasNote(rows, id, Note::kBusy))) {
+      !(mayBeBusy(id) && hasNote(rows, id, Note::kBusy))) {
     return about(id, "is skipped though it can be read");
   }
   uint64_t version = 0;
   if (record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked) {
     if (!rows.contents.contains(id) || rows.contents.at(id).bytes.size() < 16) return about(id, "has no contents");
     const Bytes& bytes = rows.contents.at(id).bytes;
-    version = std::stoull(bytes.substr(bytes.size() - 8));
+    version = versionOf(rows.contents.at(id));
     // A file that could not be read may have the copy of one that had its name.
     const ObjectId owner =
         isInherited(id, record) ? ObjectId{id.high, std::stoull(bytes.substr(bytes.size() - 16, 8))} : id;
@@ -350,6 +384,20 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   if (version < oldest.version || version > newest_.at(id).version) return about(id, "has stale contents");
   const bool stale = record.attributes.gid < oldest.gid || record.attributes.mtime < oldest.mtime;
   return stale ? about(id, "has stale attributes") : "";
+}
+
+// What was written after the cuts, where others could never read it, is not open to them in the snapshot.
+std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
+  // Lustre logs no open, so only its time tells of a write through a held handle, and these times are coarse.
+  if (filesystem_.log_elsewhere && filesystem_.options.all_recent) return {};
+  for (const auto& [id, contents] : rows.contents) {
+    const uint64_t version = versionOf(contents);
+    const bool is_new = filesystem_.isAfterCuts(id, version);
+    if (is_new && !rows.records.at(id).old && !isStandIn(id) && !filesystem_.wasPublic(id, version) &&
+        isPublic(rows, id))
+      return about(id, "shows others what was written behind a closed directory");
+  }
+  return {};
 }
 
 std::string Oracle::checkEqual(const SnapshotRows& rows) const {

@@ -44,6 +44,7 @@ class Oracle {
     uint64_t version = 0;
     uint32_t gid = 0;
     Time mtime;
+    uint64_t closes = 0;
   };
 
   void observe(const Change& change);
@@ -53,13 +54,16 @@ class Oracle {
   // The exclude rules' state in a directory, if the root reaches it and the rules let it in.
   std::optional<Bytes> stateOf(ObjectId directory) const;
   std::set<Place> placesInside(ObjectId id) const;
+  bool mayBeBusy(ObjectId id) const;
   std::string checkLinks(const SnapshotRows& rows, ObjectId id) const;
   std::string checkNames(const SnapshotRows& rows) const;
   std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete, bool opens_by_id) const;
+  std::string checkSecrets(const SnapshotRows& rows) const;
   std::string checkEqual(const SnapshotRows& rows) const;
 
   MemoryFilesystem& filesystem_;
   ExcludeRules rules_;
+  Time began_;
   uint64_t changes_ = 0;
   uint64_t failures_before_ = filesystem_.failures;
   size_t tags_closed_before_ = filesystem_.tags_closed.size();

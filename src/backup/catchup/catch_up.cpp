@@ -230,7 +230,8 @@ void planNewCuts(Planner& run) {
   Tables& tables = run.stage.tables;
   ++state.retakes;
   // The catalog is now like a walk's: what is wrong in it has a record after the first cut, or was to be carried over.
-  for (const TableId table : {kLateMarks, kDeadObjects, kLateTags, kLateWrites, kMigrations, kLateMigrations})
+  for (const TableId table :
+       {kLateMarks, kLateHistory, kDeadObjects, kLateTags, kLateWrites, kMigrations, kLateMigrations})
     tables.erase(table);
   moveTable(tables, kCarriedWriters, kDirtyObjects);
   moveTable(tables, kCarriedPlaces, kDirtyPlaces);
@@ -241,7 +242,10 @@ void planNewCuts(Planner& run) {
 
 void endExcluding(Planner& run) { run.state.catch_up.rule_rounds += run.has(kDirtyPlaces); }
 
-void endRanking(Planner& run) { run.stage.tables.erase(kLateMarks); }
+void endRanking(Planner& run) {
+  addTables(run.stage.tables, {{kLateHistory, tableOf(run.stage.tables, kLateMarks)}});
+  run.stage.tables.erase(kLateMarks);
+}
 
 bool lookedUpNoLinks(Planner& run) { return run.added(kLinksCounter) == 0; }
 

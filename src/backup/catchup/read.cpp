@@ -86,6 +86,13 @@ void noteMoveBeforeMigration(CatchUpTools& tools, const Change& change, Step& st
   }
 }
 
+void noteNewBytes(const Change& change, Step& step) {
+  if (change.kind == Change::kOther && !change.from && !change.to) markLate(step, change.id, {LateMark::kChanged});
+  if (change.kind == Change::kBorn || change.kind == Change::kOpenedForWriting ||
+      change.kind == Change::kClosedAfterWriting)
+    markLate(step, change.id, {LateMark::kWritten});
+}
+
 // Only cache tags and the rolling rescan ask for these.
 void noteWrites(const CatchUpTools& tools, const Change& change, Step& step) {
   const bool judges_share = hasRows(tools.walk.tables, kDifferencesTable);
@@ -155,6 +162,7 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
           markLate(step, change.id, {LateMark::kFallback, *change.to});
         }
         if (hides_victims && !change.from && !change.to) changed.insert(change.id);
+        noteNewBytes(change, step);
         noteReplacement(tools, change, freed, step);
         noteWrites(tools, change, step);
         noteTags(tools, change, step);

@@ -1,7 +1,6 @@
 // Brings the names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-#include "backup/keep/last_places.h"
 #include "backup/night/order.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/predecessors.h"
@@ -115,8 +114,11 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   } else if (!outcome.gone()) {
     failLookup(step, tools.walk.state, dirty.place, dirty.old, outcome);
     row = dirty.old;
-    if (row && !row->excluded && std::ranges::count(dirty.claimants, row->id) > 0)
-      LastPlaces(tools.walk).closeIfItMayHoldNews(row->id, step);
+    if (row && !row->excluded && std::ranges::count(dirty.claimants, row->id) > 0) {
+      markLate(step, row->id, {LateMark::kLeft, dirty.place});
+      // The next run will not read that record again.
+      step.put(kCarriedPlaces, placeKey(dirty.place) + idKey(row->id), {});
+    }
     // Arbitration may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
   }

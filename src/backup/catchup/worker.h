@@ -131,4 +131,7 @@ void checkPlaces(CatchUpTools& tools, Rows rows, Step& step);
 void arbitrateDirectories(CatchUpTools& tools, Step& step);
 void arbitrateFiles(CatchUpTools& tools, Rows rows, Step& step);
 
+// guard.cpp
+void guardLateBytes(CatchUpTools& tools, Rows rows, Step& step);
+
 }  // namespace sheaf

@@ -15,7 +15,35 @@ namespace {
 
 constexpr size_t kMostPlaces = 1024;
 
+// A run that opens ids reads it, and what lies in it, wherever it is now.
+bool mayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record) {
+  if (!walk.source.info().trust.opensById() || keepsPlace(walk.state)) return false;
+  if (record.attributes.type == FileType::kDirectory) return true;
+  if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
+  const ObjectRecord last = walk.base().record(id).value_or(ObjectRecord{});
+  // The mode differs if the night before has closed it.
+  return last.version != record.version || last.attributes.mode != record.attributes.mode;
+}
+
+// The directories that guard it now are not known. The next run reads its true attributes.
+void close(ObjectId id, ObjectRecord record, Step& step) {
+  Attributes& attributes = record.attributes;
+  attributes.mode &= ~077U;
+  std::erase_if(attributes.xattrs, isAccessAcl);
+  record.settled = false;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  oweVisit(step, id, attributes.type);
+}
+
 }  // namespace
+
+bool isAccessAcl(const Xattr& xattr) {
+  return xattr.name == "system.posix_acl_access" || xattr.name == "system.nfs4_acl";
+}
+
+void closeIfItMayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record, Step& step) {
+  if (mayHoldNews(walk, id, record)) close(id, record, step);
+}
 
 LastPlaces::LastPlaces(Walk& walk, const Stage& stage)
     : walk_(walk), leaves_pending_(walk.state.base && leftNamesPending(stage.counters, walk.state)) {}
@@ -90,7 +118,7 @@ void LastPlaces::keepAsPending(ObjectId directory, Step& step) {
   const ObjectRecord record{.attributes = walk_.base().record(directory)->attributes, .settled = false};
   const std::optional<ObjectRecord> now = walk_.catalog.record(directory);
   // Its own task in this stage may close it too.
-  if (now && mayLive(directory, *now) && mayHoldNews(directory, *now)) {
+  if (now && mayLive(directory, *now) && mayHoldNews(walk_, directory, *now)) {
     close(directory, record, step);
   } else {
     step.put(kObjectsTable, recordKey(directory), encodeRecord(record));
@@ -118,33 +146,6 @@ void LastPlaces::list(const Place& place, Step& step) const {
   oweLookup(step, walk_.state, place);
 }
 
-// A run that opens ids reads it, and what lies in it, wherever it is now.
-bool LastPlaces::mayHoldNews(ObjectId id, const ObjectRecord& record) {
-  if (!walk_.source.info().trust.opensById() || keepsPlace(walk_.state)) return false;
-  if (record.attributes.type == FileType::kDirectory) return true;
-  if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
-  const ObjectRecord last = walk_.base().record(id).value_or(ObjectRecord{});
-  // The mode differs if the night before has closed it.
-  return last.version != record.version || last.attributes.mode != record.attributes.mode;
-}
-
-// The directories that guard it now are not known. The next run reads its true attributes.
-void LastPlaces::close(ObjectId id, ObjectRecord record, Step& step) const {
-  Attributes& attributes = record.attributes;
-  attributes.mode &= ~077U;
-  std::erase_if(attributes.xattrs, [](const Xattr& xattr) {
-    return xattr.name == "system.posix_acl_access" || xattr.name == "system.nfs4_acl";
-  });
-  record.settled = false;
-  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-  oweVisit(step, id, attributes.type);
-}
-
-void LastPlaces::closeIfItMayHoldNews(ObjectId id, Step& step) {
-  const std::optional<ObjectRecord> record = walk_.catalog.record(id);
-  if (record && !record->old && (!walk_.state.base || mayHoldNews(id, *record))) close(id, *record, step);
-}
-
 bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
   if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);
@@ -160,7 +161,7 @@ bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   // They stay even if they are deleted, since they say who may read it.
   for (const ObjectId directory : way.nameless) keepAsPending(directory, step);
   give(*place, {id, type}, step);
-  if (mayHoldNews(id, record)) close(id, record, step);
+  closeIfItMayHoldNews(walk_, id, record, step);
   return true;
 }
 

@@ -7,13 +7,14 @@
 
 namespace sheaf {
 
+bool isAccessAcl(const Xattr& xattr);
+// For an object that the snapshot shows at a place which it has left, for one that is not known. If it may hold what
+// was written there, only its owner may read it.
+void closeIfItMayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record, Step& step);
+
 class LastPlaces {
  public:
   LastPlaces(Walk& walk, const Stage& stage);
-  explicit LastPlaces(Walk& walk) : walk_(walk), leaves_pending_(false) {}
-
-  // For an object that the snapshot shows at a place which the log says that it has left.
-  void closeIfItMayHoldNews(ObjectId id, Step& step);
 
   // Whether this stage keeps anything.
   bool active() const { return leaves_pending_; }
@@ -36,9 +37,6 @@ class LastPlaces {
   Way wayUp(ObjectId id, ObjectId directory);
   void undoMove(ObjectId directory, Step& step);
   void keepAsPending(ObjectId directory, Step& step);
-  // Whether it may hold what was written after it had left its last place. Then only its owner may read it there.
-  bool mayHoldNews(ObjectId id, const ObjectRecord& record);
-  void close(ObjectId id, ObjectRecord record, Step& step) const;
   void give(const Place& place, const NameRow& row, Step& step);
 
   Walk& walk_;

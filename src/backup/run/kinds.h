@@ -68,6 +68,7 @@ enum class BackupTask : uint8_t {
   kCountLateMigrations,   // kLateMigrations
   kGiveFirstPlaces,       // kContestedDirectories
   kCountStranded,         // kLateMarks
+  kGuard,                 // kLateHistory
 
   // seal/
   kSiftNotes = 128,

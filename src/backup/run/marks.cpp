@@ -59,6 +59,7 @@ void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Wr
 
 void carryWriters(Step& step, ObjectId id, int64_t count) {
   step.put(kCarriedWriters, changesKey(id, kWritersBefore), encode(Writers{count, 0}));
+  markLate(step, id, {LateMark::kWritten});
 }
 
 void markEarlyName(Step& step, ObjectId id, const Place& place, bool took, Time order) {
@@ -83,7 +84,8 @@ void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
   Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);
   Encoder(value).fixed32(~mark.time.nanoseconds);
   Encoder(value).varint(mark.records);
-  step.put(kLateMarks, idKey(id) + static_cast<char>(mark.kind) + placeKey(mark.place).append(origin), value);
+  const TableId table = mark.kind < LateMark::kChanged ? kLateMarks : kLateHistory;
+  step.put(table, idKey(id) + static_cast<char>(mark.kind) + placeKey(mark.place).append(origin), value);
 }
 
 LateMark parseLateMark(ByteView key, ByteView value) {

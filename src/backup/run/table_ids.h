@@ -157,6 +157,8 @@ enum : TableId {
   kDoubtedPlaces,
   // Where the log hides victims: the names that objects took and lost up to the first cut. See markEarlyName().
   kEarlyNames,
+  // As kLateMarks, of which it gets all that were ranked: what guardLateBytes() must know once all have their places.
+  kLateHistory,
   kEndOfCatchUpTables,
 };
 

@@ -74,6 +74,10 @@ void Predecessors::put(ObjectId id, ObjectId former, ObjectRecord copy, Step& st
   copy.settled = false;
   if (copy.attributes.type == FileType::kRegular) copy.version = kNoVersion;
   step.put(kObjectsTable, recordKey(id), encodeRecord(copy));
+  putChunks(id, former, copy, step);
+}
+
+void Predecessors::putChunks(ObjectId id, ObjectId former, const ObjectRecord& copy, Step& step) {
   if (copy.data != ObjectRecord::kChunked) return;
   copyChunks(walk_, {id, {chunkKey(former, copy.attempt, 0), chunkKey(former, copy.attempt, UINT64_MAX)}}, step);
 }

@@ -28,6 +28,8 @@ class Predecessors {
   std::optional<ObjectRecord> copyOf(ObjectId former);
   // Gives `id` the record, with the chunks of `former`. The copy never passes for the present contents of `id`.
   void put(ObjectId id, ObjectId former, ObjectRecord copy, Step& step);
+  // The chunks alone.
+  void putChunks(ObjectId id, ObjectId former, const ObjectRecord& copy, Step& step);
 
  private:
   ObjectId entryOf(ObjectId directory, ByteView name, FileType type);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/run/marks.h"
 #include "backup/walk/chunks.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/look_entries.h"
@@ -105,6 +106,13 @@ void keepHiddenOwner(const Attributes& last, Attributes& attributes) {
   if (last.ctime != attributes.ctime) return;
   if (attributes.uid == kNobody) attributes.uid = last.uid;
   if (attributes.gid == kNobody) attributes.gid = last.gid;
+}
+
+// No slack reaches back before the run, since a file that nobody touches must be saved.
+bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
+  constexpr int64_t kClockSlackSeconds = 10;
+  const Time since = std::max(state.walk_began, Time{state.catch_up_began.seconds - kClockSlackSeconds});
+  return state.in("catch-up") && std::min(attributes.mtime, attributes.ctime) >= since;
 }
 
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
@@ -315,6 +323,8 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     keepHiddenOwner(previous->record.attributes, attributes);
   listIfLacking(id, file.type, capture, step);
   if (capture.watched && walk.state.logged) oweVisit(step, id, file.type);
+  if (file.type == FileType::kRegular && mayBeWrittenLate(walk.state, attributes))
+    markLate(step, id, {LateMark::kWritten});
   if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   const ObjectAction action = decideObject(file, outcome, capture, previous);

@@ -53,6 +53,11 @@ bool Trial::wasTrue(const Skip& skip) const {
   }
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
+  if (skip.reason == "busy") {
+    const States states = statesOf(history, skip.id, window);
+    if (std::ranges::any_of(states, [&](const auto& state) { return state.xattrs != states.front().xattrs; }))
+      return true;
+  }
   if (skip.reason == "busy" || skip.reason == "prefix") {
     const Trail* trail = history.trail(skip.id);
     return trail != nullptr && std::ranges::any_of(trail->writes, [this](const Trail::Write& write) {

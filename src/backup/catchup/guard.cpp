@@ -1,0 +1,200 @@
+// Keeps new bytes from showing under a name that the log says was left.
+//
+// The snapshot has the names and modes of one instant, but contents are read later, by id. What has gone behind a
+// closed directory since, and was written there, would be open to all at its old path. Such a file keeps its last
+// version.
+
+#include <algorithm>
+#include <ranges>
+
+#include "backup/catchup/worker.h"
+#include "backup/keep/last_places.h"
+#include "backup/run/orphans.h"
+#include "backup/walk/predecessors.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostLinks = 1024;
+
+std::vector<Xattr> aclsOf(Attributes attributes) {
+  std::erase_if(attributes.xattrs, std::not_fn(isAccessAcl));
+  return std::move(attributes.xattrs);
+}
+
+bool isOpenToAll(const Attributes& directory) { return (directory.mode & 055) == 055 && aclsOf(directory).empty(); }
+
+bool admitTheSame(const Attributes& one, const Attributes& other) {
+  return one.mode == other.mode && one.uid == other.uid && one.gid == other.gid && aclsOf(one) == aclsOf(other);
+}
+
+// One object's rows in kLateHistory.
+class History {
+ public:
+  History(CatchUpTools& tools, ObjectId id) {
+    for (Cursor rows = tools.table(kLateHistory).scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
+      LateMark mark = parseLateMark(rows.row()->key, rows.row()->value);
+      moved_between_cuts |= mark.kind == LateMark::kArrived && mark.records == 0;
+      places_[mark.kind].insert(std::move(mark.place));
+    }
+  }
+
+  const std::set<Place>& at(LateMark::Kind kind) const { return places_[kind]; }
+  bool has(LateMark::Kind kind) const { return !at(kind).empty(); }
+
+  bool moved_between_cuts = false;
+
+ private:
+  std::array<std::set<Place>, LateMark::kKinds> places_;
+};
+
+// Tells whether a place in the catalog may be open to people who have since lost their way to what it shows.
+class Exposure {
+ public:
+  explicit Exposure(CatchUpTools& tools) : tools_(tools) {}
+
+  bool ofDirectory(ObjectId directory) {
+    std::vector<ObjectId> below;
+    bool exposed = false;
+    for (ObjectId id = directory; id && !exposed && std::ranges::count(below, id) == 0;) {
+      if (const auto known = known_.find(id); known != known_.end()) {
+        exposed = known->second;
+        break;
+      }
+      below.push_back(id);
+      const History history(tools_, id);
+      const ObjectId parent = tools_.catalog.placeOf(id).value_or(Place{}).parent;
+      exposed = wasClosed(id, history) || (parent && wentBehindGuard(history, parent));
+      id = parent;
+    }
+    for (const ObjectId id : below) known_[id] = exposed;
+    return exposed;
+  }
+
+  bool ofFile(ObjectId id, const History& history, const Place& place) {
+    if (ofDirectory(place.parent)) return true;
+    const bool is_renamed = place.name.ends_with(formatId(id));
+    if (!history.at(LateMark::kDeparted).contains(place) && !is_renamed) return false;
+    // It may have lived on under a link that is older than these records, anywhere.
+    const std::set<Place>& unlinked = history.at(LateMark::kUnlinked);
+    if (unlinked.size() > 1 || (!unlinked.empty() && tools_.probe(id))) return true;
+    const bool ended_here = unlinked.contains(place) && history.has(LateMark::kNewborn);
+    return !ended_here && wentBehindGuard(history, place.parent);
+  }
+
+ private:
+  bool wasClosed(ObjectId directory, const History& history) {
+    if (!history.has(LateMark::kChanged)) return false;
+    const std::optional<ObjectRecord> record = tools_.catalog.record(directory);
+    const Attributes live = tools_.probe(directory).value_or(Attributes{});
+    return !isOpenToAll(live) && !(record && admitTheSame(record->attributes, live));
+  }
+
+  // Whether any place that it has come to may lie in a closed directory, other than those at and above `home`. One that
+  // the catalog lacks counts as closed: it is newborn, excluded, or outside the source.
+  bool wentBehindGuard(const History& history, ObjectId home) {
+    std::vector<ObjectId> open;
+    for (const Place& place : history.at(LateMark::kArrived)) {
+      if (place.parent != home) open.push_back(place.parent);
+    }
+    if (open.empty()) return false;
+    std::set<ObjectId> passed{home};
+    for (const Place& place : tools_.catalog.wayUp(home).value_or(std::vector<Place>{})) passed.insert(place.parent);
+    while (!open.empty()) {
+      const ObjectId id = open.back();
+      open.pop_back();
+      if (!passed.insert(id).second) continue;
+      const std::optional<ObjectRecord> record = tools_.catalog.record(id);
+      const std::vector<Place> places = tools_.catalog.places(id, kMostLinks);
+      const History own(tools_, id);
+      if (!record || record->old || places.empty() || own.has(LateMark::kLeft)) return true;
+      if (!isOpenToAll(record->attributes) || wasClosed(id, own)) return true;
+      for (const Place& place : places) open.push_back(place.parent);
+      for (const Place& place : own.at(LateMark::kArrived)) open.push_back(place.parent);
+    }
+    return false;
+  }
+
+  CatchUpTools& tools_;
+  std::map<ObjectId, bool> known_;
+};
+
+bool mayBeWrittenLate(const CatchUpTools& tools, const History& history) {
+  if (history.has(LateMark::kWritten) || history.has(LateMark::kSuccessor)) return true;
+  // The log of a local filesystem does not tell a write from another change.
+  return history.has(LateMark::kChanged) && !tools.state.persistent;
+}
+
+// Whether the catch-up has stored something of the file that may be from after the first cut.
+bool holdsLateBytes(CatchUpTools& tools, ObjectId id, const History& history, const ObjectRecord& record) {
+  if (record.data == ObjectRecord::kNone || record.data == ObjectRecord::kMissing) return false;
+  const uint64_t stamp = tools.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp;
+  // A successor has come to its name late, whenever it was read.
+  if (stamp <= tools.walk.state.closing.walk_stamp && !history.has(LateMark::kSuccessor)) return false;
+  const std::optional<ObjectRecord> last = tools.walk.base().record(id);
+  const bool differs = !last || last->version != record.version || last->content != record.content;
+  if (differs && mayBeWrittenLate(tools, history)) return true;
+  return history.has(LateMark::kChanged) && record.attributes.xattrs != last.value_or(ObjectRecord{}).attributes.xattrs;
+}
+
+void keepLastVersion(CatchUpTools& tools, ObjectId id, const ObjectRecord& record, Step& step) {
+  Predecessors predecessors(tools.walk);
+  const std::optional<ObjectRecord> copy = tools.walk.state.base ? predecessors.copyOf(id) : std::nullopt;
+  ObjectRecord kept = copy.value_or(ObjectRecord{record.attributes, ObjectRecord::kMissing});
+  if (!copy) kept.attributes.xattrs.clear();
+  kept.old = copy.has_value();
+  kept.attributes.links = record.attributes.links;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(kept));
+  predecessors.putChunks(id, id, kept, step);
+  if (record.data == ObjectRecord::kChunked || record.unfinished) dropUnusedChunks(step, id);
+  step.erase(kNotesTable, noteKey({.reason = Note::kPrefix, .id = id}));
+  putNote(step, {.reason = Note::kBusy, .id = id});
+  oweVisit(step, id, FileType::kRegular);
+}
+
+// Whether it came there after the second cut, and was not in the tree before, so that the snapshot may as well lack
+// that name.
+bool cameFromNowhere(CatchUpTools& tools, const History& history, const Place& place) {
+  const auto in_tree = [&](const Place& left) { return tools.catalog.record(left.parent).has_value(); };
+  return !history.moved_between_cuts && history.at(LateMark::kArrived).contains(place) &&
+         std::ranges::none_of(history.at(LateMark::kDeparted), in_tree);
+}
+
+void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = tools.catalog.record(id);
+  if (!record) return;
+  const History history(tools, id);
+  const bool is_late = holdsLateBytes(tools, id, history, *record);
+  bool exposed = false;
+  bool has_left = false;
+  size_t names_seen = 0;
+  for (const Place& place : tools.catalog.places(id, kMostLinks)) {
+    if (cameFromNowhere(tools, history, place) && exposure.ofDirectory(place.parent)) {
+      // A directory must stay, since a file of the tree may have been given a place in it.
+      if (record->attributes.type == FileType::kDirectory) {
+        putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = EBUSY});
+        return closeIfItMayHoldNews(tools.walk, id, *record, step);
+      }
+      eraseName(step, place, {id});
+      markUnnamed(step, id);
+      continue;
+    }
+    exposed = exposed || (is_late && exposure.ofFile(id, history, place));
+    has_left |= history.at(LateMark::kLeft).contains(place);
+    names_seen += !history.at(LateMark::kDoubted).contains(place);
+  }
+  if (exposed) return keepLastVersion(tools, id, *record, step);
+  // The seal takes the old name from a file whose links have all been seen.
+  const bool has_all = record->data != ObjectRecord::kNone && !record->old && names_seen == record->attributes.links;
+  if (has_left && !has_all) closeIfItMayHoldNews(tools.walk, id, *record, step);
+}
+
+}  // namespace
+
+void guardLateBytes(CatchUpTools& tools, Rows rows, Step& step) {
+  const std::vector<Rows> objects = groupById(rows);
+  Exposure exposure(tools);
+  tools.fanOut(objects.size(), [&](size_t i) { guard(tools, exposure, keyId(objects[i][0].key), step); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,155 @@
+// What is written behind a closed directory during the catch-up must not show at the open path that it has left.
+
+#include "catchup/scene.h"
+
+namespace sheaf {
+namespace {
+
+// A saved file in /open/project/sub, which has been written since.
+struct Project {
+  Project(Scene& scene, bool large) : scene(scene), file(filesystem.make({sub, "file"}, FileType::kRegular, large)) {
+    filesystem.chmod(closed, 0700);
+    sleepFor(1h);
+    saved = scene.rows(BackupMode::kFull).contents.at(file);
+    filesystem.write(file);
+    sleepFor(1h);
+  }
+
+  // The file is written again after `change`, once the cuts are taken.
+  SnapshotRows night(const std::function<void(Project&)>& change) {
+    scene.during("refreshing", [&] {
+      change(*this);
+      filesystem.write(file);
+    });
+    return scene.rows(BackupMode::kLog);
+  }
+  void moveTo(ObjectId directory) { filesystem.rename({open, "project"}, {directory, "project"}); }
+
+  Scene& scene;
+  MemoryFilesystem& filesystem = scene.filesystem;
+  const ObjectId closed = scene.mkdir(kRoot, "closed");
+  const ObjectId other = scene.mkdir(kRoot, "other");
+  const ObjectId open = scene.mkdir(kRoot, "open");
+  const ObjectId project = scene.mkdir(open, "project");
+  const ObjectId sub = scene.mkdir(project, "sub");
+  const ObjectId file;
+  Contents saved;
+};
+
+using Changes = std::map<std::string, std::function<void(Project&)>>;
+
+void playEach(const Changes& changes, const std::function<void(Project&, const SnapshotRows&)>& check) {
+  for (const auto& change : changes) {
+    for (const bool large : {false, true}) {
+      SCOPED_TRACE(change.first + (large ? ", large" : ""));
+      play([&](Scene& scene, MemoryFilesystem&) {
+        Project project(scene, large);
+        check(project, project.night(change.second));
+        scene.night(BackupMode::kLog);
+      });
+    }
+  }
+}
+
+TEST(Guard, AFileThatIsWrittenBehindAClosedDirectoryKeepsItsLastVersion) {
+  const Changes hiding{{"an ancestor moves", [](Project& p) { p.moveTo(p.closed); }},
+                       {"into a newborn", [](Project& p) { p.moveTo(p.scene.mkdir(p.closed, "new")); }},
+                       {"out of the source", [](Project& p) { p.moveTo(kTop); }},
+                       {"in two steps",
+                        [](Project& p) {
+                          p.moveTo(p.other);
+                          p.filesystem.rename({kRoot, "other"}, {p.closed, "other"});
+                        }},
+                       {"into one that is closed then",
+                        [](Project& p) {
+                          p.moveTo(p.other);
+                          p.filesystem.chmod(p.other, 0750);
+                        }},
+                       {"an ancestor is closed", [](Project& p) { p.filesystem.chmod(p.project, 0700); }},
+                       {"it moves", [](Project& p) { p.filesystem.rename({p.sub, "file"}, {p.closed, "file"}); }},
+                       {"it is linked and unlinked", [](Project& p) {
+                          p.filesystem.link(p.file, {p.closed, "file"});
+                          p.filesystem.remove({p.sub, "file"});
+                        }}};
+  playEach(hiding, [](Project& project, const SnapshotRows& rows) {
+    EXPECT_EQ(rows.at({"open", "project", "sub", "file"}), project.file);
+    EXPECT_EQ(rows.contents.at(project.file), project.saved);
+    EXPECT_THAT(rows.notes, testing::ElementsAre(testing::Field(&Note::reason, Note::kBusy)));
+  });
+}
+
+TEST(Guard, AMoveThatHidesNothingHoldsNothingBack) {
+  const Changes harmless{
+      {"to an open directory", [](Project& p) { p.moveTo(p.other); }},
+      {"upwards", [](Project& p) { p.moveTo(kRoot); }},
+      {"an ancestor stays open", [](Project& p) { p.filesystem.chmod(p.project, 0775); }},
+      {"within its directory", [](Project& p) { p.filesystem.rename({p.sub, "file"}, {p.sub, "file.1"}); }}};
+  playEach(harmless, [](Project&, const SnapshotRows& rows) { EXPECT_THAT(rows.notes, testing::IsEmpty()); });
+}
+
+TEST(Guard, NorDoesOneWithinAClosedHome) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.chmod(project.open, 0700);
+    const ObjectId archive = scene.mkdir(project.open, "archive");
+    EXPECT_THAT(project.night([&](Project& p) { p.moveTo(archive); }).notes, testing::IsEmpty());
+  });
+}
+
+TEST(Guard, AWriteThatNoRecordTellsOfShowsByItsTime) {
+  const auto write_unlogged = [](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    const_cast<MemoryFilesystem::Object*>(filesystem.find(project.file))->writers = 1;
+    const SnapshotRows rows = project.night([](Project& p) {
+      p.moveTo(p.closed);
+      sleepFor(1s);
+    });
+    EXPECT_EQ(rows.contents.at(project.file), project.saved);
+  };
+  play(write_unlogged);
+}
+
+TEST(Guard, AFileThatIsOpenAtTheCutMayBeWritten) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.openForWriting(project.file);
+    EXPECT_EQ(project.night([](Project& p) { p.moveTo(p.closed); }).contents.at(project.file), project.saved);
+  });
+}
+
+TEST(Guard, WhatComesIntoADirectoryAfterThatHasLeftIsAbsentOrClosed) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    const ObjectId drop = scene.mkdir(project.sub, "drop");
+    const ObjectId early = scene.create(drop, "early");
+    scene.fill(scene.mkdir(kTop, "secrets"), 2);
+    sleepFor(1h);
+    const SnapshotRows rows = project.night([&](Project& p) {
+      p.moveTo(p.closed);
+      scene.create(drop, "born");
+      filesystem.rename({kTop, "secrets"}, {drop, "secrets"});
+    });
+    EXPECT_TRUE(rows.contents.contains(early));
+    EXPECT_FALSE(rows.names.contains({drop, "born"}));
+    EXPECT_EQ(rows.records.at(rows.names.at({drop, "secrets"}).id).attributes.mode, 0700);
+    scene.night(BackupMode::kLog);
+  });
+}
+
+TEST(Guard, ADirectoryWhoseOldNameCannotBeLookedUpIsClosedThereNightAfterNight) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    project.moveTo(project.closed);
+    filesystem.write(project.file);
+    filesystem.failing = [&](ObjectId id) { return id == project.open || id == project.closed; };
+    for (int night = 0; night < 3; ++night) {
+      const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
+      EXPECT_EQ(rows.records.at(rows.at({"open", "project"})).attributes.mode, 0700) << night;
+    }
+    filesystem.failing = [](ObjectId) { return false; };
+    scene.night(BackupMode::kLog);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
