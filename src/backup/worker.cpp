@@ -48,6 +48,7 @@ class BackupWorker final : public Worker {
   }
 
   void windDown(WindDown level) override { closer_.windDown(level); }
+  bool isHeldUp() const override { return source_.isHeldUp(); }
 
   void salvage(const Task& task, Step& step) override {
     if (!kinds_.salvage(task, step)) Worker::salvage(task, step);
@@ -63,7 +64,7 @@ class BackupWorker final : public Worker {
   Throttle* throttle() override { return &source_.throttle(); }
 
  private:
-  Source& source_;
+  ClosingSource& source_;
   BackupState state_;
   Closer closer_;
   Walk walk_;

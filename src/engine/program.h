@@ -70,6 +70,9 @@ class Worker {
   virtual void sync() {}
   // Told with each order that it gets, while its tasks run.
   virtual void windDown(WindDown /*level*/) {}
+  // Whether a task waits for a call that the winding down no longer allows. If that lasts, the walker is replaced,
+  // since a system call cannot be given up. The next one will not make it.
+  virtual bool isHeldUp() const { return false; }
   // What holds its work to the run's caps, if they apply.
   virtual Throttle* throttle() { return nullptr; }
 };

@@ -17,6 +17,9 @@ constexpr size_t kMaxRunningBytes = 8 * kMiB;
 constexpr size_t kLeastSharedBytes = 512 * kKiB;
 constexpr uint64_t kIsolatedTasks = 1000;
 constexpr ptrdiff_t kLeastKnownTasks = 4;
+// The shortest closing has 2.5 s, and may need two new walkers.
+constexpr Duration kLongestHoldUp = 500ms;
+constexpr int kLooksAtAHoldUp = 10;
 
 }  // namespace
 
@@ -68,6 +71,8 @@ void TaskRunner::obey(WalkerOrder order) {
   for (HeldTask& held : order.tasks) queue_.push_back({std::move(held), true});
   share_ = order.share;
   output_.worker().windDown(order.limits.wind_down);
+  winding_down_ = order.limits.wind_down != WindDown::kNone;
+  if (winding_down_) ordered_.notifyAll();
   report_now_ |= order.report_now;
   if (Throttle* throttle = output_.worker().throttle()) {
     throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);
@@ -80,7 +85,17 @@ void TaskRunner::obey(WalkerOrder order) {
 
 void TaskRunner::run() {
   race({[this] { dispatch(); }, [this] { deliver(); }, [this] { handBack(); }, [this] { askForCredit(); },
-        [this] { reportDelays(); }});
+        [this] { reportDelays(); }, [this] { leaveIfHeldUp(); }});
+}
+
+// It counts looks and not time, so that a process which got no CPU has a chance to take its answers.
+void TaskRunner::leaveIfHeldUp() {
+  ordered_.await([this] { return winding_down_; });
+  for (int looks = 0; looks < kLooksAtAHoldUp; looks = output_.worker().isHeldUp() ? looks + 1 : 0)
+    sleepFor(kLongestHoldUp / kLooksAtAHoldUp);
+  report();
+  daemon_.send({.held_up = true});
+  Signal().wait();
 }
 
 void TaskRunner::askForCredit() {

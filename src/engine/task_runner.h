@@ -50,6 +50,7 @@ class TaskRunner {
 
   void askForCredit();
   void reportDelays();
+  void leaveIfHeldUp();
   void deliver();
   bool reportDue() const;
   void report(uint64_t starting = 0);
@@ -72,6 +73,7 @@ class TaskRunner {
   size_t sending_bytes_ = 0;
 
   bool share_ = false;
+  bool winding_down_ = false;
   bool fed_ = false;  // it has had a queue since it last ran dry
   bool running_dry_ = false;
   bool report_now_ = false;
@@ -83,6 +85,7 @@ class TaskRunner {
   std::exception_ptr failure_;
   Signal changed_;
   Signal returning_;
+  Signal ordered_;
   Budget delivery_{1};
 };
 

@@ -120,7 +120,6 @@ void WalkerConnection::sendOrders(FrameStream& frames) {
 WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Process& walker) {
   uint64_t tasks_run = 0;
   Duration fruitless{};
-  const WindDown born_in = state_.credit.limits().wind_down;
   while (true) {
     Frame frame;
     const Instant asked_at = now();
@@ -134,8 +133,7 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     state_.tasks_run += newly_run;
     fruitless = newly_run > 0 || isExcused(message) ? Duration() : fruitless + (now() - asked_at);
     if (fruitless > kIdlePatience * patience_) return End::kStuck;
-    // Closing waits for no call that began before it. The next walker will not make that call.
-    if (state_.credit.limits().wind_down > born_in && fruitless > 2 * kHeartbeat) return End::kAbandoned;
+    if (message.held_up) return End::kAbandoned;
 
     if (message.failure && message.failure->fault == Fault::kDamaged && busy()) {
       state_.damage = message.failure;

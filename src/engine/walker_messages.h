@@ -73,6 +73,7 @@ struct WalkerMessage {
   std::string warning;            // for the user
   uint64_t blocked_ms = 0;        // see longestBlockingCall()
   bool waits_with_limit = false;  // see LimitedWait
+  bool held_up = false;           // see Worker::isHeldUp(); it has reported all that it has finished
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

@@ -6,9 +6,11 @@
 #include <sys/socket.h>
 
 #include "base/retry.h"
+#include "engine/deadline.h"
 #include "engine/link.h"
 #include "engine/merge.h"
 #include "engine/survey.h"
+#include "engine/timing.h"
 #include "engine/walker.h"
 
 namespace sheaf {
@@ -19,7 +21,8 @@ constexpr uint64_t kNumbers = 20'000;
 struct Numbers {
   uint64_t from = 0;
   uint64_t to = 0;
-  bool chain = false;  // each task leaves just one other, so nothing can be stolen
+  bool chain = false;         // each task leaves just one other, so nothing can be stolen
+  bool forbids_zero = false;  // once it winds down, a task that waits at that number holds it up
 };
 
 struct Crash {};
@@ -42,21 +45,24 @@ class Counting : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
-    return std::make_unique<Counter>(probe_);
+    return std::make_unique<Counter>(probe_, all_.forbids_zero);
   }
 
  private:
   struct Counter : Worker {
-    explicit Counter(Probe probe) : probe(std::move(probe)) {}
+    Counter(Probe probe, bool forbids_zero) : probe(std::move(probe)), forbids_zero(forbids_zero) {}
+    bool isHeldUp() const override { return forbids_zero && is_at_zero; }
     size_t width() const override { return 2; }
 
     void run(const Task& task, Step& step) override {
-      auto [from, to, chain] = decode<Numbers>(task.state);
+      auto [from, to, chain, unused] = decode<Numbers>(task.state);
       if (chain && to - from > 16) step.spawn(makeTask(0, Numbers{from + 16, std::exchange(to, from + 16), true}));
       if (to - from > 16) return salvage(task, step);
       sleepFor(2ms);
       for (uint64_t number = from; number < to; ++number) {
+        is_at_zero |= number == 0;
         probe(number);
+        is_at_zero &= number != 0;
         step.count("files");
         step.count("sum", number);
         step.put(0, std::to_string(number * 7919 % kNumbers), randomBytes(100));
@@ -64,13 +70,15 @@ class Counting : public Program {
     }
 
     void salvage(const Task& task, Step& step) override {
-      const auto [from, to, chain] = decode<Numbers>(task.state);
+      const auto [from, to, chain, unused] = decode<Numbers>(task.state);
       if (to - from == 1) return step.count("salvaged", from);
       step.spawn(makeTask(0, Numbers{(from + to) / 2, to}));
       step.spawn(makeTask(0, Numbers{from, (from + to) / 2}));
     }
 
     Probe probe;
+    bool forbids_zero;
+    bool is_at_zero = false;
   };
 
   Numbers all_;
@@ -132,6 +140,7 @@ class FiberWalker : public Process {
 class JobTest : public testing::Test, public Host {
  protected:
   std::unique_ptr<Process> startWalker() override {
+    ++walkers_started_;
     return std::make_unique<FiberWalker>([this, crawls = new_walkers_crawl_](Stream& daemon) {
       if (!garbage_.empty()) {
         daemon.write(std::exchange(garbage_, {}));
@@ -193,6 +202,7 @@ class JobTest : public testing::Test, public Host {
   Sealer sealer_{{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
   Numbers all_{0, kNumbers};
+  size_t walkers_started_ = 0;
   bool new_walkers_crawl_ = false;
   uint64_t crawled_ = 0;  // the numbers that those have counted
   std::optional<uint64_t> poison_;
@@ -231,6 +241,34 @@ TEST_F(JobTest, TaskThatKillsWalkersIsHalvedDownToItsEntry) {
     const Counters counters = finish(1);
     EXPECT_EQ(counter(counters, "salvaged"), 777U);
     EXPECT_EQ(counter(counters, "files"), kNumbers - 1);
+  });
+}
+
+TEST_F(JobTest, WindingDownReplacesAWalkerThatIsHeldUp) {
+  all_.forbids_zero = true;
+  first_task_ = 1h;
+  runFibers([&] {
+    changeDeadline(workspace_, open().id, [](Deadline& deadline) { deadline.closes_at_once = true; });
+    expectEachOnce(finish(1));
+    EXPECT_EQ(walkers_started_, 4U);
+    EXPECT_EQ(noticed(Notice::kWarning), 0U) << "it has been left until it counted as stuck";
+  });
+}
+
+TEST_F(JobTest, WindingDownLeavesAWalkerItsLongTask) {
+  runFibers([&] {
+    gate_closed_ = true;
+    race({[&] { expectEachOnce(finish(1)); },
+          [&] {
+            while (walkers_started_ < 3) sleepFor(1ms);
+            sleepFor(kHeartbeat);
+            changeDeadline(workspace_, open().id, [](Deadline& deadline) { deadline.closes_at_once = true; });
+            sleepFor(kLeadRenewal + 6 * kHeartbeat);
+            gate_closed_ = false;
+            notified_.notifyAll();
+            Signal().wait();
+          }});
+    EXPECT_EQ(walkers_started_, 3U);
   });
 }
 

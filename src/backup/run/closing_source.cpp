@@ -1,5 +1,9 @@
 #include "backup/run/closing_source.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
 #include "backup/run/tables.h"
 
 namespace sheaf {
@@ -7,6 +11,8 @@ namespace sheaf {
 template <typename Call>
 Outcome ClosingSource::ifAllowed(Calls kind, const Call& call) {
   if (!allows(kind)) return kPostponed;
+  size_t& under_way = ++under_way_[static_cast<size_t>(kind)];
+  const absl::Cleanup ended = [&] { --under_way; };
   if (!throttle().caps(kByteMeter) && !throttle().caps(meterOfServer(0))) return call();
   // Under a cap a walker has far more calls waiting than it could pay for before the deadline.
   Outcome outcome = kPostponed;
@@ -70,6 +76,10 @@ class ClosingSource::ClosingDirectory final : public Directory {
 void ClosingSource::allow(Calls calls) {
   if (!gone()) calls_ = calls;
   narrowed_.notifyAll();
+}
+
+bool ClosingSource::isHeldUp() const {
+  return std::ranges::any_of(std::span(under_way_).first(static_cast<size_t>(calls_)), std::identity());
 }
 
 Kinship ClosingSource::kinship(ByteView identity) const {

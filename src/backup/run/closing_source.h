@@ -4,6 +4,8 @@
 // an error is never a deletion: what was saved before stays, and the object or the name is listed. The seal calls those
 // notes pending. So closing is safe at any moment, and each walker may begin it at a moment of its own.
 
+#include <array>
+
 #include "base/fiber.h"
 #include "engine/program.h"
 #include "source/source.h"
@@ -23,6 +25,8 @@ class ClosingSource final : public Source {
   // Calls that wait for a cap's credit, and are no longer allowed, end at once.
   void allow(Calls calls);
   bool allows(Calls calls) const { return calls_ <= calls; }
+  // Whether a call is under way that is no longer allowed.
+  bool isHeldUp() const;
   bool gone() const { return real_ == nullptr; }
   void hideLog(bool hidden) { log_hidden_ = hidden; }
 
@@ -56,6 +60,7 @@ class ClosingSource final : public Source {
   Source* real_ = nullptr;
   SourceInfo info_;
   Calls calls_ = Calls::kAll;
+  std::array<size_t, static_cast<size_t>(Calls::kNone)> under_way_{};
   bool log_hidden_ = false;
   Signal narrowed_;
   Throttle no_throttle_;
