@@ -22,6 +22,7 @@
 #include "backup/relist/proof.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/damage.h"
+#include "backup/seal/dating.h"
 #include "backup/seal/seal.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/plan.h"
@@ -260,6 +261,8 @@ const Row kStages[] = {
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
                                 .chores = kReadingAndTidying, .finish = endFollowingChanges},
 
+  {.id = "seal/date view",      .shown = "seal", .due = readsViewOfUnknownAge, .reads = {kCatalog},
+                                .plan = planDatingView, .finish = endDatingView},
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
   {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},

@@ -11,6 +11,7 @@
 #include "backup/relist/passes.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/damage.h"
+#include "backup/seal/dating.h"
 #include "backup/seal/seal.h"
 
 namespace sheaf {
@@ -32,6 +33,7 @@ class BackupWorker final : public Worker {
     addListTasks(kinds_, walk_);
     addClosingTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
+    addDatingTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
     addSurvivorTasks(kinds_, walk_);
     addRereadTasks(kinds_, walk_);

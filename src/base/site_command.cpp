@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -25,9 +24,6 @@ constexpr size_t kMostKeptBytes = 1 * kMiB;
 constexpr size_t kReadBytes = 64 * kKiB;
 constexpr Duration kLongestPoll = 50ms;
 constexpr Duration kTimeToTidy = 1s;
-// The shell itself marks a success, as the process that waits for it may be gone by then.
-constexpr const char* kMarkingScript = R"(/bin/sh -c "$1" && printf '\000\001')";
-constexpr ByteView kSuccessMark("\0\1", 2);
 
 std::vector<char*> environmentOf(const SiteCommand& command) {
   std::vector<char*> all;
@@ -69,9 +65,7 @@ class Shell {
     posix_spawnattr_setsigdefault(&attributes, &signals);
     posix_spawnattr_setflags(&attributes,
                              POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | (own_group_ ? POSIX_SPAWN_SETPGROUP : 0));
-    const char* plain[] = {"sh", "-c", command.text.c_str(), nullptr};
-    const char* marking[] = {"sh", "-c", kMarkingScript, "sh", command.text.c_str(), nullptr};
-    const char** words = command.transcript.empty() ? plain : marking;
+    const char* words[] = {"sh", "-c", command.text.c_str(), nullptr};
     const int error = posix_spawn(&pid_, "/bin/sh", &actions, &attributes, const_cast<char* const*>(words),
                                   environmentOf(command).data());
     if (error != 0) failSystem("cannot start /bin/sh", error);
@@ -136,30 +130,15 @@ Bytes endOfOutput(const Descriptor& output, const std::string& what) {
   return text;
 }
 
-std::optional<Bytes> beforeMark(const Bytes& text) {
-  const size_t mark = text.rfind(kSuccessMark);
-  return mark == Bytes::npos ? std::nullopt : std::optional(text.substr(0, mark));
-}
-
 }  // namespace
 
 Bytes runSiteCommand(const SiteCommand& command) {
   // Not a pipe, which a daemon that the command starts would hold open.
-  const Descriptor output(command.transcript.empty()
-                              ? ::memfd_create("output", MFD_CLOEXEC)
-                              : ::open(command.transcript.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const Descriptor output(::memfd_create("output", MFD_CLOEXEC));
   if (!output) failSystem(fmt::format("cannot make a file for the output of {}", command.what));
   Shell shell(command, output);
   withinLimit(command, [&] { shell.wait(); });
-  const Bytes text = endOfOutput(output, command.what);
-  return beforeMark(text).value_or(text);
-}
-
-std::optional<Bytes> readTranscript(const std::string& path) {
-  const Descriptor output(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  struct stat status{};
-  if (!output || ::fstat(output.get(), &status) != 0 || status.st_uid != ::geteuid()) return std::nullopt;
-  return beforeMark(endOfOutput(output, "an earlier command"));
+  return endOfOutput(output, command.what);
 }
 
 void streamSiteCommand(const SiteCommand& command, const std::function<void(const ReadSome&)>& consume) {

@@ -20,13 +20,10 @@ struct SiteCommand {
   std::vector<std::string> variables;  // are added to its environment, as NAME=value
   Duration limit = 1h;                 // the user is warned after a third; none holds while one is at the terminal
   bool gets_aws_variables = false;     // only for the command that is asked for the keys
-  std::string transcript;              // a file for its output, if that must outlast this process
 };
 
 // Returns its standard output, or the last MiB of that. Throws Error(kFailed) unless it exits with 0.
 Bytes runSiteCommand(const SiteCommand& command);
-// The same of a command that another process has started. Nothing unless it has exited with 0.
-std::optional<Bytes> readTranscript(const std::string& path);
 
 // Returns the next bytes of an input, and none at its end.
 using ReadSome = std::function<Bytes()>;

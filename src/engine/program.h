@@ -31,6 +31,8 @@ struct Services {
   SegmentCache& cache;  // likewise
   // On the lead: the time by which to date a result (engine/run_clock.h).
   std::function<Time()> clock = wallClock;
+  // There too: the latest that it may be. That clock stands still while no job works.
+  std::function<Time()> latest_time = wallClock;
 };
 
 // How near a run's deadline is. A program may use that to end early, with what it has.

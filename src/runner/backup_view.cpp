@@ -1,8 +1,7 @@
 #include "runner/backup_view.h"
 
-#include <unistd.h>
-
 #include <filesystem>
+#include <regex>
 
 #include "base/retry.h"
 #include "base/warnings.h"
@@ -19,6 +18,8 @@ constexpr Duration kTurnLapse = 8s;
 constexpr Duration kTurnPoll = 100ms;
 // After so many failures a view is given up, but only once it has proved not to be in the way of a new one.
 constexpr uint32_t kMostReleases = 5;
+// A command that fails each night must not fill the ledger.
+constexpr size_t kMostOnRecord = 8;
 // An empty path could make a command remove anything.
 constexpr const char* kUnknownPath = "/nonexistent/sheaf-view";
 
@@ -33,9 +34,8 @@ bool hasItsView(const BackupParameters& begun) {
 
 }  // namespace
 
-ViewKeeper::ViewKeeper(Caller& caller, Workspace& workspace, ViewCommands commands, const BackupParameters& parameters)
-    : caller_(caller),
-      workspace_(workspace),
+ViewKeeper::ViewKeeper(Workspace& workspace, ViewCommands commands, const BackupParameters& parameters)
+    : workspace_(workspace),
       commands_(std::move(commands)),
       name_(backupRunName(parameters.name)),
       location_(parameters.location),
@@ -149,36 +149,11 @@ void ViewKeeper::adoptUnrecorded() {
   record_.last_path = begun.view.path;
 }
 
-// Empty if the cache has no room for it.
-std::string ViewKeeper::transcriptOf(uint64_t making) {
-  std::string folder;
-  if (!tolerate(Fault::kUsage, [&] { folder = defaultScratch(caller_) + "-views"; })) return "";
-  std::error_code error;
-  fs::create_directories(folder, error);
-  const bool usable = ::access(folder.c_str(), W_OK) == 0 && fs::space(folder, error).available >= kMiB;
-  return usable ? fmt::format("{}/{:016x}", folder, making) : "";
-}
-
-// The command that makes a view goes on when Sheaf is killed.
-void ViewKeeper::learnPaths() {
-  for (ViewRecord::Entry& entry : record_.views) {
-    const std::string transcript = entry.making != 0 ? transcriptOf(entry.making) : "";
-    const std::string path = pathInTranscript(transcript);
-    if (path.empty()) continue;
-    entry = {{path}};
-    record_.last_path = path;
-    save();
-    ::unlink(transcript.c_str());
-  }
-}
-
 void ViewKeeper::releaseAll() {
-  learnPaths();
   for (size_t place = 0; place < record_.views.size();) {
     const View view = record_.views[place].view;
     try {
       releaseView(commands_, location_, view);
-      if (const uint64_t making = record_.views[place].making) ::unlink(transcriptOf(making).c_str());
       record_.views.erase(record_.views.begin() + static_cast<ptrdiff_t>(place));
     } catch (const Error& error) {
       ++record_.views[place++].failed_releases;
@@ -188,47 +163,40 @@ void ViewKeeper::releaseAll() {
   }
 }
 
-// Most filesystems do not tell when a snapshot was made, so it is as old as the command that first printed it.
-void ViewKeeper::date(View& view) {
-  if (view.instance.empty()) return;
-  if (std::exchange(record_.last_instance, view.instance) == view.instance) {
-    view.made = std::min(view.made, record_.last_made);
-    warnUser(fmt::format("the view {} is not new, so the snapshot keeps its earlier time", view.path));
-  }
-  record_.last_made = view.made;
-}
-
 View ViewKeeper::make() {
-  const std::string& last = record_.last_path;
+  const std::string name = fmt::format("sheaf_{:016x}", randomNumber());
+  const std::string guess = std::regex_replace(record_.last_path, std::regex("sheaf_[0-9a-f]{16}"), name);
   std::error_code error;
-  const auto is_half_made = [&](const ViewRecord::Entry& older) { return older.view == View{last}; };
-  const bool is_own_name = std::erase_if(record_.views, is_half_made) > 0 ||
-                           (!last.empty() && (!fs::exists(last, error) || fs::is_empty(last, error)));
+  const auto is_half_made = [&](const ViewRecord::Entry& older) {
+    return older.making != 0 && older.view.path == guess;
+  };
+  const bool is_own_path = std::ranges::any_of(record_.views, is_half_made) ||
+                           (!guess.empty() && (!fs::exists(guess, error) || fs::is_empty(guess, error)));
   const bool was_cut_off = std::ranges::any_of(record_.views, [](const auto& older) { return older.making != 0; });
-  const uint64_t making = randomNumber() | 1;
-  const std::string transcript = transcriptOf(making);
-  record_.views.push_back({{last.empty() ? kUnknownPath : last}, kMostReleases - 1, making});
+  if (record_.views.size() >= kMostOnRecord && record_.views.back().making != 0) record_.views.pop_back();
+  record_.views.push_back({{.path = guess.empty() ? kUnknownPath : guess, .name = name}, kMostReleases - 1, 1});
   save();
   View view;
   try {
-    view = makeView(commands_, location_, transcript);
+    view = makeView(commands_, location_, name);
   } catch (const Error&) {
-    if (was_cut_off) warnUser("an earlier --make-view was killed before it told its view's path: remove that view");
-    learnPaths();
-    ::unlink(transcript.c_str());
-    // It may have left half of a view. But if the name was taken, that view is somebody else's.
-    if (!is_own_name && record_.views.back().making != 0) record_.views.pop_back();
+    if (was_cut_off)
+      warnUser("an earlier --make-view ended before it told its view's path: remove that view if it is there");
+    // It may have left half of a view. But if a fixed name was taken, that view is somebody else's.
+    if (!is_own_path && commands_.release.find("SHEAF_VIEW_NAME") == std::string::npos) record_.views.pop_back();
     throw;
   }
   record_.views.pop_back();
   std::erase_if(record_.views, [&](const ViewRecord::Entry& older) {
     return older.view.path == view.path || older.failed_releases >= kMostReleases;
   });
-  date(view);
+  if (!view.instance.empty() && std::exchange(record_.last_instance, view.instance) == view.instance) {
+    view.is_new = false;
+    warnUser(fmt::format("the view {} is not new, so the snapshot keeps its earlier time", view.path));
+  }
   record_.views.push_back({view});
   record_.last_path = view.path;
   save();
-  ::unlink(transcript.c_str());
   return view;
 }
 

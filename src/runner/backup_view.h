@@ -6,7 +6,6 @@
 #include "backup/run/parameters.h"
 #include "base/budget.h"
 #include "engine/records.h"
-#include "runner/caller.h"
 
 namespace sheaf {
 
@@ -15,22 +14,21 @@ struct ViewRecord {
   struct Entry {
     View view;
     uint32_t failed_releases = 0;
-    uint64_t making = 0;  // names the transcript of its command, for as long as its path is a guess
+    uint64_t making = 0;  // not zero for as long as its path is a guess
   };
   std::vector<Entry> views;  // that are not released yet
   std::string last_path;     // stands for that of a view which is being made
   // Names the command that makes or releases a view, or has one that no run reads yet. It keeps writing meanwhile.
   uint64_t turn = 0;
   uint64_t writes = 0;
-  // Of the last view, which the command may print again.
-  Bytes last_instance;
-  Time last_made;
+  Bytes last_instance;  // which a command may show again under a new name
+  Time unused;          // the records of release 0.4.0 have it
 };
 
 class ViewKeeper {
  public:
   // Without a command to make views it does nothing.
-  ViewKeeper(Caller& caller, Workspace& workspace, ViewCommands commands, const BackupParameters& parameters);
+  ViewKeeper(Workspace& workspace, ViewCommands commands, const BackupParameters& parameters);
 
   // Calls `open_run` with the open run's view, if that is still there. Otherwise it releases all and makes a new one.
   void take(const std::function<void(const View&)>& open_run);
@@ -46,13 +44,9 @@ class ViewKeeper {
   void save();
   std::optional<BackupParameters> openRun();
   void adoptUnrecorded();
-  std::string transcriptOf(uint64_t making);
-  void learnPaths();
   void releaseAll();
-  void date(View& view);
   View make();
 
-  Caller& caller_;
   Workspace& workspace_;
   ViewCommands commands_;
   std::string name_;

@@ -21,8 +21,9 @@
 namespace sheaf {
 
 // The ids on a crossed mount have the highest bit set, and share their upper 32 bits with no other mount.
+inline bool isOnCrossedMount(ObjectId id) { return id.high >> 63 != 0; }
 inline bool isTopOfMount(ObjectId id, ObjectId parent) {
-  return id.high >> 63 != 0 && id.high >> 32 != parent.high >> 32;
+  return isOnCrossedMount(id) && id.high >> 32 != parent.high >> 32;
 }
 
 // The owner or group that a mount shows for one that it does not know.
@@ -162,6 +163,11 @@ struct SourceInfo {
   Bytes server;
   MountMarks mounts;  // when it was opened
 };
+
+// Whether the view may be older than the command that printed its path.
+inline bool isOfUnknownAge(const View& view, const SourceInfo& source) {
+  return !view.path.empty() && !view.is_new && source.made == view.made;
+}
 
 // How a source stands to the SourceInfo::identity of an earlier run.
 enum class Kinship : uint8_t {

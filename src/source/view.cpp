@@ -16,25 +16,25 @@ std::string pathIn(Bytes output) {
 
 }  // namespace
 
-std::string pathInTranscript(const std::string& transcript) { return pathIn(readTranscript(transcript).value_or("")); }
-
-View makeView(const ViewCommands& commands, const std::string& source, const std::string& transcript) {
+View makeView(const ViewCommands& commands, const std::string& source, const std::string& name) {
   const Time began = wallClock();
-  SiteCommand command{"the command of --make-view", commands.make, {"SHEAF_SOURCE_PATH=" + source}};
-  command.transcript = transcript;
-  std::string path = pathIn(runSiteCommand(command));
+  std::string path = pathIn(runSiteCommand(
+      {"the command of --make-view", commands.make, {"SHEAF_SOURCE_PATH=" + source, "SHEAF_VIEW_NAME=" + name}}));
   if (path.empty()) {
     fail(Fault::kFailed, "the command of --make-view must print the view's absolute path as its last line");
   }
-  View view{std::move(path), began};
+  View view{.path = std::move(path), .made = began, .name = name};
   posix::describeView(view, source);
   return view;
 }
 
 void releaseView(const ViewCommands& commands, const std::string& source, const View& view) {
   if (commands.release.empty()) return;
-  runSiteCommand(
-      {"the command of --release-view", commands.release, {"SHEAF_SOURCE_PATH=" + source, "SHEAF_VIEW=" + view.path}});
+  // An older release gave it none, and an empty one could make a command remove all views.
+  const std::string name = view.name.empty() ? "sheaf_unnamed" : view.name;
+  runSiteCommand({"the command of --release-view",
+                  commands.release,
+                  {"SHEAF_SOURCE_PATH=" + source, "SHEAF_VIEW=" + view.path, "SHEAF_VIEW_NAME=" + name}});
 }
 
 bool areSnapshotsOfOneTree(ByteView identity, ByteView other) {

@@ -14,7 +14,7 @@ namespace sheaf {
 // One that a command has made.
 struct View {
   std::string path;  // empty for none
-  Time made;         // no later than it was
+  Time made;         // when its command began
   // What tells it from any other snapshot at that path. Empty unless it is proved that it cannot change.
   Bytes instance;
   std::string machine;  // set if `instance` means nothing to another one
@@ -25,20 +25,20 @@ struct View {
   // Those of `mounts` that are subvolumes of its btrfs, which a snapshot lacks, and whether each has entries.
   std::map<Bytes, bool> subvolumes;
   std::vector<Bytes> snapshots;  // this view and earlier ones that lie in the source, in order
+  std::string name;              // that its commands were given
+  bool is_new = false;           // it is known to be no older than its command
   bool operator==(const View&) const = default;
 };
 
-// Both get the source's path as $SHEAF_SOURCE_PATH.
+// Both get the source's path as $SHEAF_SOURCE_PATH, and a name that no other view has had as $SHEAF_VIEW_NAME.
 struct ViewCommands {
   std::string make;     // the last line that it prints is the view's absolute path
   std::string release;  // gets that as $SHEAF_VIEW; may be empty
 };
 
 // These throw if the command fails.
-View makeView(const ViewCommands& commands, const std::string& source, const std::string& transcript);
+View makeView(const ViewCommands& commands, const std::string& source, const std::string& name);
 void releaseView(const ViewCommands& commands, const std::string& source, const View& view);
-// From the file that makeView() was given, if any. Empty unless its command has succeeded.
-std::string pathInTranscript(const std::string& transcript);
 
 // In the SourceInfo::identity of a snapshot, what follows this tells it from the other snapshots of its tree.
 constexpr ByteView kInstanceMark("\0instance\0", 10);

@@ -109,6 +109,31 @@ TEST(ShortListNights, AListWaitsForAViewThatIsNewerThanItsEnd) {
   });
 }
 
+TEST(ShortListNights, AViewOfUnknownAgeIsNoNewerThanItsLastChange) {
+  onSite(1, kOneCallAtATime, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mountViews(site);
+    View& view = site.parameters.view = {"/view"};
+    dateViews(site, view.made);
+    const auto night = [&](std::string_view lines) {
+      sleepFor(24h);
+      view.made = wallClock();
+      listNext(site, lines);
+      return Night(site, {}).run([] {});
+    };
+    // The view must be seen to be newer than the first token.
+    night("");
+    sleepFor(1h);
+    const Time changed = filesystem.find(filesystem.make({kRoot, "old"}, FileType::kRegular))->attributes.ctime;
+    for (const char* lines : {"", "", "look born\n", "", ""}) EXPECT_EQ(night(lines).time(), changed);
+    sleepFor(1h);
+    const ObjectId born = filesystem.make({kRoot, "born"}, FileType::kRegular);
+    const SnapshotInfo info = night("");
+    EXPECT_EQ(info.mode, BackupMode::kList);
+    EXPECT_TRUE(storedTree(site, info).contains("./born"));
+    EXPECT_EQ(info.time(), filesystem.find(born)->attributes.ctime);
+  });
+}
+
 TEST(ShortListNights, WhatAnErrorHidesFromALongRescanIsLookedAtLater) {
   for (int failing = 0; failing < 30; ++failing) {
     onSite(1, kOneCallAtATime, [&](MemorySite& site, MemoryFilesystem& filesystem) {

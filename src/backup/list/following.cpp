@@ -261,8 +261,11 @@ void keepLateHints(Planner& run) {
   if (!run.context.parameters.changes || !readsView(run)) return;
   run.state.list.of_view = true;
   tolerate(Fault::kDamaged, [&] { run.stage.tables[kLateHintsTable] = adoptHints(run); });
+}
+
+void handOnOlderHints(Planner& run) {
   const std::optional<SnapshotInfo>& base = run.state.base;
-  if (!base || !viewIsNoNewerThan(run, base->finished)) return;
+  if (!run.context.parameters.changes || !readsView(run) || !base || !viewIsNoNewerThan(run, base->finished)) return;
   // If tonight's are lost, the empty table must show that.
   if (run.has(kLateHintsTable) || run.context.parameters.changes->hints.empty())
     addTables(run.stage.tables, {{kLateHintsTable, run.handover().tables.late_hints}});

@@ -21,6 +21,8 @@ Table adoptHints(Planner& run);
 // next runs follow it again, until one has had a newer view. If it covers no time at all, as a first one, that run is a
 // rescan.
 void keepLateHints(Planner& run);
+// Once the view is dated. Those of earlier lists stay too, until a view is newer than the end of the last run.
+void handOnOlderHints(Planner& run);
 // Once the snapshot says what is pending.
 void handOnList(const Planner& run, const SnapshotInfo& info, Handover& next);
 

@@ -28,7 +28,7 @@ class BackupContext {
   Services& services;
   const BackupParameters parameters;
   const Filter filter{parameters};
-  const Time began = services.clock();
+  const Time began = services.latest_time();
   ChurnRule omitted_rule = ChurnRule::kNone;
 
  private:

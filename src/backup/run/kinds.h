@@ -78,6 +78,7 @@ enum class BackupTask : uint8_t {
   kWeighHidden = 134,
   kListOlderPacks,
   kCheckOlderPacks,
+  kDateView,
 
   // keep/last_copies and keep/last_entries
   kFindLastCopies = 152,

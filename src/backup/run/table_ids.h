@@ -58,7 +58,8 @@ enum : TableId {
   kFreeTable23,
   // id -> (empty): files whose stored contents `sheaf check` or the seal found damaged.
   kDamagedTable,
-  kFreeTable25,
+  // The newest ctimes in a view of unknown age (seal/dating.cpp).
+  kViewTimesTable,
   // id -> encode(Node): directories for the next round (walk/rounds.h).
   kNextRoundTable,
   // A blind place's id, noteKey() -> encode(Note) (seal/blind_places.h).

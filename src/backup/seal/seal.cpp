@@ -11,6 +11,7 @@
 #include "backup/rolling/rolling.h"
 #include "backup/run/filter.h"
 #include "backup/seal/blind_places.h"
+#include "backup/seal/dating.h"
 #include "backup/walk/sightings.h"
 #include "base/fiber.h"
 #include "engine/partition.h"
@@ -166,7 +167,7 @@ void stageSnapshot(Planner& run) {
                    .sequence = state.result.sequence,
                    .location = parameters.location,
                    .started = parameters.started,
-                   .finished = context.services.clock(),
+                   .finished = context.services.latest_time(),
                    .mode = state.mode,
                    .proof = state.logged ? Proof::kLog : Proof::kRelisting,
                    .files = base.files + totals.files,
@@ -175,9 +176,7 @@ void stageSnapshot(Planner& run) {
   describeLacks(run, snapshot.info);
   snapshot.info.supersedes = snapshot.info.pending > 0 && supersedesBase(run);
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
-  if (state.logged) snapshot.info.contents_time = state.catch_up_began;
-  if (state.closing.source.made) snapshot.info.contents_time = state.closing.source.made;
-  if (parameters.date) snapshot.info.contents_time = parameters.date;
+  snapshot.info.contents_time = timeOfContents(parameters, state);
   snapshot.facts = {.trust = context.source.info().trust,
                     .release = SHEAF_VERSION,
                     .rescan_reason = state.rescan_reason,

@@ -160,6 +160,10 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
     warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
     if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
   }
+  if (isOfUnknownAge(parameters.view, source->info()) && !session.quiet && !session.json) {
+    warn(
+        "the view may be older than --make-view, so its newest change dates the snapshot: name it by $SHEAF_VIEW_NAME");
+  }
   RunReport report = runner.drive(opened.run);
   if (leavesTimeToLookAgain(report, options)) {
     const SnapshotInfo made = backupResultOf(report.run.result).snapshot;
@@ -207,7 +211,7 @@ Exit publishWhatIsSaved(Session& session, Options options, const std::string& st
   const RunReport report = closeWithoutSource(session, runner, *run);
   const BackupResult result = resultOf(session, runner, report.run, begun);
   const Exit exit = printBackupSummary(session, report, begun.name, result, result.trust);
-  ViewKeeper views(session, workspace, options.view, begun);
+  ViewKeeper views(workspace, options.view, begun);
   leaveView(session, options, [&] { views.leaveEarlier(); });
   return exit;
 }
@@ -221,7 +225,7 @@ Exit backUpSource(Session& session, Options& options) {
     return reportNoRun(session, parameters, kOutOfTime);
   }
   Runner runner(session, options.runner);
-  ViewKeeper views(session, runner.workspace(), options.view, parameters);
+  ViewKeeper views(runner.workspace(), options.view, parameters);
   finishEndingRun(session, runner, parameters);
   if (session.gave_way) return Exit::kIncomplete;
   Exit exit = Exit::kFailed;

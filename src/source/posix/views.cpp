@@ -84,6 +84,10 @@ std::optional<ViewFacts> probeBtrfs(const Node& root, const View& view) {
   return facts;
 }
 
+bool areOneDirectory(const Status& one, const Status& other) {
+  return isOnOneDevice(one, other) && one.stx_ino == other.stx_ino;
+}
+
 Node openDirectory(const std::string& path) {
   return checked(Node(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY));
 }
@@ -182,11 +186,14 @@ void describeView(View& view, const std::string& source) {
     root = openDirectory(view.path);
     const Instance instance = instanceOf(root, mountOf(root.status()));
     view.instance = instance.name;
+    // A volume of that name may be mounted at a fixed path.
+    view.is_new = (root.realPath() + '\0' + mountOf(root.status()).device).find(view.name) != std::string::npos;
     if (instance.of_boot) view.machine = hostName();
   });
   std::ignore = Dispatcher::runOnPool([&] {
     const Node live = openDirectory(source);
     view.live = live.realPath();
+    if (root && view.instance.empty()) view.is_new |= areOneDirectory(root.status(), live.status());
     const std::vector<Mount> all = listMounts();
     std::vector<Mount> mounts = all;
     std::erase_if(mounts, [&](const Mount& mount) {

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from datetime import datetime
 
 import pytest
 
@@ -95,13 +96,18 @@ def test_the_view_of_a_command_that_is_stopped_before_its_run_is_released(repo, 
     assert not view.path.exists()
 
 
-@pytest.mark.parametrize("killed", ["sheaf", pytest.param("all", marks=pytest.mark.xfail(
-    strict=True, reason="known issue: a --make-view that is killed before it prints the path cannot be released"))])
-def test_a_view_with_a_new_name_is_released_after_a_kill_in_its_making(repo, tree, tmp_path, killed):
+@pytest.mark.parametrize("killed", ["sheaf", "all"])
+@pytest.mark.parametrize("by_path", [False, True])
+def test_a_view_with_a_new_name_is_released_after_a_kill_in_its_making(repo, tree, tmp_path, killed, by_path):
     gate, views = tmp_path / "gate", tmp_path / "views"
     views.mkdir()
-    make = f'v=$(mktemp -d -p {views}) && cp -a "$SHEAF_SOURCE_PATH"/. $v && {held(gate)} && echo $v'
-    options = ("--make-view", make, "--release-view", 'rm -r "$SHEAF_VIEW"')
+    make = f'v={views}/$SHEAF_VIEW_NAME && cp -a "$SHEAF_SOURCE_PATH"/. $v && {held(gate)} && echo $v'
+    release = 'rm -r "$SHEAF_VIEW"' if by_path else f"rm -r {views}/$SHEAF_VIEW_NAME"
+    options = ("--make-view", make, "--release-view", release, "--accept-new-filesystem")
+    if by_path:  # an earlier night shows where such names lie
+        gate.unlink()
+        repo.backup(tree, *ONE, *options)
+        gate.touch()
     first = repo.start("backup", tree, *ONE, *options)
     await_gate(gate)
     first.kill() if killed == "all" else first.process.kill()
@@ -110,7 +116,31 @@ def test_a_view_with_a_new_name_is_released_after_a_kill_in_its_making(repo, tre
     wait_until(lambda: not first.pids(), "the end of its command")
     repo.backup(tree, *ONE, *options)
     assert list(views.iterdir()) == []
-    assert list(repo.folder.glob("cache/sheaf/*-views/*")) == []
+
+
+def time_of_latest(repo):
+    return datetime.fromisoformat(repo.json("snapshots")[-1]["time"]).timestamp()
+
+
+@pytest.mark.parametrize("naming, is_new", [("mv", True), ("ln -s", False)])
+def test_only_a_view_that_bears_its_name_is_dated_by_its_command(repo, tree, tmp_path, naming, is_new):
+    fill(tmp_path / "shelf/tree", 2)
+    view = f"{tmp_path}/$SHEAF_VIEW_NAME"
+    newest = max(path.stat().st_ctime for path in (tmp_path / "shelf").rglob("*"))
+    began = time.time()
+    repo.backup(tree, *ONE, "--make-view", f"{naming} {tmp_path}/shelf {view} && echo {view}/tree")
+    assert time_of_latest(repo) >= began if is_new else time_of_latest(repo) == pytest.approx(newest, abs=1e-5)
+
+
+def test_a_night_from_a_list_is_dated_no_later_than_the_list(repo, tree, tmp_path):
+    changes = tmp_path / "list"
+    changes.write_text("from 0\nend 1\n")
+    repo.backup(tree, *ONE, "--changes", changes)
+    first = time_of_latest(repo)
+    changes.write_text("from 1\nend 2\n")
+    listed = time.time()
+    assert repo.backup(tree, *ONE, "--changes", changes)["mode"] == "list"
+    assert first <= time_of_latest(repo) <= listed
 
 
 def test_what_a_killed_command_printed_last_is_not_taken_for_its_view(repo, tree, tmp_path):

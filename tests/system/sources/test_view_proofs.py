@@ -221,7 +221,6 @@ def test_the_other_links_of_a_file_that_a_mount_covers_are_saved_from_a_view(rep
     assert saved(repo, "large") == (home / "large").read_bytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only btrfs tells when a view was made")
 def test_a_view_that_is_old_when_it_is_first_met_is_not_taken_for_new(repo, owned, tmp_path, request):
     disk, view = owned(Local, "ext4"), tmp_path / "view"
     write(disk.path / "tree/file", b"monday")

@@ -1,0 +1,78 @@
+#include "backup/seal/dating.h"
+
+#include "backup/list/following.h"
+
+namespace sheaf {
+namespace {
+
+// A row of kViewTimesTable: what one task has found in tonight's records.
+struct ViewTimes {
+  Time newest;
+  bool went_back = false;  // the last snapshot has a later state of some object
+};
+
+Partitioning dating(size_t width) { return {BackupTask::kDateView, 65536, kIdBytes, shareOf(width, 8)}; }
+
+void findTimes(Walk& walk, const KeyRange& range, Step& step) {
+  const BackupState& state = walk.state;
+  TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), state.base_stamp));
+  if (spawnPartitions(changed, range, dating(walk.source.info().width), step)) return;
+  ViewTimes times;
+  for (Cursor rows = changed.scan(range); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    // A crossed mount is read live.
+    if (key.part != ObjectPart::kRecord || rows.row()->stamp <= state.base_stamp || isOnCrossedMount(key.id)) continue;
+    const ObjectRecord record = decodeRecord(rows.row()->value);
+    if (record.old) continue;
+    const Time ctime = record.attributes.ctime;
+    times.newest = std::max(times.newest, ctime);
+    if (state.base && times.newest < state.base->time() && !times.went_back)
+      times.went_back = ctime < walk.base().record(key.id).value_or(record).attributes.ctime;
+  }
+  step.put(kViewTimesTable, range.from + '\0', encode(times));
+}
+
+Time provedTimeOfView(Planner& run) {
+  ViewTimes all;
+  TableReader found(run.cache, tableOf(run.stage.tables, kViewTimesTable));
+  for (Cursor rows = found.scan({}); rows.row(); rows.next()) {
+    const auto times = decode<ViewTimes>(rows.row()->value);
+    all = {std::max(all.newest, times.newest), all.went_back || times.went_back};
+  }
+  if (run.state.base && !all.went_back) all.newest = std::max(all.newest, run.state.base->time());
+  // The server's clock may be ahead.
+  return std::min(all.newest, run.context.parameters.view.made);
+}
+
+}  // namespace
+
+bool readsViewOfUnknownAge(Planner& run) {
+  return isOfUnknownAge(run.context.parameters.view, run.state.closing.source);
+}
+
+void planDatingView(Planner& run) {
+  const Table changed = newerThan(tableOf(run.stage.tables, kObjectsTable), run.state.base_stamp);
+  planPartitions(run.cache, changed, dating(run.width), run.stage.tasks);
+}
+
+void endDatingView(Planner& run) {
+  if (ClosingState& closing = run.state.closing; readsViewOfUnknownAge(run)) {
+    closing.source.made = provedTimeOfView(run);
+    if (!closing.goes_on) closing.look.date = run.context.parameters.date.value_or(*closing.source.made);
+    run.stage.tables.erase(kViewTimesTable);
+  }
+  handOnOlderHints(run);
+}
+
+void addDatingTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kDateView, walk, findTimes); }
+
+std::optional<Time> timeOfContents(const BackupParameters& parameters, const BackupState& state) {
+  if (parameters.date) return parameters.date;
+  std::optional<Time> time = state.closing.source.made;
+  if (!time && state.logged) time = state.catch_up_began;
+  if (state.mode != BackupMode::kList) return time;
+  // What has changed since the list was made is left to the next.
+  return std::min(time.value_or(parameters.started), std::max(parameters.changes->made, state.base->time()));
+}
+
+}  // namespace sheaf
