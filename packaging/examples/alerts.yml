@@ -19,9 +19,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} entries of {{ $labels.source }} could not be read: see sheaf skipped"}
       - alert: SheafUnprovedTree
-        expr: sheaf_last_snapshot_unproved > 0
+        expr: sheaf_last_snapshot_unproved > 0 unless sheaf_rolling_rescan_late == 1
         labels: {severity: info}
         annotations: {summary: "{{ $labels.source }} did not hold still, so what moved may be missing: use a log or a view"}
+      - alert: SheafRollingRescanLate
+        expr: sheaf_rolling_rescan_late == 1
+        labels: {severity: warning}
+        annotations: {summary: "The rolling rescan of {{ $labels.source }} is far behind: give its nights more time"}
       - alert: SheafOutOfReach
         expr: sheaf_last_snapshot_out_of_reach > 0
         labels: {severity: warning}

@@ -84,6 +84,7 @@ void prepareNewWalk(Planner& run, const std::string& reason) {
   state.relist = {};
   beginLook(run);
   state.rolling.due = state.rolling.reviewing = {};
+  state.rolling.is_late = false;
   state.repairs = 0;
   state.gave_up_contents = false;
   ++state.restarts;

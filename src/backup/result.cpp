@@ -12,6 +12,7 @@ BackupResult backupResultOf(ByteView state) {
           .rescan_reason = own.rescan_reason,
           .trust = own.closing.source.trust,
           .oldest_review = rotaAfter(own).oldestReview(),
+          .rescan_is_late = own.rolling.is_late,
           .logged = own.logged,
           .restarted = own.restarts > 0,
           .sealing = own.in("seal")};

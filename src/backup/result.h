@@ -14,6 +14,7 @@ struct BackupResult {
   std::string rescan_reason;          // why it walks, or walks again
   Trust trust;                        // of its source
   std::optional<Time> oldest_review;  // as in the snapshot's RunFacts
+  bool rescan_is_late = false;        // likewise
   bool logged = false;                // a change log covers it
   bool restarted = false;             // its walk, as after a gap in the log
   bool sealing = false;

@@ -116,6 +116,8 @@ struct Note {
 
   // As an error, it means that the run closed before it got there.
   static constexpr int kPostponedErrno = ETIME;
+  // With kUnproved, on the root: some entry has gone without a look for twice the period of the rolling rescan.
+  static constexpr int kLateRescanErrno = ETIMEDOUT;
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

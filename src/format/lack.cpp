@@ -9,7 +9,7 @@ Lack usualLack(Note::Reason reason) {
   switch (reason) {
     case Note::kBusy:
       return {.word = "busy",
-              .meaning = "kept changing while it was read",
+              .meaning = "kept changing while it was read, or was written behind a closed directory",
               .explains_skip = true,
               .leaves_name_open = true};
     case Note::kVanished:
@@ -116,6 +116,8 @@ void applyTag(const Note& note, Lack& lack) {
     lack.meaning = "was not found, and is kept as it was, since it may only have moved";
     lack.extent = Lack::kBelow;
     lack.kept_unproved = true;
+  } else if (is(Note::kUnproved, Note::kLateRescanErrno)) {
+    lack.meaning = "is late for the rolling rescan, so changes that left no record may be missing";
   } else if (lack.why != Lack::kOutOfReach && lack.why != Lack::kUnproved) {
     lack.error = note.error;
   }

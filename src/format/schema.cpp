@@ -125,6 +125,7 @@ struct Schema<RunFacts> {
     visit(optional(20), &RunFacts::look);
     visit(optional(21), &RunFacts::log_seen);
     visit(optional(22), &RunFacts::unbroken_since);
+    visit(optional(24), &RunFacts::rescan_is_late);
     visit(optional(26), &RunFacts::doubts);
   }
 };

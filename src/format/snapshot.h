@@ -112,6 +112,7 @@ struct RunFacts {
   // When its last lead took over: the run has had no break since.
   std::optional<Time> unbroken_since;
   std::vector<Doubt> doubts;
+  bool rescan_is_late = false;  // the rolling one, by more than its period
 
   // Releases 0.3.0 and 0.4.0 kept this part of the handover here (backup/run/handover.h). It is only read.
   std::string list_token;

@@ -107,6 +107,8 @@ void describeReviews(Gauges& gauges, const std::string& source, const RunFacts& 
   const Labels labels{{"source", source}};
   gauges.set("last_snapshot_missed_changes", "Changes that its rolling rescan found, and the log had not shown", labels,
              facts.missed_changes);
+  gauges.set("rolling_rescan_late", "1 if the last run left an entry without a look for twice --rescan-every", labels,
+             facts.rescan_is_late);
   if (!facts.oldest_review) return;
   gauges.set("oldest_look_age_seconds", "No entry has gone without a look for longer", labels,
              wallClock().seconds - facts.oldest_review->seconds);

@@ -27,6 +27,44 @@ TEST(ShortNights, TheRollingRescanGoesOnAndMakesNothingPending) {
   });
 }
 
+void makeDirectories(MemorySite& site) {
+  for (int directory = 0; directory < 40; ++directory)
+    makeFiles(site.filesystem, {kRoot, std::to_string(directory)}, 3);
+  site.parameters.rescan_seconds = 7 * 86400;
+  sleepFor(1h);
+}
+
+TEST(ShortNights, ARollingRescanThatIsLateLeavesTheTreeUnprovedUntilItHasTime) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem&) {
+    makeDirectories(site);
+    backUp(site);
+    for (int day = 1; day <= 16; ++day) {
+      sleepFor(24h - 1min);
+      const SnapshotInfo info = Night(site, {.begin = 0}).run([] {});
+      EXPECT_EQ(info.verdict, day <= 14 ? Verdict::kComplete : Verdict::kPartial) << day;
+      EXPECT_EQ(site.repository.load(info).facts.rescan_is_late, day > 14);
+      EXPECT_TRUE(info.isErrorFree());
+    }
+    EXPECT_EQ(backUp(site).info.mode, BackupMode::kLog);
+  });
+}
+
+TEST(ShortNights, TheRollingRescanCountsFromTheEndOfALongFirstRunOrRescan) {
+  onSite(1, {.page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeDirectories(site);
+    for (int look = 0; look < 2; ++look) {
+      int weeks = 0;
+      for (; Night(site, {.begin = 80}).run([] {}).pending > 0; ++weeks) sleepFor(7 * 24h);
+      ASSERT_GT(weeks, 2);
+      sleepFor(24h);
+      EXPECT_EQ(Night(site, {.begin = 0}).run([] {}).verdict, Verdict::kComplete);
+      sleepFor(14 * 24h);
+      EXPECT_EQ(Night(site, {.begin = 0}).run([] {}).verdict, Verdict::kPartial);
+      filesystem.dropReaders(0);
+    }
+  });
+}
+
 TEST(ShortNights, ARescanThatIsCutShortIsNoLook) {
   onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     makeFiles(filesystem, {kRoot, "d"}, 30);

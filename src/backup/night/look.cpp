@@ -113,8 +113,8 @@ void oweDamaged(Walk& walk, const KeyRange& range, Step& step) {
     oweListing(keyId(rows.row()->key), std::nullopt, step);
 }
 
-void markLook(Walk& walk, bool /*nothing*/, Step& step) {
-  putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root});
+void markLook(Walk& walk, bool is_late, Step& step) {
+  putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root, .error = is_late ? Note::kLateRescanErrno : 0});
 }
 
 // A name that was given up for another may be some other file's by now, and no night is left to find that out.
@@ -124,7 +124,7 @@ void findSlipped(Walk& walk, const KeyRange& range, Step& step) {
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
     if (decode<Note>(rows.row()->value).reason != Note::kSlipped) continue;
     noteDisturbed(walk, step);
-    return markLook(walk, true, step);
+    return markLook(walk, false, step);
   }
 }
 
@@ -216,11 +216,13 @@ bool closesAfterStillLook(Planner& run) {
 bool goesOnDisturbed(Planner& run) { return goesOn(run) && isDisturbed(run); }
 
 bool mayLeaveLookUnproved(Planner& run) {
+  if (run.state.rolling.is_late) return true;
   return goesOn(run) && !leftTreeUnproved(run) && (isDisturbed(run) || run.state.repairs > 0);
 }
 
 void planMarkingLook(Planner& run) {
-  if (isDisturbed(run)) return run.stage.tasks.push_back(makeTask(BackupTask::kMarkLook, true));
+  const bool is_late = run.state.rolling.is_late;
+  if (is_late || isDisturbed(run)) return run.stage.tasks.push_back(makeTask(BackupTask::kMarkLook, is_late));
   planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), findingSlipped(run.width), run.stage.tasks);
 }
 

@@ -13,7 +13,7 @@ namespace {
 constexpr double kNight = 24 * 3600;
 // The next run is expected at most this much later than the longest interval so far, and within 30 hours.
 constexpr double kLateness = 1.25;
-// A long run or a long pause must not leave the next run owing the whole tree.
+// A long run or a long pause must not leave the next run owing the whole tree, unless that is late.
 constexpr double kMostNights = 3;
 
 double secondsBetween(Time from, Time to) {
@@ -39,7 +39,18 @@ Arc Rota::due(Duration period, Time now) const {
   const double owed = std::min(elapsed, kMostNights * kNight);
   if (owed >= lap) return {cursor, kCircle};
   const auto length = static_cast<uint64_t>(std::ceil(owed / lap * kCircle));
-  return {cursor, length < kShortestArc ? 0 : length};
+  return {cursor, std::max(late(period, now), length < kShortestArc ? 0 : length)};
+}
+
+uint64_t Rota::late(Duration period, Time now) const {
+  if (period <= 0s || counted_from == Time{}) return 0;
+  uint64_t length = 0;
+  for (const Review& review : reviews) {
+    if (secondsBetween(std::max(review.time, counted_from), now) <= 2 * std::chrono::duration<double>(period).count())
+      break;
+    length += review.length;
+  }
+  return length;
 }
 
 void Rota::advance(const Arc& arc, Time now) {

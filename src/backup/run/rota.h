@@ -27,6 +27,9 @@ struct Rota {
   uint64_t cursor = 0;
   std::vector<Review> reviews;  // once round the circle from the cursor, and so the oldest first
   Time moved;                   // when the cursor last did, or everything was looked at
+  // The end of the last full run or rescan, which may have taken weeks: no look counts as older. Zero until that is
+  // known.
+  Time counted_from;
 
   static Rota allAt(Time time) { return {.reviews = {{kCircle, time}}, .moved = time}; }
   std::optional<Time> oldestReview() const {
@@ -34,6 +37,8 @@ struct Rota {
   }
   // So long that no review is older than `period` by the next run. It may be empty.
   Arc due(Duration period, Time now) const;
+  // How much of the circle, from the cursor on, has gone without a look for over twice the period.
+  uint64_t late(Duration period, Time now) const;
   void advance(const Arc& arc, Time now);
   bool operator==(const Rota&) const = default;
 };
@@ -43,6 +48,7 @@ struct RollingState {
   Arc due;        // what is left of tonight's share
   Arc reviewing;  // the part before it, which the present stage reviews
   bool rescan_was_cut = false;
+  bool is_late = false;  // even after tonight's share
 };
 
 }  // namespace sheaf

@@ -198,6 +198,7 @@ void stageSnapshot(Planner& run) {
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) snapshot.tables[id] = tableOf(stage.tables, id);
   const Handover next = handoverAfter(run, snapshot.info);
   snapshot.facts.oldest_review = next.rota.oldestReview();
+  snapshot.facts.rescan_is_late = state.rolling.is_late;
   writeHandover(next, snapshot);
   storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                  tableOf(stage.tables, kPackPlacesTable));

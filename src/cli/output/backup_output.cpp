@@ -34,7 +34,7 @@ void printTrust(const Trust& trust) {
              parts["versions"].get<std::string>(), parts["changes"].get<std::string>());
 }
 
-void printForPeople(const SnapshotInfo& info, const RunReport& report) {
+void printForPeople(const SnapshotInfo& info, const RunReport& report, bool rescan_is_late) {
   fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info.verdict),
              modeName(info.mode), info.files, info.directories, formatBytes(info.bytes));
   fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
@@ -43,7 +43,11 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
   if (info.proof == Proof::kRelisting && info.unproved == 0) {
     fmt::print("with no change log, completeness was checked by listing again\n");
   }
-  if (info.unproved > 0) {
+  if (rescan_is_late) {
+    fmt::print(
+        "the tree is unproved: the rolling rescan is late by more than its period, so changes that left no record may "
+        "be missing\nfor a complete snapshot, give the run more time, or raise --rescan-every\n");
+  } else if (info.unproved > 0) {
     fmt::print(
         "the tree is unproved: {} directories did not hold still, so what moved during the run may be missing. See "
         "`sheaf skipped {}`\nfor a complete snapshot, give the run a change log (as root, on a local filesystem or "
@@ -130,7 +134,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     line["seconds"] = report.seconds;
     printJson(line);
   } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
-    printForPeople(info, report);
+    printForPeople(info, report, result.rescan_is_late);
   }
   if (!session.json && !session.quiet && !report.run.id.empty()) {
     if (!result.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", result.rescan_reason);

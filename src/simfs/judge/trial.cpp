@@ -23,6 +23,8 @@ void Trial::weigh(const Skip& skip) {
     skipped_stand_ins_.insert(skip.id);
     return;
   }
+  // A late rolling rescan excuses nothing, since these logs leave nothing out.
+  if (skip.reason == "unproved" && skip.error_number == ETIMEDOUT) return;
   const Id subject = skip.id != 0 ? skip.id : skip.parent;
   if (subject != 0 && !history.numberOf(subject))
     return object(subject, {"stray", "it is listed as skipped, and never existed"});

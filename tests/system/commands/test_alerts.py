@@ -131,6 +131,22 @@ def test_a_site_with_files_on_tape_is_not_taken_for_one_that_has_stopped(repo, o
     expect(repo("metrics").stdout, "SheafOutOfReach")
 
 
+def test_a_rolling_rescan_that_is_late_fires_until_a_night_has_time_for_it(repo, simfs_up, expect):
+    source = simfs_up("--mds", 1, "--oss", 1, "--files", 10000, "--sizes", "tiny")
+    repo.backup(source)
+    then = time.time()
+    repo("check")
+    wait_until(lambda: time.time() > then + 2, "twice the period")
+    repo("backup", source, "--rescan-every", "1s", "--max-ops", 20, "--stop-at", "8s", code=None)
+    if len(repo.json("snapshots")) == 1:
+        repo("abort", "--keep", code=None)  # a loaded machine has missed the deadline
+    assert "rolling rescan" in repo("skipped", "latest", code=None).stdout
+    metrics = [line for line in repo("metrics").stdout.splitlines() if not line.startswith("sheaf_log_")]
+    expect("\n".join(metrics), "SheafRollingRescanLate")
+    repo.backup(source, "--rescan-every", "1s", "--max-ops", 0)
+    expect(repo("metrics").stdout)
+
+
 def test_the_files_of_an_origin_and_its_copy_share_no_series(sheaf, tmp_path):
     start_site(sheaf, tmp_path)
     sheaf.new_copy(tmp_path / "copy")
