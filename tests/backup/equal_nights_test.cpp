@@ -251,7 +251,8 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
   runSeason(918670, {});
-  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621}) runSeason(seed, {.gaps = true});
+  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161})
+    runSeason(seed, {.gaps = true});
 }
 
 }  // namespace

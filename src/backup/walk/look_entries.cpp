@@ -216,18 +216,26 @@ void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, c
 bool locateFile(Walk& walk, FileTask& file, Step& step) {
   const ObjectId id = file.node.handle.id;
   PathFinder finder(walk, PathFinder::kRemembering);
-  // If the look has seen all its names gone, to miss it is no news.
-  bool has_path = false;
+  // Where listings do not show which file a name leads to, no other call finds that one has gone to a new file.
+  const bool asks_all = !walk.source.info().lists_ids && walk.source.numberOf(id) == 0;
+  std::optional<Handle> found;
+  bool has_lost_name = false;
   for (const Place& place : walk.catalog.places(id, kMostPlacesOfOwed)) {
-    has_path |= walk.catalog.path(place.parent).has_value();
-    if (std::optional<Handle> handle = finder.find(id, place)) {
-      file.node.handle = std::move(*handle);
-      file.unlocated = false;
-      return true;
-    }
+    if (found && !asks_all) break;
+    std::optional<Handle> handle = finder.find(id, place);
+    // If the look has seen the name gone, to miss it is no news.
+    has_lost_name |= !handle && walk.catalog.path(place.parent);
+    if (!found) found = std::move(handle);
   }
-  if (has_path && walk.source.allows(ClosingSource::Calls::kAll)) loseInLook(walk, id, step);
-  return false;
+  has_lost_name &= walk.source.allows(ClosingSource::Calls::kAll);
+  if (!found) {
+    if (has_lost_name) loseInLook(walk, id, step);
+    return false;
+  }
+  if (has_lost_name && asks_all) noteDisturbed(walk, step);
+  file.node.handle = std::move(*found);
+  file.unlocated = false;
+  return true;
 }
 
 void loseInLook(Walk& walk, ObjectId id, Step& step) {
