@@ -15,3 +15,5 @@ and that has hints left from it, [hands them on](late-hints-and-the-same-view.md
 `test_a_view_that_is_old_when_it_is_first_met_is_not_taken_for_new` expects its failure.
 
 **Test:** `test_a_view_that_is_printed_again_keeps_its_time`.
+
+**Later.** What was left open here is [mended](the-earliest-time-that-can-be-proved.md).

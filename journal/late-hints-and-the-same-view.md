@@ -10,3 +10,5 @@
 the hints would grow for ever where views always lag. A mend needs a stored time for each list's hints, and was not built.
 
 **Tests.** `ShortListNights.AListWaitsForANewerViewAlsoInALongRescan`. `AListWaitsForAViewThatIsNewerThanItsEnd` expects the failure.
+
+**Later.** What was left open here is [mended](the-earliest-time-that-can-be-proved.md).

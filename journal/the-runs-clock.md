@@ -19,3 +19,5 @@ Only a third clock could tell the two apart, and neither the ledger nor the stor
 The case `+2d` of the first test below is expected to fail.
 
 **Tests.** `test_a_joiners_clock_does_not_date_the_snapshot`, and `test_a_run_that_join_finishes_later_is_not_dated_before_that`.
+
+**Later.** What was left open here is [mended](the-earliest-time-that-can-be-proved.md).

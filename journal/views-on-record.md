@@ -27,3 +27,5 @@ the second, and adds nothing to a fixed name.
 same to Sheaf, so no release can be right for both. A release command that spells the name out is safe. If the next making then fails, Sheaf says why.
 
 **Tests.** `test_site_commands.py`.
+
+**Later.** What was left open here is [mended](the-earliest-time-that-can-be-proved.md).

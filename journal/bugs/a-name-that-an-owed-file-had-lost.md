@@ -1,0 +1,14 @@
+# A long rescan ended `complete` with a name that belonged to a new file
+
+**Found by** a sweep of 90,000 new seeds. Three failed, all of `EqualNights.AmongGaps*`.
+
+**Seed 16034161.** A pending file had moved, and a new file had its name. The night closed before that entry, and the listing gave neither an id nor a number, so it passed for the owed file's. The next nights read the file through
+a link that they had found, and nobody asked for the old name again. With a link outside the source, its count of links fitted too.
+
+**Fix** (`locateFile`). Where listings cannot tell files apart, an owed file is asked for under all its names, and one that is lost leaves the rescan unproved. To mark each such entry as unlooked was not built: those come
+ahead of what is owed, each night, and could take all of it.
+
+**Seeds 16007263 and 16025616** were the test's fault. A night lost its log, a file was opened for writing before the next night registered again, and it was written days later, still open. No log shows that; it is the limit that Lustre's
+default mask has. The test avoided such handles only before its first night. After a lost log its source now tells which files are open, as simfs does, and the oracle is unchanged.
+
+**Tests.** All three seeds, in `EqualNights.WithSeedsThatHaveFoundFaults`.

@@ -1,0 +1,34 @@
+# No new bytes under a name that the log says was left
+
+**The problem.** A review of 0.4.0 moved a project of 300 files into a 0700 directory during the phase "refreshing", and wrote to them there. The night was `complete` and listed nothing, and
+after a restore `nobody` read all 300 at the old path. The snapshot has the names of the instant between its cuts, and the catch-up reads contents after that, by id.
+[A cut night](new-secrets-at-an-old-place.md) had the same leak for moves before the cut.
+
+| Option | Result |
+|---|---|
+| Close the mode of whatever moved late, as a cut night does | Tried in the review. It ended the leak, but `simfs judge` failed all 4 nights under churn, with 203 to 337 wrong modes each. A `complete` night would restore wrong rights. |
+| Hold back each file that was written late below anything that moved late | Not built. A job that renames its directory and writes all night would never be saved. |
+| Take the cuts again | Not built. A busy site never comes to rest. |
+| Hold it back only if it has gone behind a closed directory | Chosen. The promise already lets a file that is written during the run be listed. |
+
+**How** (`backup/catchup/guard.cpp`). One stage runs when all names have their places. From each late place of a file's ancestors it searches upwards, and stops at the directories
+above the old place, so that a move within a closed home costs nothing. It runs after arbitration and not before, since before it the direction of a move is unknown, and a file that is published from a private
+temporary directory every second would never be saved. That costs one table, which keeps the ranked marks.
+
+The same stage now closes what stays at an old name whose lookup failed or was put off. The first patch did that inside the lookup. It also closed what then got its new name, a later reading of a large file could
+undo it, and the next night opened the directory again, since the record of the move was used up. The carried name now has the object's id with it.
+
+**What the oracle found.** All directories of the filesystem in memory were 0755, so no seed could see a leak. Now one in seven is 0700, chosen by its id so that old seeds keep their draws. In 4,000 seeds:
+
+- A file that is born between the two cuts is not newborn, and its birth counted as no write.
+- A file that is stored as `name~id` has no record of leaving that name.
+- A successor takes its name late, whenever it was read.
+- To drop what came from outside lost files in 4 seeds: what arrives between the cuts may hold things that were in the tree all along. So can a directory that arrives later, if a successor
+  takes a place in it. Only files that arrive later are dropped, and such a directory is closed and listed.
+- A server's clock that is far behind hides a write through an open handle. So a file that the log shows open counts as written, whatever its time.
+
+**Wrong guesses.** To allow for clocks, any mtime within 10 s before the cut counted as a write for a while. `Closing.Each*` failed at its 26th seed: a file that nobody had touched during the run was held back, which breaks
+the first promise. The slack now ends at the run's start. The first oracle checked every version of the run. It failed 12 of 4,000 seeds, mostly for
+the mirror image: a file leaves a private directory, which is then published, and logs without a common order cannot say which came first. That is left as a limit, and the oracle checks what is written after the cuts.
+
+**Tests.** `tests/catchup/guard_test.cpp`; `Oracle::checkSecrets` in every seeded test; `MovedInACutNight.AlsoIfNoTimeIsLeftToLookUpTheOldNames`.
