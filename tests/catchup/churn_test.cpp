@@ -93,10 +93,11 @@ TEST(Churn, RareSeedOfFanotify) {
 
 // In the first three an object was stored as name~id, and the next night had no record of it. In the fourth a successor
 // was left without a name by new cuts. In the fifth a cache tag was closed in a night with no other change. In the
-// last a directory with inherited entries was listed without its path.
+// sixth a directory with inherited entries was listed without its path. In the last an unread directory turned up in a
+// new one, and the rules were not applied below it.
 TEST(Churn, RareSeedsOfLustre) {
   Counters tally;
-  for (const uint64_t seed : {30691, 38433, 42019, 78412, 3018227, 3100427})
+  for (const uint64_t seed : {30691, 38433, 42019, 78412, 3018227, 3100427, 991})
     EXPECT_EQ(runTrial(seed, Hazards::kLustre, ChurnRule::kNone, tally), "");
 }
 

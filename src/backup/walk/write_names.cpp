@@ -57,13 +57,16 @@ void writeName(Walk& walk, const Node& parent, const Facts& facts, const Decisio
   const bool by_path = walk.filter.rules().dependsOnPath();
   const Place place{parent.handle.id, entry.listed.name};
   const NameRow row{facts.id, facts.type};
+  // The catch-up lists a directory again that it could not read before, but does not enter those that it knows in it.
+  const bool has_rows_below =
+      decision.name == Name::kPutKnown || (facts.previous && !facts.previous->detached && !policy.enter_known);
   switch (decision.name) {
     case Name::kKeep:
       return;
     case Name::kPut:
     case Name::kPutKnown:
       if (!policy.replace_names) return addSighting(place, facts, decision, step);
-      if (decision.name == Name::kPutKnown && row.type == FileType::kDirectory && by_path && entry.held != row) {
+      if (has_rows_below && row.type == FileType::kDirectory && by_path && entry.held != row) {
         step.put(kMovedDirectories, idKey(row.id), {});
       }
       renewSkip(walk, entry.held, row, step);
