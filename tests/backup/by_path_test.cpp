@@ -116,6 +116,7 @@ TEST(ByPath, ADeepTreeWaitsForTheCacheAtEachLevelOrStaysUnproved) {
       const Instant began = now();
       const SnapshotInfo night = site.backUp().info;
       EXPECT_LT(now() - began, 15min);
+      EXPECT_EQ(night.directories, levels + 4);  // with the twins
       EXPECT_EQ(night.errors, 0);
       EXPECT_EQ(night.unproved > 0, levels == 100);
       for (size_t depth = 1; night.unproved == 0 && depth < levels; ++depth)

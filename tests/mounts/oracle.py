@@ -25,8 +25,9 @@ from before must be the last snapshot's copy.
 
 import collections
 import enum
+import errno
 from dataclasses import dataclass
-from typing import Iterator, NamedTuple
+from typing import Any, Iterator, NamedTuple
 
 from stored import Entry, Snapshot
 from truth import FIRST_GROUP, Night, Node, Place, held
@@ -59,6 +60,12 @@ class Fault(NamedTuple):
 def plain(name: str) -> str:
     """Without the id that is added to a name that was taken."""
     return name.partition("~")[0]
+
+
+def is_accusation(line: dict[str, Any]) -> bool:
+    """Whether it says that the filesystem lies. No move is an excuse for that, and no call is failed with ENOENT."""
+    never_found = line["reason"] in FAILURES and line.get("errno") == errno.ENOENT
+    return never_found or line["reason"] in ("shared_id", "unproved_holes")
 
 
 def split(path: str) -> tuple[str, str]:
@@ -284,6 +291,8 @@ class Judgement:
         errors = [line for line in self.snapshot.skipped if line["error"]]
         if verdict != "incomplete" and self.complete == bool(errors):
             yield Fault("verdict", f"{verdict}, with {len(errors)} errors listed")
+        if accusations := list(filter(is_accusation, self.snapshot.skipped)):
+            yield Fault("verdict", f"a sound filesystem is accused: {accusations[:2]}")
         unproved = [line for line in errors if line["reason"] == "unproved"]
         if verdict == "partial" and not self.conditions.errors and errors != unproved:
             yield Fault("verdict", f"partial, with errors though nothing failed: {errors[:2]}")

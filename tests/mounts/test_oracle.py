@@ -296,3 +296,10 @@ def test_every_program_changes_something(tmp_path):
             users.step()
         changes[name] = night.changes
     assert min(changes.values()) > 0, changes
+
+
+@pytest.mark.parametrize("reason, kinds", [("slipped", set()), ("shared_id", {"verdict"})])
+def test_no_move_and_no_error_excuses_a_shared_id(scene, reason, kinds):
+    scene.move_inner(3)
+    listed = {"a/inner2": reason, "b": "unlisted"}
+    assert scene.kinds(scene.look(), verdict="partial", listed=listed, errors=True) == kinds

@@ -6,8 +6,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kPage = 1024;
-// Where the directory's times prove nothing, a name must be listed and not found so often in a row. The pauses keep the
-// rounds out of step with a program that makes and removes it.
+// A name must be listed and not found so often in a row. The pauses keep the rounds out of step with a program that
+// makes and removes it, or that moves a directory above it to and fro under a client that goes by paths.
 constexpr int kRounds = 32;
 constexpr uint64_t kLongestPauseMicroseconds = 2000;
 // A directory with more entries has many batches. A walker lists it for the first, and that answer goes for the rest.
@@ -31,17 +31,19 @@ Outcome askInRounds(Walk& walk, const Handle& handle, Directory& directory, Name
   }
   // A change since the walk began is explanation enough to spare a large directory the whole listing.
   const size_t most = before.attributes.ctime < walk.state.walk_began ? SIZE_MAX : kLargeDirectory;
+  bool still = false;
   for (int round = 0; round < kRounds && outcome.ok(); ++round) {
-    outcome = keepListed(directory, names, most, listed);
+    if (!still) outcome = keepListed(directory, names, most, listed);
     if (outcome.ok()) retry(names);
     if (!outcome.ok() || names.empty()) break;
     Capture after;
     outcome = status(after);
-    if (isStill(before, after)) break;
+    still = isStill(before, after);
     before = std::move(after);
     sleepFor(randomNumber() % kLongestPauseMicroseconds * 1us);
   }
-  return outcome;
+  // The directory itself has moved or gone, which explains the names.
+  return outcome.error == ENOENT || outcome.error == ESTALE ? Outcome{Outcome::kAbsent} : outcome;
 }
 
 }  // namespace

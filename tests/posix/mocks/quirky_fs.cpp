@@ -22,6 +22,7 @@
 //   seek-error=N    seeking for data or a hole fails with that errno
 //   blocks=N        files count so many percent of their blocks, and can be sought in
 //   unfound         a name that starts with "odd" is listed, and no lookup finds it
+//   elusive         the same, but only for the first 24 lookups
 //   unopened        such a name has a status, but opening it finds nothing
 //   unread          such a directory opens, but listing it finds nothing
 //   twins           what has the xattr user.number shows that as its inode number
@@ -116,7 +117,8 @@ void putCachedStatus(const char* path, struct stat& status) {
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
   if (::fstatat(AT_FDCWD, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
-  if (isOdd(path, "unfound")) return -ENOENT;
+  static std::atomic<int> evasions;
+  if (isOdd(path, "unfound") || (isOdd(path, "elusive") && ++evasions <= 24)) return -ENOENT;
   if (char number[24]{}; quirks.contains("twins") && ::lgetxattr(below(path).c_str(), "user.number", number, 20) > 0)
     status->st_ino = std::stoul(number);
   status->st_blocks = status->st_blocks * numberOf("blocks=").value_or(100) / 100;
@@ -159,7 +161,7 @@ int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fus
     struct stat status{};
     if (quirks.contains("stable-ids") && name != "..")
       getStatus((std::filesystem::path(path) / name).c_str(), &status, nullptr);
-    add(out, name.c_str(), status.st_ino != 0 ? &status : nullptr, 0, {});
+    add(out, name.c_str(), status.st_ino != 0 ? &status : nullptr, 0, static_cast<fuse_fill_dir_flags>(0));
   }
   return names.empty() ? -errno : 0;
 }

@@ -1,5 +1,7 @@
 """A name that is listed, and that no lookup or no open finds, has not been deleted."""
 
+import os
+
 import pytest
 
 from mounts import needs_root
@@ -67,3 +69,11 @@ def test_a_name_that_goes_after_its_listing_is_no_error(repo, owned):
         for file in files[1:]:
             file.unlink()
     assert backup.wait().summary["verdict"] == "complete"
+
+
+def test_a_name_that_a_still_directory_fails_to_find_for_a_while_is_saved(repo, owned):
+    """So it looks to a client that goes by paths, while a directory above is moved to and fro."""
+    mock = owned(Quirky, "lookup-numbers", "elusive")
+    os.utime(write(mock.shown / "top/odd file", b"text").parent, (1e9, 1e9))
+    repo.backup(mock.path, *FEW)
+    assert saved(repo, "top/odd file") == b"text"
