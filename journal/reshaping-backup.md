@@ -82,6 +82,7 @@ as `decide` does.
 | Restless | A directory that the passes never find still | Disturbed, for a look; written in view, for a file |
 | Settled | A time that would show a change | Arbitrated and contested, for names |
 | Kept | Put back, though no listing showed it | Unseen |
+| Blind | A place that a run cannot see into | A run that has lost its log |
 | Heir, stand-in, sweep | Those of `keep/` and `relist/` | Sharer; substitute and placeholder; sift |
 
 What users and scripts see is as it was: `look PATH` in a list, `oldest_look`, the phase `settling`, and the ledger's `first-turns`.

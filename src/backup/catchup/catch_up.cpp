@@ -187,12 +187,12 @@ void readMovesSinceRanking(Planner& run) {
 }
 
 bool gapStartsOver(Planner& run) {
-  if (run.state.closing.blind || !foundGap(run)) return false;
+  if (run.state.closing.lost_log || !foundGap(run)) return false;
   // Later, starting over would give up what the run has saved, and the night might end before it is back there.
   const bool loses_nothing = run.cursor.row == "catch-up/read" && run.state.catch_up.retakes == 0;
-  run.state.closing.blind =
+  run.state.closing.lost_log =
       run.context.source.gone() || isClosing(run) || (run.state.closing.has_deadline && !loses_nothing);
-  return !run.state.closing.blind;
+  return !run.state.closing.lost_log;
 }
 
 void planJoin(Planner& run, BackupTask kind) {
@@ -220,7 +220,7 @@ void endFollowing(Planner& run) {
 bool followedAny(Planner& run) { return run.state.catch_up.followed > 0; }
 
 bool mayHaveStranded(Planner& run) {
-  return !run.state.catch_up.traits.names_victims && !run.state.closing.blind && run.has(kLateMarks);
+  return !run.state.catch_up.traits.names_victims && !run.state.closing.lost_log && run.has(kLateMarks);
 }
 
 bool needsNewCuts(Planner& run) { return run.added(kLateMigrationsCounter) > 0 || run.added(kStrandedCounter) > 0; }
@@ -277,7 +277,7 @@ void endCatchUp(Planner& run) {
 
 void handOnLogs(const BackupState& state, Handover& next) {
   const CatchUpState& own = state.catch_up;
-  if (!state.logged || !own.persistent || own.undone || state.closing.blind) return;
+  if (!state.logged || !own.persistent || own.undone || state.closing.lost_log) return;
   next.logs = {own.logs, own.first, own.reader};
   if (!own.to_check.empty()) next.log_seen = own.to_check.back();
 }

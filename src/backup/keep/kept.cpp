@@ -15,7 +15,7 @@ constexpr size_t kChunksPerTask = 16384;
 constexpr size_t kMostLinks = 4096;
 
 // Nothing has looked for what moved behind the walk.
-bool hadNoPasses(const Walk& walk) { return walk.state.closing.goes_on || walk.state.closing.blind; }
+bool hadNoPasses(const Walk& walk) { return walk.state.closing.goes_on || walk.state.closing.lost_log; }
 
 uint32_t nightsKept(Walk& walk, ObjectId directory) {
   const std::optional<Bytes> row = walk.table(inputOf(kKeptTable)).get(idKey(directory));

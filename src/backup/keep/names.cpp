@@ -94,7 +94,7 @@ std::set<Place> NameJudge::unseen(ObjectId id) {
 }
 
 bool keepsAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t seen, size_t all, Step& step) {
-  if (walk.source.allows(ClosingSource::Calls::kAll) && !walk.state.closing.blind) return false;
+  if (walk.source.allows(ClosingSource::Calls::kAll) && !walk.state.closing.lost_log) return false;
   // An earlier night's count proves nothing.
   const bool skipped = record.old || record.data == ObjectRecord::kMissing;
   const bool stale =

@@ -205,7 +205,7 @@ bool isBehindLists(const Planner& run, const SnapshotInfo& info) {
   if (state.mode != BackupMode::kList || info.pending == 0) return false;
   const auto owed = [](const SnapshotInfo& each) { return std::pair(each.pending_bytes, each.pending); };
   const bool stalled = state.base->pending > 0 && owed(info) >= owed(*state.base);
-  return !state.list.followed || stalled || !state.closing.has_deadline || state.closing.blind;
+  return !state.list.followed || stalled || !state.closing.has_deadline || state.closing.lost_log;
 }
 
 }  // namespace

@@ -59,7 +59,8 @@ WindDown windDownOf(const Counters& counters) {
 }
 
 bool leftNamesPending(const Counters& counters, const BackupState& state) {
-  return counter(counters, kPendingNamesCounter) > 0 || counter(counters, kDroppedCounter) > 0 || state.closing.blind;
+  return counter(counters, kPendingNamesCounter) > 0 || counter(counters, kDroppedCounter) > 0 ||
+         state.closing.lost_log;
 }
 
 Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
@@ -69,7 +70,7 @@ Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& sta
       lacks_listings_(hasRows(stage.tables, kUnlistedTable) ||
                       (keepsPlace(state) && counter(stage.counters, kPendingNamesCounter) > 0)),
       keeps_old_names_(state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) {
-  source_.hideLog(state.closing.blind);
+  source_.hideLog(state.closing.lost_log);
   source_.allow(Calls::kAll);
   windDown(source_.gone() ? WindDown::kAtOnce : windDownOf(stage.counters));
 }
@@ -105,7 +106,7 @@ void Closer::account(const Task& task, Step& step) const {
 bool isClosing(const Planner& run) { return windDownOf(run.stage.counters) != WindDown::kNone; }
 
 bool lostMovesOfWalk(Planner& run) {
-  return run.state.closing.blind && run.state.base && run.state.mode != BackupMode::kLog &&
+  return run.state.closing.lost_log && run.state.base && run.state.mode != BackupMode::kLog &&
          counter(run.stage.counters, kDroppedObjectsCounter) > 0;
 }
 
@@ -119,7 +120,7 @@ void countUnwalked(Step& step) { step.count(kUnwalkedCounter); }
 bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkCounter) > 0; }
 
 bool leftTreeUnproved(Planner& run) {
-  return run.state.closing.blind || counter(run.stage.counters, kDroppedCounter) > 0 || leftFullUnfinished(run) ||
+  return run.state.closing.lost_log || counter(run.stage.counters, kDroppedCounter) > 0 || leftFullUnfinished(run) ||
          (goesOn(run) && leftWork(run));
 }
 

@@ -257,7 +257,7 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   next.rescan_cut_short = look.marked || cutRescanShort(run);
   if (!keepsPlace(run.state)) return;
   look.disturbed = isDisturbed(run);
-  look.lost_reader |= closing.blind;
+  look.lost_reader |= closing.lost_log;
   look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
   const bool looked_at_all = !run.has(kUnlookedTable);
   look.was_cut |= !looked_at_all;

@@ -38,8 +38,8 @@ struct ClosingState {
   bool first_taken = false;  // what had been postponed of those has been
   uint32_t turns = 0;        // that the large files have had
   bool has_deadline = false;
-  bool blind = false;  // it closes without the change log
-  SourceInfo source;   // for closing without the source
+  bool lost_log = false;  // it closes without the change log
+  SourceInfo source;      // for closing without the source
   Look look;
   bool goes_on = false;     // without a log, from where the last night's look ended
   bool marks_all = false;   // as unseen, for a look from the log

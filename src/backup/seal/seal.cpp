@@ -218,7 +218,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       reach_(context.services.cache, stage.tables),
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       counter_(context, stage),
-      left_unproved_(state.closing.blind || windDownOf(stage.counters) != WindDown::kNone),
+      left_unproved_(state.closing.lost_log || windDownOf(stage.counters) != WindDown::kNone),
       packs_(context, stage, state, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
