@@ -14,6 +14,8 @@ Other missing calls made no noise: a guard simply did less. Two of those are mis
 | A copy of the mount that moves no atime, and shows what mounts cover | `mount_setattr` | Change the mount in a namespace that one thread has for a moment, and copy it from there |
 | Which filesystem this is, but for ext4, XFS and btrfs | `FS_IOC_GETFSUUID` | There was one: such a root must have one of the last snapshot's names |
 
+On ext4, a `statx` took 0.28 to 0.32 µs in three rounds, the handle 0.57 to 0.59 µs more, and the way through `/proc` 4.0 µs more. A newer kernel pays for neither.
+
 ## What lost
 
 **A mount's root is a directory whose `..` has another id.** That was the trial. It missed `/`, and knew nothing of a directory that cannot be searched. It needed a special case for mounted files, and ran for every status.
@@ -21,6 +23,8 @@ Worse, the look-up of `..` checks a permission, which can ask a server that the 
 
 **To hold a restore's mounts** was [turned down before](a-mount-that-came-back-in-time.md), since it makes `umount` fail. But nothing else is a proof: a mount that comes back gets the lowest free id, mostly its own, and the table then reads as before.
 To take an unchanged table after an event for a remount would miss one that an automounter's change falls together with. So mounts are held, but only where there are no unique ids.
+
+**No room for the handle.** The trial asked for the mount's id with a handle of size zero, since the call tells the id even as it fails. The mock of Lustre wrote past that, and crashed. A filesystem from outside the kernel might do the same, so there is room now.
 
 **A filesystem's UUID from udev's links** was written and taken out. That name goes into the ids of crossed mounts, which would then change with the state of udev, or inside a container.
 

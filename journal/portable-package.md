@@ -13,6 +13,9 @@
 A call that is too new now fails the link, so nobody can add one unnoticed. Debian's archives go into the programs. libcurl, OpenSSL, libmount and libstdc++ come from conda-forge and lie beside them: 20 files with what they need.
 Each package has 28 MB. Unpacked, 33 MB are ICU's data, which libcurl needs for cookies that Sheaf never takes. An older libcurl would not need it, but these libraries face the network, so their releases are not pinned.
 
+**What it costs a build.** With optimisation across files, the second link and the packing take about five minutes of CPU, beside about 45 for building the programs. The hope was that the linker's cache of the first link would serve the second.
+It does not: the first left 428 entries, and the second added 341. The two export different symbols of the C++ library, which is the likely cause. Keeping fmt and toml++ out of that optimisation did not mend it. So the two links run side by side.
+
 ## Traps
 
 - **conda-forge writes the folder that it installs to into OpenSSL, libcurl and Kerberos,** which load settings and modules from there. Built in `/tmp/x` or in a home, the package would let whoever makes that folder

@@ -15,7 +15,7 @@ set(debian_packages libabsl-dev libboost1.81-dev libcli11-dev libfmt-dev libfuse
                     libtomlplusplus-dev libxxhash-dev libzstd-dev llvm-19-dev nlohmann-json3-dev)
 
 add_library(portable_support STATIC header_libraries.cpp old_glibc.cpp)
-# So most of the optimising is found in the cache of the first link.
+# It stands in for shared libraries of the .deb, and only for the programs' own code.
 set_target_properties(portable_support PROPERTIES INTERPROCEDURAL_OPTIMIZATION OFF CXX_VISIBILITY_PRESET hidden)
 set(own_libraries ${SHEAF_FOLDERS} simfs_client)
 list(TRANSFORM own_libraries PREPEND sheaf_)
@@ -23,7 +23,6 @@ list(TRANSFORM own_libraries PREPEND sheaf_)
 foreach(program sheaf simfs)
   set(portable portable_${program})
   add_executable(${portable} $<TARGET_OBJECTS:${program}>)
-  add_dependencies(${portable} ${program})
   # As files, since a target would bring along Debian's shared libraries.
   foreach(library ${own_libraries})
     if(TARGET ${library})
