@@ -6,10 +6,10 @@
 #include "browse/file_reader.h"
 #include "browse/skipped.h"
 #include "browse/tar.h"
-#include "cli/damage_met.h"
 #include "cli/output/browsing.h"
 #include "repository/contents.h"
 #include "target/posix/path.h"
+#include "upkeep/check/damage_met.h"
 
 namespace sheaf {
 namespace {
@@ -113,8 +113,7 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
 
 bool differsFromSource(const SkippedName& skipped) {
   const Lack lack = lackOf(skipped.note);
-  return skipped.leaves_gap || skipped.kept == "old" || lack.leaves_tree_stale || lack.copy == Lack::kStartOnly ||
-         lack.copy == Lack::kInexact;
+  return skipped.leaves_gap || skipped.kept == "old" || lack.leaves_tree_stale || lack.copy != Lack::kFaithful;
 }
 
 // As a restore would remark on them.

@@ -391,3 +391,27 @@ def test_a_shared_mount_keeps_apart_two_disks_that_were_at_one_path(repo, owned,
         disk.stop()
     sources = mount("--allow-other") / "sources"
     assert reads(5001, sources / "host5001/latest/file")
+
+
+@needs_root
+def test_a_dump_tells_of_a_file_that_was_written_while_its_view_was_made(repo, owned):
+    disk = owned(Local, "btrfs").path
+    run("btrfs", "subvolume", "create", disk / "home")
+    write(disk / "home/file", b"0")
+    # In one process, so that the write and the snapshot fall into one tick of the clock.
+    script = write(disk / "make.py", b"""
+import fcntl, os, struct, uuid
+os.chdir(os.path.dirname(__file__))
+name, home, file = uuid.uuid4().hex, os.open("home", os.O_RDONLY), os.open("home/file", os.O_WRONLY)
+os.pwrite(file, b"1", 0)
+BTRFS_IOC_SNAP_CREATE_V2, READ_ONLY = 0x50009417, 2
+request = bytearray(struct.pack("qQQ32x4040s", home, 0, READ_ONLY, name.encode()))
+fcntl.ioctl(os.open(".", os.O_RDONLY), BTRFS_IOC_SNAP_CREATE_V2, request)
+print(os.path.abspath(name))
+""")
+
+    def is_noted():
+        repo.backup(disk / "home", "--make-view", f"{sys.executable} {script}", *ONE_JOB)
+        return [line["reason"] for line in repo.json("skipped", "latest")] == ["written_in_view"]
+    wait_until(is_noted, "a write at the moment of a view")
+    assert "no one instant" in repo("dump", "latest", "file", code=3).stderr
