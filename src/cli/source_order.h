@@ -21,12 +21,9 @@ Shift overtimeAfter(const Shift& last);
 std::vector<Shift> shiftsOf(const Session& session, const Configuration& configuration,
                             const std::vector<const ConfiguredSource*>& sources);
 
-// The order of a shift. A source that has no whole snapshot yet, owes work or has an open run may take all of it, as
-// may one that did last time. So the others go before it, and those of its kind go first in turn.
+// These two apply runner/slots.h to a shift.
 std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
                                                     const std::vector<const ConfiguredSource*>& sources);
-
-// Calls `turn`, and notes for the next night's order whether it has taken all the time that was left.
 void timeSlot(Session& session, const Shift& shift, const ConfiguredSource& source, const std::function<void()>& turn);
 
 }  // namespace sheaf

@@ -3,10 +3,7 @@
 #include <filesystem>
 
 #include "base/retry.h"
-#include "repository/places.h"
 #include "runner/backup_run.h"
-#include "upkeep/copy/copy.h"
-#include "upkeep/prune/prune.h"
 
 namespace sheaf {
 namespace {
@@ -51,12 +48,6 @@ Run RunChoice::require(Workspace& workspace, std::string_view advice) const {
   std::optional<Run> run = find(workspace);
   if (!run) fail(Fault::kNotFound, "no run is open{}", advice);
   return std::move(*run);
-}
-
-bool livesInRepository(const Run& run) { return run.kind == kBackupKind || run.kind == kCopyKind; }
-
-void requirePlaceOf(Session& session, const Run& run) {
-  if (livesInRepository(run) || run.kind == kPruneKind) requireKnownPlace(session.repository());
 }
 
 void addRunChoice(CLI::App& app, RunChoice& choice) {

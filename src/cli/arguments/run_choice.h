@@ -23,11 +23,6 @@ struct RunChoice {
   Run require(Workspace& workspace, std::string_view advice = {}) const;
 };
 
-// Whether the run's workspace is the repository, and no scratch place.
-bool livesInRepository(const Run& run);
-// For a command that works on a run: if that writes to the repository, this must not be a copy of its files.
-void requirePlaceOf(Session& session, const Run& run);
-
 // The positional RUN, and --scratch.
 void addRunChoice(CLI::App& app, RunChoice& choice);
 // Adds those. The action calls `act` with the workspace open that holds the run.

@@ -3,60 +3,20 @@
 #include "cli/arguments/run_choice.h"
 #include "cli/output/output.h"
 #include "cli/output/verdicts.h"
-#include "engine/survey.h"
+#include "runner/awaiting.h"
 #include "runner/deadline.h"
+#include "runner/run_place.h"
 #include "runner/stopping.h"
 
 namespace sheaf {
 namespace {
 
-constexpr Duration kWaitPoll = 250ms;
 // Between giving a run up and opening the one that replaces it.
 constexpr Duration kReplacementGap = 5s;
 // Between the runs of two sources of one configuration.
 constexpr Duration kNextSourceGap = 1min;
-// Before a stopped run of one of several sources is taken up.
-constexpr Duration kDriversHeadStart = 20s;
 // Between a run that is held up and that of the next source.
 constexpr Duration kGivingWayGap = 10s;
-
-// The newest that has a lead at work, or is too new to have had one.
-std::optional<Run> findRunAtWork(Workspace& workspace, const std::vector<Run>& runs) {
-  std::optional<Run> found;
-  parallelFor(runs.size(), runs.size(), [&](size_t i) {
-    const bool is_new = workspace.ledger.get(leadKey(runs[i].id)).version == Ledger::kAbsent;
-    if ((is_new || isRunning(workspace, runs[i])) && (!found || runs[i].started > found->started)) found = runs[i];
-  });
-  return found;
-}
-
-// A command that takes its sources in turn comes to a stopped run by itself, and is to be helped meanwhile.
-Run awaitTurn(Workspace& workspace, const RunChoice& choice, const std::string& left) {
-  for (const Instant began = now();; sleepFor(kWaitPoll)) {
-    std::vector<Run> runs = persist([&] { return choice.all(workspace); });
-    std::erase_if(runs, [&](const Run& run) { return run.id == left; });
-    if (runs.empty()) continue;
-    if (std::optional<Run> run = persist([&] { return findRunAtWork(workspace, runs); })) return std::move(*run);
-    if (now() - began > kDriversHeadStart) return runs.front();
-  }
-}
-
-Run awaitRun(Workspace& workspace, const RunChoice& choice) {
-  while (true) {
-    if (std::optional<Run> run = persist([&] { return choice.find(workspace); })) return std::move(*run);
-    sleepFor(kWaitPoll);
-  }
-}
-
-// The run that has taken this one's place, as when a restore starts anew.
-std::optional<Run> findReplacement(Workspace& workspace, const Run& run, Duration gap) {
-  std::optional<Run> latest;
-  within(gap, [&] {
-    const auto look = [&] { return findRun(workspace, run.name); };
-    while ((latest = persist(look)) && latest->id == run.id && !latest->live()) sleepFor(kWaitPoll);
-  });
-  return latest && latest->id != run.id ? latest : std::nullopt;
-}
 
 RunReport lend(Session& session, Runner& runner, const Run& run) {
   requirePlaceOf(session, run);
@@ -85,7 +45,8 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   const auto current = [&]() -> Runner& { return reopened ? *reopened : first_runner; };
   const auto awaitFirst = [&] {
     const auto look = [&] {
-      next = takes_turns ? awaitTurn(current().workspace(), choice, {}) : awaitRun(current().workspace(), choice);
+      next = takes_turns ? awaitTurn(current().workspace(), {})
+                         : awaitRun([&] { return choice.find(current().workspace()); });
     };
     // The ledger may be rebuilt meanwhile. Any other failure comes again at once, and counts then.
     while (!tolerate(Fault::kFailed, look)) {
@@ -120,7 +81,7 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
           sources_done += outdated || exit != Exit::kComplete ? 0 : 1;
           if (sources_done == session.configured_sources) return;
           within(exit == Exit::kComplete ? kNextSourceGap : kGivingWayGap,
-                 [&] { next = awaitTurn(workspace, choice, run.id); });
+                 [&] { next = awaitTurn(workspace, run.id); });
         } else if (outdated && exit == Exit::kComplete) {
           next = findReplacement(workspace, run, kNextSourceGap);
         }

@@ -3,6 +3,7 @@
 #include "cli/output/output.h"
 #include "repository/places.h"
 #include "restore/restore.h"
+#include "runner/run_place.h"
 
 namespace sheaf {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "cli/damage_met.h"
 #include "cli/output/verdicts.h"
+#include "upkeep/check/damage_met.h"
 
 namespace sheaf {
 namespace {

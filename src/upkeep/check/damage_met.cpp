@@ -1,7 +1,7 @@
-#include "cli/damage_met.h"
+#include "upkeep/check/damage_met.h"
 
+#include "base/warnings.h"
 #include "browse/file_reader.h"
-#include "cli/output/output.h"
 #include "upkeep/check/notes.h"
 
 namespace sheaf {
@@ -36,7 +36,7 @@ void DamageMet::tell(Repository& repository) const {
     // A reader need not be able to write.
     noted = false;
   }
-  warn(fmt::format(
+  warnUser(fmt::format(
       "`sheaf check{0}` names what is damaged, and has the next backup store it again; `sheaf check{0} --repair --from "
       "COPY` mends it",
       noted ? "" : " --read-data"));

@@ -1,0 +1,79 @@
+#include "runner/giving_up.h"
+
+#include "backup/log_lag.h"
+#include "backup/run/handover.h"
+#include "backup/run/parameters.h"
+#include "base/location.h"
+#include "base/retry.h"
+#include "base/warnings.h"
+#include "repository/holds.h"
+#include "repository/places.h"
+#include "repository/reserve.h"
+#include "runner/deadline.h"
+#include "runner/restore_ending.h"
+#include "runner/run_place.h"
+#include "upkeep/copy/copy.h"
+
+namespace sheaf {
+namespace {
+
+// The registration stays only where a snapshot lets the next run go on from it.
+std::optional<UnreleasedLog> releaseUnusedLog(Repository& repository, const BackupParameters& parameters) {
+  try {
+    if (const std::optional<SnapshotInfo> head = repository.head(parameters.name)) {
+      const Handover last = readHandover(repository.load(*head));
+      if (last.identity == parameters.identity && last.logs) return std::nullopt;
+    }
+    if (const Location source = parseLocation(parameters.location); source.isPath() && !lookUp(source)) {
+      fail(Fault::kUnavailable, "the source has not answered for {} s", kLongestLookup / 1s);
+    }
+    releaseLog(parameters.location, parameters.reader);
+    return std::nullopt;
+  } catch (const Error& error) {
+    return UnreleasedLog{parameters.location, parameters.name, error.what()};
+  }
+}
+
+void releaseHoldsOfCopy(Repository& repository, Workspace& workspace, const Run& run) {
+  try {
+    const auto from = decode<CopyParameters>(loadParameters(workspace, run));
+    releaseForRun(*openOrigin(from, repository.access().key), copyHolder(repository));
+  } catch (const Error& error) {
+    warnUser(fmt::format("the run's snapshots may stay held until the same command has ended: {}", error.what()));
+  }
+}
+
+}  // namespace
+
+GivenUp giveUpRun(Repository& repository, Runner& runner, const Run& run) {
+  std::optional<BackupParameters> backup;
+  if (run.kind == kBackupKind && run.legible()) {
+    const auto load = [&] { backup = decode<BackupParameters>(loadParameters(runner.workspace(), run)); };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
+  }
+  runner.workspace().store.ignoreDeniedRemovals();
+  const auto write = [&](const std::function<void()>& body) {
+    livesInRepository(run) ? withReserve(repository.store(), body) : body();
+  };
+  if (livesInRepository(run)) write([&] { requireKnownPlace(repository); });
+  if (run.state == Run::kDecided && run.legible()) {
+    const RunReport report = finishWithoutSource(runner, run);
+    if (report.exit == Exit::kIncomplete) fail(Fault::kFailed, "the run is still open: {}", report.failure);
+    if (report.exit == Exit::kComplete) return {.finished = report};
+  }
+  const auto abandon = [&] {
+    bool abandoned = false;
+    write([&] {
+      // It may have made its snapshot the head, and not have listed it.
+      if (run.state == Run::kDecided && livesInRepository(run))
+        repository.relist(repository.listingUpTo(repository.heads()));
+      abandoned = runner.abandon(run);
+    });
+    if (!abandoned) fail(Fault::kFailed, "{} has just ended, or is about to", run.name);
+  };
+  run.kind == kRestoreKind ? giveUpRestore(repository, runner.workspace(), run, abandon) : abandon();
+  if (run.kind == kCopyKind) releaseHoldsOfCopy(repository, runner.workspace(), run);
+  return {.log = backup ? releaseUnusedLog(repository, *backup) : std::nullopt};
+}
+
+}  // namespace sheaf
