@@ -27,8 +27,12 @@ undo it, and the next night opened the directory again, since the record of the 
   takes a place in it. Only files that arrive later are dropped, and such a directory is closed and listed.
 - A server's clock that is far behind hides a write through an open handle. So a file that the log shows open counts as written, whatever its time.
 
+**What the judge found.** `simfs judge` objected to a few such files in short nights under churn: they had changed in some other way, or were only open. To believe a time before the run, unless the log's own times were as early, was built and
+taken out again. The clocks of simfs's servers differ by up to 4 s, as a real site's may, so it would have leaked. The judge now accepts `busy` for such a file only if something above it has moved or changed its rights. It also accepts a closed mode
+for what has left a directory that failed, as it did for one that is pending.
+
 **Wrong guesses.** To allow for clocks, any mtime within 10 s before the cut counted as a write for a while. `Closing.Each*` failed at its 26th seed: a file that nobody had touched during the run was held back, which breaks
-the first promise. The slack now ends at the run's start. The first oracle checked every version of the run. It failed 12 of 4,000 seeds, mostly for
+the first promise. The slack now ends at the run's start. `simulate nights` found the same where a machine's clock is set back, so the time alone counts only where opens are not logged. The first oracle checked every version of the run. It failed 12 of 4,000 seeds, mostly for
 the mirror image: a file leaves a private directory, which is then published, and logs without a common order cannot say which came first. That is left as a limit, and the oracle checks what is written after the cuts.
 
 **Tests.** `tests/catchup/guard_test.cpp`; `Oracle::checkSecrets` in every seeded test; `MovedInACutNight.AlsoIfNoTimeIsLeftToLookUpTheOldNames`.

@@ -1,6 +1,7 @@
 // What is written behind a closed directory during the catch-up must not show at the open path that it has left.
 
 #include "catchup/scene.h"
+#include "support/memory_lustre.h"
 
 namespace sheaf {
 namespace {
@@ -97,16 +98,18 @@ TEST(Guard, NorDoesOneWithinAClosedHome) {
 }
 
 TEST(Guard, AWriteThatNoRecordTellsOfShowsByItsTime) {
-  const auto write_unlogged = [](Scene& scene, MemoryFilesystem& filesystem) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    MemoryLustre lustre(filesystem);
+    for (int record = 0; record < 2; ++record) lustre.mark();
+    scene.parameters.reader = MemoryLustre::kUser;
     Project project(scene, false);
-    const_cast<MemoryFilesystem::Object*>(filesystem.find(project.file))->writers = 1;
+    filesystem.openForWriting(project.file);
     const SnapshotRows rows = project.night([](Project& p) {
       p.moveTo(p.closed);
       sleepFor(1s);
     });
     EXPECT_EQ(rows.contents.at(project.file), project.saved);
-  };
-  play(write_unlogged);
+  });
 }
 
 TEST(Guard, AFileThatIsOpenAtTheCutMayBeWritten) {

@@ -108,11 +108,13 @@ void keepHiddenOwner(const Attributes& last, Attributes& attributes) {
   if (attributes.gid == kNobody) attributes.gid = last.gid;
 }
 
-// No slack reaches back before the run, since a file that nobody touches must be saved.
+// For a log that shows a writer only at its close. No slack reaches back before the run, since a file that nobody
+// touches must be saved.
 bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
   constexpr int64_t kClockSlackSeconds = 10;
   const Time since = std::max(state.walk_began, Time{state.catch_up_began.seconds - kClockSlackSeconds});
-  return state.in("catch-up") && std::min(attributes.mtime, attributes.ctime) >= since;
+  return state.in("catch-up") && !state.catch_up.traits.logs_opens &&
+         std::min(attributes.mtime, attributes.ctime) >= since;
 }
 
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {

@@ -55,11 +55,7 @@ bool Trial::wasTrue(const Skip& skip) const {
   }
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
-  if (skip.reason == "busy") {
-    const States states = statesOf(history, skip.id, window);
-    if (std::ranges::any_of(states, [&](const auto& state) { return state.xattrs != states.front().xattrs; }))
-      return true;
-  }
+  if (skip.reason == "busy" && mayBeHeldBack(skip.id)) return true;
   if (skip.reason == "busy" || skip.reason == "prefix") {
     const Trail* trail = history.trail(skip.id);
     return trail != nullptr && std::ranges::any_of(trail->writes, [this](const Trail::Write& write) {
@@ -88,6 +84,31 @@ bool Trial::stirred(Id directory) const {
 bool Trial::unseen(Id id) const {
   return !failed_.empty() &&
          history.anyAbove(id, root, {0, window.to}, [this](Id above) { return failed_.contains(above); });
+}
+
+// A move or new rights may have hidden it, and its records may have stood for a write: it has changed in some other
+// way, or a writer had yet to close it.
+bool Trial::mayBeHeldBack(Id file) const {
+  constexpr Stamp kLongestIdleWriter = 5'000'000'000;
+  const auto has_changed = [this](Id id) { return statesOf(history, id, window).size() > 1; };
+  const auto has_new_rights = [&](Id above) {
+    const States states = statesOf(history, above, window);
+    return above != file && std::ranges::any_of(states, [&](const Attributes& state) {
+             return std::tie(state.mode, state.uid, state.gid) !=
+                    std::tie(states[0].mode, states[0].uid, states[0].gid);
+           });
+  };
+  const Trail* trail = history.trail(file);
+  if (trail == nullptr || (!stirred(file) && !history.anyAbove(file, root, window, has_new_rights))) return false;
+  const Window lately{window.from - std::min(window.from, kLongestIdleWriter), window.to};
+  const auto is_recent = [&](const Trail::Write& write) { return lately.meets(write.stamp, write.stamp); };
+  return has_changed(file) || !unmoved(history.tenures(file, window)) || std::ranges::any_of(trail->writes, is_recent);
+}
+
+bool Trial::mayBeClosed(Id id) const {
+  const auto has_ended = [this](const Tenure& tenure) { return tenure.until <= window.to; };
+  return unseen(id) &&
+         (!pending_.empty() || skipped(id) || std::ranges::any_of(history.tenures(id, {0, window.to}), has_ended));
 }
 
 bool Trial::unmoved(const Tenures& tenures) const {

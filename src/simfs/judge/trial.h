@@ -69,8 +69,8 @@ class Trial : public Circumstances {
   bool unseen(Id id) const;
   // Whether it is a removed directory that once held what is hidden behind an error now, and so may be kept.
   bool guards(Id id) const { return guards_.contains(id); }
-  // Whether a short night may have kept it at a place that it had left, where only its owner may read it.
-  bool mayBeClosed(Id id) const { return (!pending_.empty() || skipped(id)) && unseen(id); }
+  // Whether a short night or an error may have kept it at a place that it had left, where only its owner may read it.
+  bool mayBeClosed(Id id) const;
   // Whether the run lists it, or a name in it, as pending.
   bool pending(Id id) const { return pending_.contains(id); }
   bool sawAll() const { return failed_.empty(); }
@@ -89,6 +89,7 @@ class Trial : public Circumstances {
  private:
   void weigh(const Skip& skip);
   bool wasTrue(const Skip& skip) const;
+  bool mayBeHeldBack(Id file) const;
   bool stirred(Id directory) const;
 
   absl::flat_hash_set<Id> skipped_;
