@@ -72,8 +72,9 @@ std::optional<FileWork> keepOrGoBeside(Context& context, const FileWork& work, s
   if (work.mode == FileWork::kAdopt) return std::nullopt;
   const bool taken = work.beside || (!suffix.empty() && isToBeRestored(context, work, work.name() + suffix));
   if (suffix.empty() || taken) {
-    remark(step, taken ? RestoreRemark{RestoreRemark::kFailed, work.place, "its name with the suffix is taken too"}
-                       : RestoreRemark{RestoreRemark::kKept, work.place, std::move(cause)});
+    const RestoreRemark kept{RestoreRemark::kKept, work.place, std::move(cause)};
+    remark(step,
+           taken ? RestoreRemark{RestoreRemark::kFailed, work.place, "its name with the suffix is taken too"} : kept);
     return std::nullopt;
   }
   FileWork beside = work;
