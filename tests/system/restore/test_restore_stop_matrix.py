@@ -79,7 +79,7 @@ class Scene:
 
     def edit(self, directories, skipped=()):
         """Returns the paths that show a change."""
-        before = survey(self.out)[0]
+        before = self.without_directory_times()
         for kind, edit in FILES:
             path = self.out / "d" / f"{kind}-{edit}"
             if edit in FILE_EDITS and path.exists() and path.name not in skipped:
@@ -87,8 +87,7 @@ class Scene:
         for name, edit in DIRECTORY_EDITS.items() if directories else ():
             edit(self.out / "later" / name)
         saved = survey(self.source)[0]
-        return {path for path, entry in self.without_directory_times().items()
-                if path in saved and entry != before[path]._replace(mtime=entry.mtime and before[path].mtime)}
+        return {path for path, now in self.without_directory_times().items() if path in saved and now != before[path]}
 
     def without_directory_times(self):
         return {path: entry._replace(mtime=None) if (self.out / path).is_dir() else entry
