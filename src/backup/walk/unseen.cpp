@@ -101,7 +101,8 @@ void runBelowUnlisted(Walk& walk, const NamesTask& task, Step& step) {
     const NameRow row = decodeName(rows.row()->value);
     if (row.excluded) continue;
     const Place place = parseNameKey(rows.row()->key);
-    if (walk.filter.match(task.directory, place.name, row.type, row.id)) {
+    if (const std::optional<size_t> rule = walk.filter.match(task.directory, place.name, row.type, row.id)) {
+      if (*rule < kCountedRules) step.count(ruleCounter(*rule));
       removeName(kRescan, place, row, step);
       putName(step, place, {row.id, row.type, true});
     } else if (row.type == FileType::kDirectory && !isMarkedElsewhere(walk, row.id)) {

@@ -2,6 +2,7 @@
 
 import pytest
 
+from mounts import Local, needs_root
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 2)
@@ -57,6 +58,14 @@ def test_an_idle_pattern_is_named_on_the_night_that_it_is_added(repo, tree):
     assert idle("*.o *.old") == ["*.old"]
     assert idle("*.o *.old *.tex *.tmp !k.o !m.o") == ["*.tmp", "!m.o"]
     assert idle("*.o *.old *.tex *.tmp !k.o !m.o") == []
+
+
+@needs_root
+def test_a_pattern_that_acts_only_on_kept_files_is_not_idle(repo, owned, tree):
+    repo.backup(tree, *SMALL)
+    owned(Local, "tmpfs", tree / "scratch")
+    assert "pattern" not in repo("backup", tree, "--exclude", "junk", *SMALL, code=3).stderr
+    assert b"scratch/junk" not in repo.paths()
 
 
 def test_lists_and_borgs_prefixes_are_named(repo, tree):
