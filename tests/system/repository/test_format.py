@@ -132,15 +132,16 @@ def test_its_pending_work_and_holds_are_understood(sheaf, expected, tmp_path):
     assert len(sheaf.json("key", "list", env={"SHEAF_PASSWORD": SECOND_PASSWORD})) == 2
 
 
-@pytest.mark.parametrize("expected", ["release-0.3.0"], indirect=True)
-def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected):
+@pytest.mark.parametrize("expected, release", [("release-0.3.0", "0.3.0"), ("release-0.4.0", "0.4.0")],
+                         indirect=["expected"])
+def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected, release):
     [run] = sheaf("status", "--json", code=None).lines("status")
 
     def stored():
         return {path: path.read_bytes() for path in sheaf.path.rglob("*") if run["run"] in str(path) and path.is_file()}
     before = stored()
     for command in (("backup", sheaf.folder, "--name", "open"), ("join",), ("abort", "--keep")):
-        assert "0.3.0" in sheaf(*command, code=1).stderr
+        assert release in sheaf(*command, code=1).stderr
     sheaf("prune")
     assert before and stored() == before
     assert sheaf("status", "--json", code=None).lines("status")[0]["run"] == run["run"]
@@ -151,11 +152,3 @@ def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected):
 def test_what_its_open_run_has_saved_can_be_published(sheaf, expected):
     sheaf("abort", "--keep", code=None)
     assert "open" in [line["source"] for line in sheaf.json("snapshots")]
-
-
-@pytest.mark.parametrize("expected", ["release-0.4.0"], indirect=True)
-def test_its_open_run_is_understood_until_the_revision_of_runs_rises(sheaf, expected):
-    sheaf("abort", "--keep")
-    [kept] = [line for line in sheaf.json("snapshots") if line["source"] == "open"]
-    assert kept["verdict"] == "incomplete" and sheaf.paths(kept["id"])
-    sheaf("check", "--read-data")
