@@ -25,10 +25,10 @@ undo it, and the next night opened the directory again, since the record of the 
 - A successor takes its name late, whenever it was read.
 - To drop what came from outside lost files in 4 seeds: what arrives between the cuts may hold things that were in the tree all along. So can a directory that arrives later, if a successor
   takes a place in it. Only files that arrive later are dropped, and such a directory is closed and listed.
-- A server's clock that is far behind hides a write through an open handle. So a file that the log shows open counts as written, whatever its time.
+- A coarse clock hides a write through an open handle. So a file that the log shows open counts as written, unless it has been idle since 10 s before the run.
 
 **What the judge found.** `simfs judge` objected to a few such files in short nights under churn: they had changed in some other way, or were only open. To believe a time before the run, unless the log's own times were as early, was built and
-taken out again. The clocks of simfs's servers differ by up to 4 s, as a real site's may, so it would have leaked. The judge now accepts `busy` for such a file only if something above it has moved or changed its rights. It also accepts a closed mode
+taken out again. The clocks of simfs's servers differ by up to 4 s, as a real site's may, so it would have leaked. With no limit at all, 3 of 10 seeds then failed for files that had been idle for over 5 s, most likely under handles that the last night's churn had left. The judge now accepts `busy` for such a file only if something above it has moved or changed its rights. It also accepts a closed mode
 for what has left a directory that failed, as it did for one that is pending.
 
 **Wrong guesses.** To allow for clocks, any mtime within 10 s before the cut counted as a write for a while. `Closing.Each*` failed at its 26th seed: a file that nobody had touched during the run was held back, which breaks

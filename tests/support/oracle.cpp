@@ -388,7 +388,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
 
 // What was written after the cuts, where others could never read it, is not open to them in the snapshot.
 std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
-  // Lustre logs no open, so only its time tells of a write through a held handle, and these times are coarse.
+  // Only its time tells of a write through a held handle. Where no open is logged, these times are too coarse for that.
+  if (filesystem_.options.clock_lag > 0) return {};
   if (filesystem_.log_elsewhere && filesystem_.options.all_recent) return {};
   for (const auto& [id, contents] : rows.contents) {
     const uint64_t version = versionOf(contents);

@@ -16,6 +16,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostLinks = 1024;
+constexpr int64_t kClockSlackSeconds = 10;
 
 std::vector<Xattr> aclsOf(Attributes attributes) {
   std::erase_if(attributes.xattrs, std::not_fn(isAccessAcl));
@@ -119,8 +120,12 @@ class Exposure {
   std::map<ObjectId, bool> known_;
 };
 
-bool mayBeWrittenLate(const CatchUpTools& tools, const History& history) {
-  if (history.has(LateMark::kWritten) || history.has(LateMark::kSuccessor)) return true;
+bool mayBeWrittenLate(const CatchUpTools& tools, const History& history, const Attributes& attributes) {
+  if (history.has(LateMark::kSuccessor)) return true;
+  // A handle may have been idle for long.
+  const bool is_idle =
+      std::max(attributes.mtime, attributes.ctime).seconds < tools.walk.state.walk_began.seconds - kClockSlackSeconds;
+  if (history.has(LateMark::kWritten) || (history.has(LateMark::kHeldOpen) && !is_idle)) return true;
   // The log of a local filesystem does not tell a write from another change.
   return history.has(LateMark::kChanged) && !tools.state.persistent;
 }
@@ -133,7 +138,7 @@ bool holdsLateBytes(CatchUpTools& tools, ObjectId id, const History& history, co
   if (stamp <= tools.walk.state.closing.walk_stamp && !history.has(LateMark::kSuccessor)) return false;
   const std::optional<ObjectRecord> last = tools.walk.base().record(id);
   const bool differs = !last || last->version != record.version || last->content != record.content;
-  if (differs && mayBeWrittenLate(tools, history)) return true;
+  if (differs && mayBeWrittenLate(tools, history, record.attributes)) return true;
   return history.has(LateMark::kChanged) && record.attributes.xattrs != last.value_or(ObjectRecord{}).attributes.xattrs;
 }
 

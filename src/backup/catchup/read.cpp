@@ -86,11 +86,12 @@ void noteMoveBeforeMigration(CatchUpTools& tools, const Change& change, Step& st
   }
 }
 
-void noteNewBytes(const Change& change, Step& step) {
+void noteNewBytes(const Change& change, const LogTraits& traits, Step& step) {
   if (change.kind == Change::kOther && !change.from && !change.to) markLate(step, change.id, {LateMark::kChanged});
-  if (change.kind == Change::kBorn || change.kind == Change::kOpenedForWriting ||
-      change.kind == Change::kClosedAfterWriting)
+  if (change.kind == Change::kBorn || change.kind == Change::kOpenedForWriting)
     markLate(step, change.id, {LateMark::kWritten});
+  if (change.kind == Change::kClosedAfterWriting)
+    markLate(step, change.id, {traits.logs_opens ? LateMark::kHeldOpen : LateMark::kWritten});
 }
 
 // Only cache tags and the rolling rescan ask for these.
@@ -162,7 +163,7 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
           markLate(step, change.id, {LateMark::kFallback, *change.to});
         }
         if (hides_victims && !change.from && !change.to) changed.insert(change.id);
-        noteNewBytes(change, step);
+        noteNewBytes(change, tools.state.traits, step);
         noteReplacement(tools, change, freed, step);
         noteWrites(tools, change, step);
         noteTags(tools, change, step);

@@ -59,7 +59,7 @@ void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Wr
 
 void carryWriters(Step& step, ObjectId id, int64_t count) {
   step.put(kCarriedWriters, changesKey(id, kWritersBefore), encode(Writers{count, 0}));
-  markLate(step, id, {LateMark::kWritten});
+  markLate(step, id, {LateMark::kHeldOpen});
 }
 
 void markEarlyName(Step& step, ObjectId id, const Place& place, bool took, Time order) {

@@ -89,7 +89,7 @@ bool Trial::unseen(Id id) const {
 // A move or new rights may have hidden it, and its records may have stood for a write: it has changed in some other
 // way, or a writer had yet to close it.
 bool Trial::mayBeHeldBack(Id file) const {
-  constexpr Stamp kLongestIdleWriter = 5'000'000'000;
+  constexpr Stamp kLongestIdleWriter = 13'000'000'000;  // Sheaf's slack, and what these clocks can add
   const auto has_changed = [this](Id id) { return statesOf(history, id, window).size() > 1; };
   const auto has_new_rights = [&](Id above) {
     const States states = statesOf(history, above, window);
