@@ -19,6 +19,9 @@ Whether one set of globs covers another is costly to decide, so `exclude/reach.c
 If the way to the block is literal, that is a proof. With wildcards a sample can mislead: `/*`, `!/a`, `*.o`, `!/*/k.o` is sound, though its sample is blocked. So there it refuses only if no other `!` follows the blocking
 pattern, that has no `?` or `[`, and the samples with 0, 1 and 8 directories for `**` are all blocked. A later pattern that overrules a `!` is never refused: that is how a command line overrules a site's file.
 
+A tester of this found `/scratch/**` and `!/scratch/keep/`, which saved `keep` empty with no word: the `!` did take something back. That gets a warning before each run, and no refusal, since it is also
+the way to keep an empty directory.
+
 What the rules cannot show, the run counts: a `!` that had the last word on no entry is named.
 
 ## Patterns that are added later

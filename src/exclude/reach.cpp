@@ -16,6 +16,7 @@ constexpr size_t kManyLevels = 8;
 
 struct Block {
   size_t rule = 0;
+  size_t depth = 0;  // the index of the glob
   std::string directory;
   bool is_literal = true;  // no other way leads there
 };
@@ -33,6 +34,7 @@ std::optional<Block> firstBlock(const ExcludeRules& rules, const std::vector<std
     for (size_t level = 0; level < (any_depth ? levels : 1); ++level) {
       if (const std::optional<size_t> rule = rules.match(state, name, /*is_directory=*/true)) {
         block.rule = *rule;
+        block.depth = i;
         return block;
       }
       state = rules.descend(state, name);
@@ -65,6 +67,29 @@ std::vector<BlockedException> findBlockedExceptions(const std::vector<std::strin
                                              holdsForAll(firstBlock(rules, globs, 1)));
     if (wholly || at_any_depth) found.push_back({exception, deep->rule, deep->directory, wholly});
   }
+  return found;
+}
+
+std::vector<BlockedException> findEmptiedExceptions(const std::vector<std::string>& patterns) {
+  const ExcludeRules rules(patterns);
+  std::vector<BlockedException> found;
+  std::optional<size_t> last_for_files;
+  for (size_t rule = 0; rule < patterns.size(); ++rule) {
+    if (!patterns[rule].starts_with('!')) continue;
+    std::vector<std::string> globs = globsOf(patterns[rule]);
+    const bool is_named = Glob(globs.back(), patterns[rule]).isLiteral();
+    if (!patterns[rule].ends_with('/') && (!is_named || globs.back().find('.') != std::string::npos)) {
+      last_for_files = rule;
+    } else if (is_named) {
+      const std::string directory = fmt::format("/{}", fmt::join(globs, "/"));
+      const size_t depth = globs.size();
+      globs.insert(globs.end(), {"*", "*"});
+      const std::optional<Block> block = firstBlock(rules, globs, 0);
+      if (block && block->depth == depth && block->rule < rule) found.push_back({rule, block->rule, directory});
+    }
+  }
+  // Another exception may take the files back.
+  std::erase_if(found, [&](const BlockedException& each) { return last_for_files > each.blocker; });
   return found;
 }
 

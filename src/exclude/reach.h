@@ -18,4 +18,7 @@ struct BlockedException {
 // The patterns must be valid. A later pattern that overrules an exception is taken to be meant.
 std::vector<BlockedException> findBlockedExceptions(const std::vector<std::string>& patterns);
 
+// The ! patterns that take back a directory by its name, while an earlier pattern still excludes each file in it.
+std::vector<BlockedException> findEmptiedExceptions(const std::vector<std::string>& patterns);
+
 }  // namespace sheaf

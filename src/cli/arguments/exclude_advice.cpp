@@ -81,6 +81,11 @@ void reviewPatterns(const std::vector<Bytes>& patterns) {
         "the exclude pattern '{}' takes nothing back in the directories that '{}' leaves out; '!{}/' would open them",
         patterns[exception], patterns[blocker], directory));
   }
+  for (const BlockedException& each : findEmptiedExceptions(patterns)) {
+    messages.push_back(fmt::format(
+        "the exclude pattern '{}' takes back no contents of a directory, since '{}' leaves those out; add '!{}/**'",
+        patterns[each.exception], patterns[each.blocker], each.directory));
+  }
   for (const Bytes& pattern : patterns) {
     const auto* found = std::ranges::find_if(kLookalikes, [&](const Lookalike& kind) { return kind.fits(pattern); });
     if (found == std::end(kLookalikes)) continue;

@@ -43,6 +43,9 @@ def test_the_advice_of_that_refusal_saves_what_was_meant(repo, tree):
     ("/* !/a *.o !/*/k.o", ""),
     ("build/ *.o !k.o", ""),
     ("* !*.tex", "'!*.tex' takes nothing back in the directories that '*' leaves out"),
+    ("/scratch/** !/scratch/keep/", "add '!/scratch/keep/**'"),
+    ("* !/a", "add '!/a/**'"),
+    ("/scratch/** !/scratch/keep/ !/scratch/keep/**", ""),
     ("!k.o *.o", "'!k.o' took nothing back"),
     ("/scratch !keep/", "'!keep/' took nothing back"),
 ])
