@@ -231,10 +231,15 @@ void lose(Walk& walk, const Claim& claim, Step& step) {
 }
 
 // Places that are too many for one object may be those of two.
-void checkPlaces(Walk& walk, ObjectId id, Step& step) {
+void checkPlaces(Walk& walk, NameJudge& judge, ObjectId id, FileType type, Step& step) {
   constexpr size_t kMostPlaces = 16;
-  const std::vector<Place> places = walk.catalog.places(id, kMostPlaces);
+  std::vector<Place> places = walk.catalog.places(id, kMostPlaces);
   if (places.size() < 2) return;
+  // The first keeps the id, and so must not lie below another.
+  if (type == FileType::kDirectory) {
+    places.clear();
+    for (const auto& [cost, place] : judge.rank(id)) places.push_back(place);
+  }
   std::vector<Meeting> meetings;
   for (const Place& place : places) {
     Meeting& meeting = meetings.emplace_back(Meeting{place});
@@ -251,7 +256,7 @@ void runArbitration(Walk& walk, const KeyRange& range, Step& step) {
             [&](ObjectId id, auto marks) {
               std::optional<ObjectRecord> record = walk.catalog.record(id);
               if (!record || dropIfLeftItsPath(walk, id, step)) return;
-              checkPlaces(walk, id, step);
+              checkPlaces(walk, judge, id, record->attributes.type, step);
               if (record->attributes.type == FileType::kDirectory)
                 return arbitrateDirectory(walk, judge, id, marks, step);
               arbitrateFile(walk, judge, id, std::move(*record), marks, step);

@@ -114,7 +114,8 @@ void checkMeetings(Walk& walk, ObjectId id, const std::vector<Meeting>& meetings
   std::vector<LiveName> names;
   for (const auto& [place, directories] : meetings) {
     for (const Handle& directory : directories) names.push_back({directory, place.name});
-    if (const auto live = directories.empty() ? liveNameOf(walk, place) : std::nullopt) names.push_back(*live);
+    // If that directory shares its id too, those may all lead to the other one.
+    if (const auto live = liveNameOf(walk, place)) names.push_back(*live);
     if (names.size() >= kMostNamesCompared) break;
   }
   const auto owner =

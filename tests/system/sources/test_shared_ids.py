@@ -57,10 +57,14 @@ def test_a_saved_directory_goes_on_being_saved(repo, mock):
 
 
 @pytest.mark.parametrize("above", ["", "a", "a/b"])
-def test_a_directory_with_the_number_of_one_above_it_ends_the_walk(repo, mock, above):
+@pytest.mark.parametrize("numbers", [(b"5", b"6"), (b"6", b"5")], ids=["rising", "falling"])
+def test_a_directory_with_the_number_of_one_above_it_ends_the_walk(repo, mock, above, numbers):
     for name in ("a", "a/b", "a/b/c"):
         fill(mock.shown / name, 1)
-    share_number(mock.shown / above, mock.shown / "a/b/c")
+    # The catalog sorts an object's names by the numbers of their directories.
+    for name, number in zip(("a", "a/b"), numbers):
+        os.setxattr(mock.shown / name, "user.number", number)
+    share_number(mock.path / above, mock.shown / "a/b/c")
     assert repo.backup(mock.path, *FEW, code=3, timeout=60)["errors"] == 1
     assert listed(repo) == {above.encode(), b"a/b/c"}
     assert restored_files(repo, mock) == {"a/f0", "a/b/f0"}
