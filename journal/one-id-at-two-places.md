@@ -22,6 +22,7 @@ since a client can go on finding a name that has gone. Files with several links 
 | Walk again every night | It needs no check in the walk, but doubles each night. |
 
 **Wrong guesses.** Any of the names seemed as good an owner. But where one lay below the other, both were lost, in two test runs of four. The one nearest the root now wins. And a name is sought by its path too, since after a pass its directory may be known only as its twin.
+Nothing below such a pair is given an id in the same round: it once went to a file that the second walk left out.
 A test that never ended looked like the old loop. Its mock listed no inode numbers, so each directory seemed to have been replaced, and was chased 16 times at each level.
 
 **Left.** A night that closes before its names are settled cannot ask. It is `incomplete`, and the next rescan finds the pair.

@@ -96,6 +96,16 @@ std::optional<LiveName> ownerOf(Walk& walk, const Facts& facts) {
   return places.empty() ? std::nullopt : liveNameOf(walk, places[0]);
 }
 
+// Whether a directory at or above this one, but for `id`, has several names.
+bool liesInContested(Walk& walk, ObjectId directory, ObjectId id) {
+  for (std::set<ObjectId> passed{id}; passed.insert(directory).second;) {
+    const std::vector<Place> places = walk.catalog.places(directory, 2);
+    if (places.size() != 1) return !places.empty();
+    directory = places[0].parent;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool hasIdOfAnother(Walk& walk, const Node& parent, const Facts& facts) {
@@ -125,10 +135,12 @@ void checkMeetings(Walk& walk, ObjectId id, const std::vector<Meeting>& meetings
     return elsewhere && areTwoObjects(walk, id, *owner, each);
   };
   if (std::none_of(owner, names.end(), is_another)) return;
-  step.put(kSharedIdsTable, idKey(id), encode(*owner));
-  step.count(kSharedIdsCounter);
   // These stand if there is no further walk.
   for (const Meeting& each : meetings) putLookupFailed(step, each.place, kSharedId.error);
+  // That directory has its own turn, after which this name may be left out with it.
+  if (liesInContested(walk, owner->directory.id, id)) return;
+  step.put(kSharedIdsTable, idKey(id), encode(*owner));
+  step.count(kSharedIdsCounter);
 }
 
 void endCheckingMeetings(Planner& run) {

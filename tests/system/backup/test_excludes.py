@@ -72,7 +72,7 @@ def test_what_a_mount_covers_keeps_its_last_version(repo, tmp_path):
         run("mount", "-t", "tmpfs", "cover", source / name)
     try:
         for _ in range(2):
-            repo.backup(source)
+            repo.backup(source, code=3)
             assert reasons(repo) == {"full": "hidden", "empty": "mount_point"}
             assert repo("dump", "latest", "full/data", code=3).out == b"saved"
     finally:
