@@ -90,6 +90,29 @@ TEST(MovedInACutNight, AlsoIfNoTimeIsLeftToLookUpTheOldNames) {
   EXPECT_GT(kept, 0);
 }
 
+TEST(MovedInACutNight, WhatIsWrittenAfterTheCutIsClosedIfTheRunEndsWithoutItsLog) {
+  onSite(1, {.logged = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId project = makeFiles(filesystem, {kRoot, "project"}, 2);
+    const ObjectId secret = filesystem.at({project, "0"});
+    const ObjectId other = filesystem.at({project, "1"});
+    backUp(site);
+    for (const ObjectId file : {secret, other}) filesystem.write(file);
+    sleepFor(1h);
+    Night night(site, {.begin = UINT64_MAX - 1, .loses_source = true});
+    const SnapshotInfo info = night.run([&] {
+      if (night.row != "catch-up/objects" || !filesystem.at({kRoot, "project"})) return;
+      filesystem.rename({kRoot, "project"}, {MemoryFilesystem::kTop, "project"});
+      filesystem.options.clock_lag = -1;
+      filesystem.write(secret);
+      night.closeNow();
+    });
+    const SnapshotRows rows(site.repository, info);
+    EXPECT_EQ(rows.records.at(secret).version, filesystem.find(secret)->version);
+    EXPECT_EQ(rows.records.at(secret).attributes.mode, 0700);
+    EXPECT_EQ(rows.records.at(other).attributes.mode, 0755);
+  });
+}
+
 // A note on the directory follows it to its new place.
 TEST(MovedInACutNight, ANewFileAtTheNameOfADirectoryThatHasLeftIsSavedOrListed) {
   int unlisted = 0;

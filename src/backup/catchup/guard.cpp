@@ -122,6 +122,7 @@ class Exposure {
 
 bool mayBeWrittenLate(const CatchUpTools& tools, const History& history, const Attributes& attributes) {
   if (history.has(LateMark::kSuccessor)) return true;
+  if (history.has(LateMark::kDatedLate) && !tools.state.traits.logs_opens) return true;
   // A handle may have been idle for long.
   const bool is_idle =
       std::max(attributes.mtime, attributes.ctime).seconds < tools.walk.state.walk_began.seconds - kClockSlackSeconds;
@@ -191,7 +192,9 @@ void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
   if (exposed) return keepLastVersion(tools, id, *record, step);
   // The seal takes the old name from a file whose links have all been seen.
   const bool has_all = record->data != ObjectRecord::kNone && !record->old && names_seen == record->attributes.links;
-  if (has_left && !has_all) closeIfItMayHoldNews(tools.walk, id, *record, step);
+  // Without the late records it may have gone anywhere. The run may have acknowledged it, so it stays.
+  const bool may_have_left = tools.walk.state.closing.lost_log && history.has(LateMark::kDatedLate);
+  if ((has_left && !has_all) || may_have_left) closeIfItMayHoldNews(tools.walk, id, *record, step);
 }
 
 }  // namespace

@@ -64,10 +64,11 @@ struct LateMark {
     kUnlinked,  // it departed for no other place
     kFallback,  // by a log that hides victims: it arrived there, or may have been replaced there
     // These go to kLateHistory alone.
-    kChanged,   // in place, by a record
-    kWritten,   // it may have been, by a record or by its time
-    kHeldOpen,  // for writing, since before the first cut
-    kLeft,      // as kDoubted, and an earlier record says that it has moved
+    kChanged,    // in place, by a record
+    kWritten,    // it may have been, by a record
+    kDatedLate,  // its mtime may be later than the first cut
+    kHeldOpen,   // for writing, since before the first cut
+    kLeft,       // as kDoubted, and an earlier record says that it has moved
     kKinds,
   };
   Kind kind = kNewborn;

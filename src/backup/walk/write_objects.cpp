@@ -108,13 +108,11 @@ void keepHiddenOwner(const Attributes& last, Attributes& attributes) {
   if (attributes.gid == kNobody) attributes.gid = last.gid;
 }
 
-// For a log that shows a writer only at its close. No slack reaches back before the run, since a file that nobody
-// touches must be saved.
+// No slack reaches back before the run, since a file that nobody touches must be saved.
 bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
   constexpr int64_t kClockSlackSeconds = 10;
   const Time since = std::max(state.walk_began, Time{state.catch_up_began.seconds - kClockSlackSeconds});
-  return state.in("catch-up") && !state.catch_up.traits.logs_opens &&
-         std::min(attributes.mtime, attributes.ctime) >= since;
+  return state.in("catch-up") && std::min(attributes.mtime, attributes.ctime) >= since;
 }
 
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
@@ -326,7 +324,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   listIfLacking(id, file.type, capture, step);
   if (capture.watched && walk.state.logged) oweVisit(step, id, file.type);
   if (file.type == FileType::kRegular && mayBeWrittenLate(walk.state, attributes))
-    markLate(step, id, {LateMark::kWritten});
+    markLate(step, id, {LateMark::kDatedLate});
   if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   const ObjectAction action = decideObject(file, outcome, capture, previous);

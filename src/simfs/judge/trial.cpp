@@ -107,8 +107,9 @@ bool Trial::mayBeHeldBack(Id file) const {
 
 bool Trial::mayBeClosed(Id id) const {
   const auto has_ended = [this](const Tenure& tenure) { return tenure.until <= window.to; };
-  return unseen(id) &&
-         (!pending_.empty() || skipped(id) || std::ranges::any_of(history.tenures(id, {0, window.to}), has_ended));
+  // The last copy of a skipped file may be such a night's.
+  return skipped(id) ||
+         (unseen(id) && (!pending_.empty() || std::ranges::any_of(history.tenures(id, {0, window.to}), has_ended)));
 }
 
 bool Trial::unmoved(const Tenures& tenures) const {
