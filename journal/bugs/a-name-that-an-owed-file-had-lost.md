@@ -10,6 +10,7 @@ ahead of what is owed, each night, and could take all of it.
 
 **Seeds 16007263 and 16025616** were the test's fault. A night lost its log, a file was opened for writing before the next night registered again, and it was written days later, still open. No log shows that; it is the limit that Lustre's
 default mask has. The test avoided such handles only before its first night. After a lost log its source now tells which files are open, as simfs does, and the oracle is unchanged.
-Seed 9201353 of `Closing.Each*`, from a later sweep, was the same after a night that only cleared its log.
+Seeds 9201353 and 18602460, from later sweeps, were the same after a night that only cleared its log. In 9300350 a gap had swallowed a close, so that a file which had just been written
+still seemed open, and [was held back](../new-bytes-under-a-name-that-was-left.md). The oracle now knows such files.
 
 **Tests.** All three seeds, in `EqualNights.WithSeedsThatHaveFoundFaults`.

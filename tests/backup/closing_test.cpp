@@ -31,7 +31,7 @@ class Untouched {
     for (const auto& [id, file] : files_) {
       if (!logged && file.ways.size() != file.first_ways) continue;
       const auto covers = [&](const Note& note) {
-        if (!lackOf(note).isPending()) return false;
+        if (!lackOf(note).isPending()) return file.was.seems_open && note.id == id && note.reason == Note::kBusy;
         return note.id == id || std::ranges::any_of(file.ways, [&](const Place& place) {
                  return place.parent == note.id || place == note.place;
                });
@@ -177,7 +177,7 @@ TEST(Closing, EachUntouchedFileIsThereOrPendingAndTheLastNightIsExact) {
 }
 
 TEST(Closing, WithSeedsThatHaveFoundFaults) {
-  for (const uint64_t seed : {575, 605, 2160, 4074, 6430, 7060, 7202107, 9201353}) runSeed(seed);
+  for (const uint64_t seed : {575, 605, 2160, 4074, 6430, 7060, 7202107, 9201353, 9300350}) runSeed(seed);
 }
 
 TEST(Closing, ShortNightsAddUpAndReadNothingTwice) {

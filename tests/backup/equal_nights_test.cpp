@@ -120,7 +120,7 @@ class Season {
     const Time began = wallClock();
     const Tree& evening = evenings_.try_emplace(began, filesystem_).first->second;
     // Nothing else could tell of a file that was opened while the log had no reader, and stays open.
-    filesystem_.options.tells_open_files = std::exchange(log_lost_at_night_, false) && filesystem_.options.persistent;
+    filesystem_.options.tells_open_files = std::exchange(log_went_unread_, false) && filesystem_.options.persistent;
     const Oracle oracle(filesystem_);
     const uint64_t calls = calls_ + weather_.calls_for_a_level * evening.depth;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
@@ -129,9 +129,10 @@ class Season {
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);
       if (++made == gap) loseLog();
-      log_lost_at_night_ |= made == gap;
+      log_went_unread_ |= made == gap;
       if (random_() % 100 < churn_percent) filesystem_.change({3, 2, 4, 1, 3, 2, 1});
     });
+    log_went_unread_ |= info.newest_time && filesystem_.options.logged;
     const Snapshot snapshot = site_.repository.load(info);
     EXPECT_THAT(snapshot.facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
     EXPECT_TRUE(info.errors == 0 || info.unproved > 0) << "it lists errors";
@@ -212,7 +213,7 @@ class Season {
   std::set<Bytes> left_;
   int idle_ = 0;
   bool stormy_ = true;
-  bool log_lost_at_night_ = false;
+  bool log_went_unread_ = false;
 };
 
 void runSeason(uint64_t seed, const Weather& weather) {
@@ -251,7 +252,7 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
   runSeason(918670, {});
-  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161})
+  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460})
     runSeason(seed, {.gaps = true});
 }
 

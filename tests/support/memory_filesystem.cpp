@@ -219,6 +219,7 @@ ObjectId MemoryFilesystem::currentId(ObjectId id) const {
 
 void MemoryFilesystem::closeAll() {
   for (auto& [id, object] : objects_) {
+    object.seems_open |= object.writers > 0;
     while (object.writers > 0) close(id);
   }
 }

@@ -68,6 +68,7 @@ class MemoryFilesystem {
     std::map<Bytes, ObjectId> children;
     uint32_t writers = 0;
     uint64_t closes = 0;
+    bool seems_open = false;  // since a gap has swallowed the record of its close
   };
 
   struct Log {
