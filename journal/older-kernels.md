@@ -21,7 +21,7 @@ On ext4, a `statx` took 0.28 to 0.32 µs in three rounds, the handle 0.57 to 0.5
 **A mount's root is a directory whose `..` has another id.** That was the trial. It missed `/`, and knew nothing of a directory that cannot be searched. It needed a special case for mounted files, and ran for every status.
 Worse, the look-up of `..` checks a permission, which can ask a server that the caller has taken care not to ask. Only `--cross-mounts`, overlays and a restore's lower mounts need the answer, so now only they ask.
 
-**To hold a restore's mounts** was [turned down before](a-mount-that-came-back-in-time.md), since it makes `umount` fail. But nothing else is a proof: a mount that comes back gets the lowest free id, mostly its own, and the table then reads as before.
+**To hold a restore's mounts** was [turned down before](bugs/a-mount-that-came-back-in-time.md), since it makes `umount` fail. But nothing else is a proof: a mount that comes back gets the lowest free id, mostly its own, and the table then reads as before.
 To take an unchanged table after an event for a remount would miss one that an automounter's change falls together with. So mounts are held, but only where there are no unique ids.
 
 **No room for the handle.** The trial asked for the mount's id with a handle of size zero, since the call tells the id even as it fails. The mock of Lustre wrote past that, and crashed. A filesystem from outside the kernel might do the same, so there is room now.

@@ -5,7 +5,7 @@ the same command, `join`, a newer `latest`, a lost scratch, no `--overwrite`, an
 A directory that its user had closed was opened again, with a new secret in it.
 
 Two of the known issues were one history: a file was written during the stop. One test wanted it replaced, and another wanted it kept. Nothing tells garbage from work,
-so [each fix for one](a-restore-that-stood-still.md) had made the other.
+so [each fix for one](bugs/a-restore-that-stood-still.md) had made the other.
 
 | Option | Verdict |
 |---|---|

@@ -36,7 +36,7 @@ older than the command, so there only records prove a directory still. `LongLook
 
 **Trials.** A first backup of 16,000 files in windows of 5 s, with the dates a day apart and default settings, ended `complete` and restored equal after
 17 nights through `simfs://`, 26 through its mount, and 15 on ext4 as a plain user. `EqualNights` fails at its first seeds before this change.
-What a long sweep then found is in [what-long-looks-missed.md](what-long-looks-missed.md).
+What a long sweep then found is in [what-long-looks-missed.md](bugs/what-long-looks-missed.md).
 
 **On release 0.3.0** (36bb3a4) `EqualNights` fails 12 of its first 30 seeds: 8 are not complete in time, 3 lose a copy and 1 loses a name. To build there it had to do
 without its checks of a night's gain and of `supersedes`, whose tables and field that release lacks.

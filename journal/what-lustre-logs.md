@@ -15,7 +15,7 @@ A file that moves there after the cut may get a logged name in that one snapshot
 
 No real Lustre was run. **Tests:** `tests/system/sources/test_lustre_mock.py`.
 
-[A power cut that undoes changes](undone-changes.md) has its own entry.
+[A power cut that undoes changes](bugs/undone-changes.md) has its own entry.
 
 ## A record that is lost at the very end
 

@@ -324,7 +324,7 @@ TEST(ChangeList, AFileIsReadThoughTheExcludedLinkThatItNamesHasGone) {
   }
 }
 
-// A known issue: the list, and the answer at that path, are those for any temporary file.
+// A stated limit: the list, and the answer at that path, are those for any temporary file.
 TEST(ChangeList, AFileIsReadThoughTheLinkThatItNamesHasComeAndGone) {
   onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Ids::kStable);

@@ -31,7 +31,7 @@ TEST(KeptCounts, FilesThatWereDeletedAndKeptStillShowAFall) {
   });
 }
 
-// A known issue.
+// A stated limit.
 TEST(KeptCounts, FilesThatHaveOnlyMovedShowNoFall) {
   onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Trust::Ids::kByPath);

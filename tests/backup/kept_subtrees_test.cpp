@@ -146,7 +146,7 @@ TEST_P(KeptSubtrees, ShowNothingThatALinkedFileHasGotElsewhere) {
   });
 }
 
-// A known issue where ids cannot be opened. survivors_test.cpp has the other sources.
+// A stated limit where ids cannot be opened. survivors_test.cpp has the other sources.
 TEST(KeptSubtree, StaysIfItHasMovedIntoADirectoryThatCannotBeListed) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "project"}, 1), "0"});

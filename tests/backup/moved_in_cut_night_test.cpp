@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 // The walk misses it and drops it. The catch-up meets it as new, and closes after each number of calls.
-// A known issue, so this is expected to fail.
+// A stated limit, so this is expected to fail.
 TEST(MovedInACutNight, ADirectoryThatDodgesTheWalkKeepsItsFiles) {
   int cut = 0;
   int lacking = 0;

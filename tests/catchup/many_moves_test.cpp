@@ -43,7 +43,7 @@ uint64_t settledByOneTask(bool nested) {
 
 TEST(ManyMoves, NoOneTaskSettlesAllDirectories) { EXPECT_EQ(settledByOneTask(/*nested=*/false), 0); }
 
-// A known issue, so this is expected to fail.
+// A stated limit, so this is expected to fail.
 TEST(ManyMoves, NoOneTaskSettlesAllNestedDirectories) {
   const uint64_t settled = settledByOneTask(/*nested=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(settled, kMostArbitratedAtOnce), "kMostArbitratedAtOnce");

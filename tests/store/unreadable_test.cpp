@@ -79,7 +79,7 @@ TEST(UnreadableObjects, AReadWithoutPatienceLeavesAtOnceAndProvesNothing) {
   });
 }
 
-// A known issue, so this is expected to fail. Until the disk is back, every answer is that for a lost object.
+// A stated limit, so this is expected to fail. Until the disk is back, every answer is that for a lost object.
 TEST(UnreadableObjects, ADiskThatIsAwayForLongIsNoDamage) {
   std::optional<Instant> back;
   const bool damaged = isDamaged([&](size_t, const std::string& what, uint64_t) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // A damaged filesystem can leave names out of a listing with no error, as ext4 does with a bad block of a directory.
-// So a listing alone does not show that a saved name is gone (journal/listings-cut-short.md).
+// So a listing alone does not show that a saved name is gone (journal/bugs/listings-cut-short.md).
 
 #include "backup/walk/walk.h"
 

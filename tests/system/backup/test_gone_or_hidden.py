@@ -133,7 +133,7 @@ def test_a_crossed_mount_over_a_saved_directory_is_listed(repo, owned, tree, str
 
 
 @pytest.mark.parametrize("prefix", [[], pytest.param(BY_PATHS, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: only root can look beneath a mount"))])
+    strict=True, raises=AssertionError, reason="stated limit: only root can look beneath a mount"))])
 def test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version(repo, owned, tree, prefix):
     repo.prefix = prefix
     fill(tree / "data", 1)
@@ -184,7 +184,7 @@ class NotComplete(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=NotComplete, reason="known issue: nothing below a lock is proved unchanged")
+@pytest.mark.xfail(strict=True, raises=NotComplete, reason="stated limit: nothing below a lock is proved unchanged")
 def test_a_locked_directory_in_which_nothing_has_changed(repo, owned):
     disk = owned(Encrypted, 2)
     (disk.home / "link").symlink_to("f0")

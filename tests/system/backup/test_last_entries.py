@@ -143,7 +143,7 @@ def test_a_subvolume_that_the_first_view_lacks_keeps_its_copy_without_crossing(r
     repo("check")
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: it is listed as hidden for one night")
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="stated limit: it is listed as hidden for one night")
 def test_a_mount_at_the_name_of_a_directory_that_has_moved_hides_nothing(repo, owned):
     tree = owned(Local, "ext4").path / "tree"
     write(tree / "d/old")

@@ -117,7 +117,7 @@ def test_one_descriptor_that_ends_too_soon_does_not_shorten_a_file(repo, owned, 
     assert saved(repo, "file") == b"eleven byte"
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a change that leaves the whole status as it was is not seen")
+@pytest.mark.xfail(strict=True, reason="stated limit: a change that leaves the whole status as it was is not seen")
 def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
     mock, then = owned(Quirky, "lookup-numbers"), (time.time() - 3 * 86400,) * 2
     for text in (b"old", b"new"):
@@ -126,7 +126,7 @@ def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
     assert saved(repo, "file") == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a stalled writer looks like an idle one")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a stalled writer looks like an idle one")
 def test_half_of_an_update_whose_writer_stalls_is_not_saved(repo, owned):
     file = write(owned(Local, "ext4").path / "tree/file", b"o" * 2 * PAGE)
     repo.backup(file.parent, *FEW)

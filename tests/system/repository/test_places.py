@@ -100,7 +100,7 @@ def test_a_copy_at_the_same_path_is_noticed_without_birth_times(owned, tree, tmp
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a clone of a disk's blocks is not noticed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a clone of a disk's blocks is not noticed")
 def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path):
     disk = owned(Local, "ext4", size="32M")
     repo = owned(Sheaf, disk.path / "repo")
@@ -179,7 +179,7 @@ def test_a_store_that_goes_while_a_password_is_checked_is_not_called_replaced(sh
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a clone of a disk's blocks is not noticed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a clone of a disk's blocks is not noticed")
 def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, tree, tmp_path):
     disk = owned(Local, "ext4", size="32M")
     repo = owned(Sheaf, disk.path / "repo")

@@ -99,7 +99,7 @@ def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
     assert_restores_as(repo, served.disk)
 
 
-@pytest.mark.xfail(strict=True, raises=PermissionError, reason="known issue: such a root looks like a bare mount point")
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="stated limit: such a root looks like a mount point")
 def test_users_may_replace_all_of_the_roots_names_and_put_its_time_back(repo, owned):
     served = owned(Served)
     with held_at(served.disk / "b/f1", repo, served.path) as backup:

@@ -141,7 +141,7 @@ def test_a_write_that_is_not_logged_counts_as_missed_unless_the_file_was_watched
     assert saved(repo, "results") == file.read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: by default Lustre logs neither an open nor a write")
+@pytest.mark.xfail(strict=True, reason="stated limit: by default Lustre logs neither an open nor a write")
 def test_an_old_file_that_is_written_and_stays_open_is_saved(repo, lustre):
     file = write(lustre.path / "results", b"last week")
     lustre.night(days_old=5)
@@ -152,7 +152,7 @@ def test_an_old_file_that_is_written_and_stays_open_is_saved(repo, lustre):
 
 @pytest.mark.parametrize("name", ["results", "one"])
 @pytest.mark.parametrize("days_old, logged", [(5, True), (0, False), pytest.param(5, False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: until its log is cleared, Lustre drops a second ACL"))])
+    strict=True, raises=AssertionError, reason="stated limit: until its log is cleared, Lustre drops a second ACL"))])
 def test_a_new_access_acl_is_saved(repo, lustre, tmp_path, name, days_old, logged):
     """Only its new ctime is logged, unless the object has had a record since the log was last cleared."""
     write(lustre.path / "results", b"text")
@@ -165,7 +165,7 @@ def test_a_new_access_acl_is_saved(repo, lustre, tmp_path, name, days_old, logge
     assert "user:1234:r" in run("getfacl", "-n", tmp_path / "copy" / name).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a client cannot see who else uses a user")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a client cannot see who else uses a user")
 def test_records_that_another_reader_of_the_same_user_has_yet_to_read_stay(lustre):
     lustre.night()
     for name in ("three", "four"):
@@ -185,7 +185,7 @@ def test_a_directory_that_comes_back_on_another_metadata_server_is_remarked(repo
     assert [(line["kind"], line["cause"]) for line in restored.lines("remark")] == remarks
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a file's metadata server is not saved")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a file's metadata server is not saved")
 def test_a_file_that_comes_back_on_another_metadata_server_is_remarked(repo, lustre):
     file = write(lustre.path / "on-second/directory", b"text")
     repo.backup(file.parent, *FEW)

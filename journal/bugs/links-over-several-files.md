@@ -4,7 +4,7 @@
 
 **How it showed.** Two saved files were replaced by links of one new file, which could not be read. Neither name had a copy.
 
-**Cause.** All names of one object show [one last copy](last-copies.md), and none may show another path's, so none was given.
+**Cause.** All names of one object show [one last copy](../last-copies.md), and none may show another path's, so none was given.
 
 **Fix.** The names are grouped by the file that had them. The unread file keeps one group, and each other goes to a stand-in with its own copy. A later night looks those names
 up again, and splits them again if the file is still unread. What is pending is then the name, since no night could look for a stand-in.

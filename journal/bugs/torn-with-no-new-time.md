@@ -20,6 +20,6 @@ was not settled (`CaptureRequest::last_version`). Each is read on one more night
 What is left is a source's first run, and the nights that finish it. There a server that is days behind answers every call as one that has been idle for so long. To be right in both, a run must take each file for young that is the newest
 so far, and that is all of a tree which was copied in in the order of the walk, or of any tree without true ctimes. The second night would be another full one. `test_a_young_file_of_a_server_that_is_days_behind_is_read_again[0]` is expected to fail.
 
-**Left.** Files that are a day old and unchanged get no pause on an unknown filesystem. A writer that stalls: see [torn copies](torn-copies.md#a-writer-that-stalls-for-longer).
+**Left.** Files that are a day old and unchanged get no pause on an unknown filesystem. A writer that stalls: see [torn copies](../torn-copies.md#a-writer-that-stalls-for-longer).
 
 **Tests:** `test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn`, `test_a_file_whose_status_is_cached_is_read_twice`, `test_a_file_that_has_changed_is_young_however_far_its_server_is_behind` and `test_a_second_reading_counts_against_the_cap`.

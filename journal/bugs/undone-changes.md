@@ -15,7 +15,7 @@ On Lustre the life is the `instance` of the client's import, which a target rais
 
 **Costs.** On Lustre any restart or failover of a metadata server during a run costs a rescan, also if its recovery lost nothing: the client that was evicted may be another one.
 
-**Left.** From 2.17 the import lies in debugfs. Where that is not mounted, [no log is followed](not-known-is-not-equal.md). A data server that alone loses a write is in no log: on Lustre the next night looks at such a file, since it is
+**Left.** From 2.17 the import lies in debugfs. Where that is not mounted, [no log is followed](../not-known-is-not-equal.md). A data server that alone loses a write is in no log: on Lustre the next night looks at such a file, since it is
 under two days old, and on simfs the rolling rescan does. No real Lustre was run.
 
 **Tests:** `test_source_power_cut.py`, `Lustre.ACrashThatUndoes*`, and `test_a_server_that_starts_again_during_the_run_has_the_tree_walked_again`.

@@ -6,7 +6,7 @@
 empty, and so had every later one while the trouble lasted. The same happened to a locked directory in a crossed mount on the first night after the upgrade,
 and to a nested btrfs subvolume on a source's first night from a view, both under `complete`.
 
-**Cause.** A directory keeps its entries by its id. In all three cases the id was new, and only regular files got [a last copy by their path](last-copies.md).
+**Cause.** A directory keeps its entries by its id. In all three cases the id was new, and only regular files got [a last copy by their path](../last-copies.md).
 
 **Fix.** In the same row before the seal, a new directory whose entries were not seen inherits those of its path, with all below them (`last_entries.cpp`).
 They are marked as unseen, so nothing is read by their ids, and tonight's exclude rules apply. What has moved elsewhere is not taken. An object keeps its id

@@ -16,4 +16,4 @@ and that has hints left from it, [hands them on](late-hints-and-the-same-view.md
 
 **Test:** `test_a_view_that_is_printed_again_keeps_its_time`.
 
-**Later.** What was left open here is [mended](the-earliest-time-that-can-be-proved.md).
+**Later.** What was left open here is [mended](../the-earliest-time-that-can-be-proved.md).

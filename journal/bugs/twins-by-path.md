@@ -1,6 +1,6 @@
 # Two directories with equal times were stored as each other
 
-**Found by** a reader of [the proof of one instant](one-instant.md). It needs a mount without lasting ids whose times are coarse, as on sshfs.
+**Found by** a reader of [the proof of one instant](../one-instant.md). It needs a mount without lasting ids whose times are coarse, as on sshfs.
 
 | How it showed, under `complete` | Cause | Fix |
 |---|---|---|

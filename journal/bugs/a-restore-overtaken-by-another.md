@@ -1,6 +1,6 @@
 # A stopped restore ended with a mix of two days
 
-What this says of overwriting has been replaced by [two rules](overwrite-covers-originals.md).
+What this says of overwriting has been replaced by [two rules](../overwrite-covers-originals.md).
 
 **Found by** a tester of the operator's tools, who stopped the restore of Tuesday, restored Monday, and resumed Tuesday. It was `complete`, with 1,169 of 3,000 files from Monday.
 

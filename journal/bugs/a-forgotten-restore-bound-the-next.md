@@ -1,6 +1,6 @@
 # A restore that was given up bound the same command months later
 
-What this says of overwriting has been replaced by [two rules](overwrite-covers-originals.md).
+What this says of overwriting has been replaced by [two rules](../overwrite-covers-originals.md).
 
 **Found by** a tester of the operator's tools. `restore latest --in-order … --overwrite` was aborted. At the next incident the same command went on with the old snapshot, skipped the urgent path,
 overwrote newer files, and exited 0. A small restore that had met a full disk did likewise. The dry run had shown the new snapshot.

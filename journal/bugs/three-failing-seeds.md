@@ -6,7 +6,7 @@
 |---|---|---|---|
 | `Closing.Each*` 51644 | With no log, a file moved in the last pass, and another took its name. It lost the claim, and was dropped. | A loser that can still be opened by its id is stored as `name~id`. | `LastPlace.AFileThatTheLastPassMisses…` |
 | `Churn.KeepsThemWithFanotifysLog` 97893 | The latest note on an object stood for all. A cache tag's note came after the directory's error, so the night was `complete`. | Tonight's error outranks it. | `LastPlace.ACacheTagDoesNotCoverUp…`, `Churn.RareSeedOfFanotify` |
-| Mounts 5913 | A directory left its name, and its new one was pending. | [last-copies.md](last-copies.md) | `LastPlace.WhatMovesBelow…` |
+| Mounts 5913 | A directory left its name, and its new one was pending. | [last-copies.md](../last-copies.md) | `LastPlace.WhatMovesBelow…` |
 
 Reading the same code showed more of the kind:
 

@@ -13,7 +13,7 @@ anything is written.
 
 **What did not work, and what is left.** Ordering the keys by their times of creation trusts two clocks, and writing a
 key again afterwards does not survive a kill. An S3 server that ignores `If-None-Match` left `init` a window of one
-request, [since closed](init-without-conditional-writes.md).
+request, [since closed](../init-without-conditional-writes.md).
 
 **Cost.** `key remove` needs the right to write.
 

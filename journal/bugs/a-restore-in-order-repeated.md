@@ -1,6 +1,6 @@
 # A restore in order could be done only once
 
-What this says of overwriting has been replaced by [two rules](overwrite-covers-originals.md).
+What this says of overwriting has been replaced by [two rules](../overwrite-covers-originals.md).
 
 **Found by** a tester of restores.
 

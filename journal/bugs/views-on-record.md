@@ -28,4 +28,4 @@ same to Sheaf, so no release can be right for both. A release command that spell
 
 **Tests.** `test_site_commands.py`.
 
-**Later.** What was left open here is [mended](the-earliest-time-that-can-be-proved.md).
+**Later.** What was left open here is [mended](../the-earliest-time-that-can-be-proved.md).

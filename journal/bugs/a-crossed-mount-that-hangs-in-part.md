@@ -9,4 +9,4 @@ The exit code was 4 each time. A mount that is stopped whole gives `partial` aft
 
 No mend was tried, and there is no test. One way would be to count a task whose walker got stuck on a crossed mount as timed out.
 
-**Later.** What was left open here is [mended](closing-waits-for-no-call.md).
+**Later.** What was left open here is [mended](../closing-waits-for-no-call.md).

@@ -13,6 +13,6 @@ A file now waits between being judged and replacing another, so `if-newer` judge
 
 A mount that has died fails the sync, so the errors that it gave to single names are never committed, and the exit code is 4. A small restore on a full target exited 1, and now exits 4 too.
 
-**Cost.** One `syncfs` for each 1,024 files or 8 MiB, shared by the tasks that wait at once. Comparing reads the disk. With all other fixes, a restore takes [about a sixth longer](cost-of-the-fixes.md). A disk with slow flushes was not tried.
+**Cost.** One `syncfs` for each 1,024 files or 8 MiB, shared by the tasks that wait at once. Comparing reads the disk. With all other fixes, a restore takes [about a sixth longer](../cost-of-the-fixes.md). A disk with slow flushes was not tried.
 
 **Tests.** `RestoreOver.NoNameEverLeadsToContentsThatAreNotSynced`, and the first three of `test_restore_faults.py`.

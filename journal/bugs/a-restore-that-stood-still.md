@@ -1,6 +1,6 @@
 # A resumed restore took its target to be as it had left it
 
-The fixes below have been replaced by [two rules](overwrite-covers-originals.md).
+The fixes below have been replaced by [two rules](../overwrite-covers-originals.md).
 
 **Found by** a trial of the fixes for stopped restores, with variants of their cases.
 

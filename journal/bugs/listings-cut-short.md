@@ -24,7 +24,7 @@ came from a listing: a night from a log or a list, or one that was cut short, ca
 
 **Dropped.** ext4's `errors_count` in sysfs: the kernel raises it from a work queue, so the first damaged listing, which is the one that matters, can end before it moves.
 
-**Left, and why.** If the directory has also changed, and every lookup says ENOENT, each call answers as it would after a true deletion. Names that were never saved leave nothing to compare with. The first of these proved wrong for root: see [listed-and-never-found.md](listed-and-never-found.md).
+**Left, and why.** If the directory has also changed, and every lookup says ENOENT, each call answers as it would after a true deletion. Names that were never saved leave nothing to compare with. The first of these proved wrong for root: see [listed-and-never-found.md](../listed-and-never-found.md).
 
 **New directories on sshfs**, found by a later tester, had no saved name to ask for.
 

@@ -9,6 +9,6 @@ and an unlink. But the directory stays "new" in the checkpoints for ever, and it
 
 **The fix.** No move replaces anything that was not judged.
 
-**Cost.** About two more requests to a metadata server for each file, by the table in [restore-on-lustre.md](restore-on-lustre.md). That was not measured again.
+**Cost.** About two more requests to a metadata server for each file, by the table in [restore-on-lustre.md](../restore-on-lustre.md). That was not measured again.
 
 **Test.** `test_a_resumed_restore_to_lustre_keeps_what_was_written_meanwhile`.

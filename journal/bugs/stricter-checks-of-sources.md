@@ -7,7 +7,7 @@
 | `simfs judge` excused any loss below a directory that was listed as failed or pending | It demands a copy of all that the snapshot before had, and that has not moved since (`judge/last_copies.cpp`; `test_an_error_does_not_excuse_the_loss_of_a_last_copy`) |
 | Without a log it owed nothing below a directory that had moved | A `complete` snapshot owes all that lived throughout |
 | It failed on a chain of 1,000 directories, since it read its sample by whole paths | It goes name by name (`test_a_chain_that_is_longer_than_a_path_is_judged`) |
-| The Lustre seeds always added a record after a lost one | Not before their last night. 2 of 1,000 then fail without [the fix](what-lustre-logs.md#a-record-that-is-lost-at-the-very-end). |
+| The Lustre seeds always added a record after a lost one | Not before their last night. 2 of 1,000 then fail without [the fix](../what-lustre-logs.md#a-record-that-is-lost-at-the-very-end). |
 | No seed held a file open before the log was opened, or across a gap | The seeds with hazards do. Their log tells of open files, as simfs's does; without that 2 of 2,000 fail. |
 
 **An excuse that stays.** With fanotify a file may be missing if its former name is listed. Without that excuse 1 of 5,000 seeds fails, number 288. There the file has two links at the cut: one in the tree, and one in a directory that comes into the

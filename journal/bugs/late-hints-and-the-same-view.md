@@ -11,4 +11,4 @@ the hints would grow for ever where views always lag. A mend needs a stored time
 
 **Tests.** `ShortListNights.AListWaitsForANewerViewAlsoInALongRescan`. `AListWaitsForAViewThatIsNewerThanItsEnd` expects the failure.
 
-**Later.** What was left open here is [mended](the-earliest-time-that-can-be-proved.md).
+**Later.** What was left open here is [mended](../the-earliest-time-that-can-be-proved.md).

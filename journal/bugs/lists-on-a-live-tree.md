@@ -6,7 +6,7 @@
 keep only some directories, and knew nothing of what was not saved before.
 
 **Fix.** After following the list, the run asks each directory of the last snapshot for its stamp (`relist/survey.cpp`). One that has changed is compared by names and inode numbers.
-The last snapshot's stamps then stand for a walk's, and the passes and [the proof](one-instant.md) follow. The keeping for one night is gone.
+The last snapshot's stamps then stand for a walk's, and the passes and [the proof](../one-instant.md) follow. The keeping for one night is gone.
 
 **What I dropped.** Calling every such night unproved: a still tree could then never be `complete`. Letting the passes alone find the changes: they only add, so a renamed directory stayed at its old place.
 Listing a changed directory as if the list had named it: that asks for the status of each entry, which in a huge directory undoes the list.

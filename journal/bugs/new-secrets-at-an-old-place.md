@@ -16,7 +16,7 @@ proves nothing. It is now only unsettled.
 **Cost.** A group cannot read a moved project in a restore of such a night. Without exact versions, a closed file is read once more.
 
 **Later.** A night that had to close at once could read the object and not look up its old name, so that nothing was closed. To close every name whose lookup is put off would close many that stand.
-[The guard](new-bytes-under-a-name-that-was-left.md) closes those whose object the log says has moved.
+[The guard](../new-bytes-under-a-name-that-was-left.md) closes those whose object the log says has moved.
 
 **Tests.** `MovedInACutNight.WhatIsWrittenAtANewPlaceIsClosedAtTheOld` and `AlsoIfNoTimeIsLeftToLookUpTheOldNames`.
 The judge of simfs accepts such a mode only of what a run lists as not seen (`test_only_what_was_not_read_may_be_closed_to_others`).

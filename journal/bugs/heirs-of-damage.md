@@ -12,6 +12,6 @@ format stays as it is.
 
 **Cost.** One reading of the table of objects on each night that has a report.
 
-Two more of the same kind have entries of their own: [older packs](every-pack-at-the-seal.md), and [files on tape](partial-without-errors.md).
+Two more of the same kind have entries of their own: [older packs](every-pack-at-the-seal.md), and [files on tape](../partial-without-errors.md).
 
 **Test.** `Damage.AFileThatSharesTheContentsOfAReportedOneIsStoredAgain`.

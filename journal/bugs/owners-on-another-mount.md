@@ -44,4 +44,4 @@ wait into every joiner's reports, so it was undone.
 
 The owner is part of a file's version, so the next rescan that sees the file from a sound machine mends it.
 
-**Tests.** `test_the_next_night_on_a_sound_machine_mends_a_wrong_owner`. The first option was built later: see [not-known-is-not-equal.md](not-known-is-not-equal.md).
+**Tests.** `test_the_next_night_on_a_sound_machine_mends_a_wrong_owner`. The first option was built later: see [not-known-is-not-equal.md](../not-known-is-not-equal.md).
