@@ -201,7 +201,7 @@ struct Schema<Hold> {
 template <>
 struct Schema<CheckRecord> {
   static void fields(const auto& visit) {
-    visit(optional(1), &CheckRecord::finished);
+    visit(optional(1), &CheckRecord::started);
     visit(optional(2), &CheckRecord::problems);
     visit(optional(3), &CheckRecord::damaged_files);
     visit(optional(4), &CheckRecord::damaged_packs);
@@ -211,7 +211,7 @@ struct Schema<CheckRecord> {
 template <>
 struct Schema<DrillRecord> {
   static void fields(const auto& visit) {
-    visit(optional(1), &DrillRecord::finished);
+    visit(optional(1), &DrillRecord::started);
     visit(optional(2), &DrillRecord::snapshot);
     visit(optional(3), &DrillRecord::pieces);
     visit(optional(4), &DrillRecord::pieces_compared);

@@ -24,7 +24,7 @@ struct Hold {
 
 // What the last check found.
 struct CheckRecord {
-  Time finished;
+  Time started;  // releases before 0.5.0 noted the end
   uint64_t problems = 0;
   uint64_t damaged_files = 0;
   std::vector<PackId> damaged_packs;  // every check reads them again
@@ -36,7 +36,7 @@ struct CheckRecord {
 
 // What a source's last restore drill found.
 struct DrillRecord {
-  Time finished;
+  Time started;  // releases before 0.5.0 noted the end
   std::string snapshot;
   uint64_t pieces = 0;
   uint64_t pieces_compared = 0;

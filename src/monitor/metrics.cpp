@@ -92,14 +92,14 @@ void describePending(Gauges& gauges, Repository& repository, const SnapshotInfo&
 }
 
 void describeCheck(Gauges& gauges, const CheckRecord& check) {
-  gauges.set("last_check_timestamp_seconds", "When the last check ended", {}, check.finished.seconds);
+  gauges.set("last_check_timestamp_seconds", "When the last check began", {}, check.started.seconds);
   gauges.set("last_check_problems", "The problems that it found", {}, check.problems);
   gauges.set("last_check_damaged_files", "The damaged files that it found", {}, check.damaged_files);
 }
 
 void describeDrill(Gauges& gauges, const std::string& source, const DrillRecord& drill) {
   const Labels labels{{"source", source}};
-  gauges.set("last_drill_timestamp_seconds", "When the last restore drill ended", labels, drill.finished.seconds);
+  gauges.set("last_drill_timestamp_seconds", "When the last restore drill began", labels, drill.started.seconds);
   gauges.set("last_drill_failures", "The files that failed in it", labels, drill.failures);
 }
 
@@ -191,7 +191,7 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
       const auto lies_there = [&](const auto& saved) { return saved.second.back().location == location; };
       if (!sources.contains(source) && std::ranges::none_of(sources, lies_there)) describeSource(gauges, source, {});
     }
-    if (const std::optional<CheckRecord> check = loadCheckRecord(repository); check && check->finished != Time{})
+    if (const std::optional<CheckRecord> check = loadCheckRecord(repository); check && check->started != Time{})
       describeCheck(gauges, *check);
     for (const auto& [source, snapshots] : sources) {
       describePending(gauges, repository, snapshots.back());

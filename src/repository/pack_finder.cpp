@@ -4,6 +4,7 @@
 
 #include "base/retry.h"
 #include "store/listing_lag.h"
+#include "store/unserved.h"
 
 namespace sheaf {
 namespace {
@@ -87,6 +88,7 @@ void PackFinder::reading(const PackId& pack, const std::function<void(const Pack
       if (key != tried) tolerate(Fault::kDamaged, [&] { sound = tolerate(Fault::kNotFound, readOther); });
       if (sound) return;
     }
+    if (isUnserved(error)) throw Unserved(error.what());
     fail(Fault::kDamaged, "{}: {}", tried, error.what());
   }
   fail(Fault::kDamaged, "{} is missing", tried);

@@ -1,13 +1,21 @@
 #include "upkeep/pack_merger.h"
 
+#include "store/unserved.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
 
-Bytes readByRanges(Store& store, const PackCopy& copy) {
+Bytes readByRanges(Store& store, const PackCopy& copy, std::string* unserved) {
   Bytes bytes(kPackHeaderBytes, '\0');
   const auto append = [&](uint64_t size) {
-    return size == 0 || !damageIn([&] { bytes += store.getRange(copy.key, copy.offset + bytes.size(), size); });
+    try {
+      if (size > 0) bytes += store.getRange(copy.key, copy.offset + bytes.size(), size);
+      return true;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDamaged) throw;
+      if (unserved != nullptr && isUnserved(error)) *unserved = error.what();
+      return false;
+    }
   };
   if (append(copy.header.copySize() - bytes.size())) return bytes;
   // A block that cannot be read costs no later one: zeros stand for it, which fail their authentication.

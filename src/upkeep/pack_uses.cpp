@@ -72,10 +72,13 @@ Bytes copyKey(const PackId& pack, const std::string& object) {
   return packRowKey(pack) + static_cast<char>(kCopyRow) + object;
 }
 
-void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table) {
+void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table,
+              const std::function<void(const Chunk&)>& visit) {
   // Files with close ids were mostly stored together, so few rows come of many files.
   std::map<std::pair<PackId, uint32_t>, std::vector<Extent>> blocks;
-  scanVersions(cache, task, step, [&](ByteView, const ContentRef& content, const SnapshotSet&) {
+  scanVersions(cache, task, step, [&](ByteView, const Chunk& piece, const SnapshotSet&) {
+    if (visit) visit(piece);
+    const ContentRef& content = piece.content;
     blocks[{content.pack, content.block}].push_back({content.offset, content.size});
   });
   const uint64_t unique = randomNumber();

@@ -3,6 +3,7 @@
 // A scratch table, sorted by pack, of the copies that the store holds and the bytes that snapshots use.
 
 #include "engine/program.h"
+#include "format/catalog.h"
 #include "repository/pack.h"
 
 namespace sheaf {
@@ -21,7 +22,8 @@ Bytes copyKey(const PackId& pack, const std::string& object);
 PackId packOfKey(ByteView key);
 
 // Runs a task whose state is a VersionRange, and writes the bytes that its rows use to `table`.
-void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table);
+void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table,
+              const std::function<void(const Chunk&)>& visit = {});
 
 // Runs a task whose state is a KeyRange: spawns its pieces, or visits its packs, several at a time.
 void visitPacks(TableReader& table, const Task& task, Step& step, const std::function<void(const PackUse&)>& visit);

@@ -34,10 +34,11 @@ VersionRange narrowed(const VersionRange& versions, const KeyRange& range) {
   return part;
 }
 
-ContentRef contentOf(const Row& row) {
+Chunk pieceOf(const Row& row) {
   const ObjectPart part = parseObjectKey(row.key).part;
-  if (part == ObjectPart::kRecord) return decodeRecord(row.value).content;
-  return part == ObjectPart::kChunk ? decode<Chunk>(row.value).content : ContentRef{};
+  if (part != ObjectPart::kRecord) return part == ObjectPart::kChunk ? decode<Chunk>(row.value) : Chunk{};
+  ObjectRecord record = decodeRecord(row.value);
+  return {record.attributes.size, record.content, std::move(record.spans), std::move(record.digest)};
 }
 
 // The rows of one key come best first, and each wins in its snapshots that no better one has taken.
@@ -69,7 +70,7 @@ void visitWinners(std::vector<ShareCursor>& shares, const VersionVisitor& visit)
     won.remove(taken);
     taken.add(share.snapshots);
     if (!row.deleted && !won.empty()) {
-      if (const ContentRef content = contentOf(row); content.size > 0) visit(row.key, content, won);
+      if (const Chunk piece = pieceOf(row); piece.content.size > 0) visit(row.key, piece, won);
     }
     share.cursor->next();
     if (share.cursor->row() == nullptr) {

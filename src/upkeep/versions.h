@@ -55,8 +55,8 @@ class VersionPlanner {
   std::map<std::string, std::map<Bytes, Held>> by_source_;
 };
 
-// The key of a row that refers to contents, and the snapshots in which that row wins.
-using VersionVisitor = std::function<void(ByteView key, const ContentRef& content, const SnapshotSet& snapshots)>;
+// The key of a row that refers to contents, what it says of them, and the snapshots in which that row wins.
+using VersionVisitor = std::function<void(ByteView key, const Chunk& piece, const SnapshotSet& snapshots)>;
 
 // Runs a task whose state is a VersionRange: spawns its pieces, or visits its rows in key order.
 void scanVersions(SegmentCache& cache, const Task& task, Step& step, const VersionVisitor& visit);

@@ -94,6 +94,11 @@ void beginWriting(Repository& repository, Use use) {
   if (!location.empty() && parseLocation(location).isPath()) keepReserve(store);
 }
 
+void beginDeleting(Repository& repository) {
+  repository.heads();
+  beginWriting(repository, Use::kDelete);
+}
+
 void beginRepair(Repository& repository) {
   const Config config = requireConfig(repository.store(), Use::kWrite);
   if (upgraded(config) != config) beginWriting(repository, Use::kWrite);

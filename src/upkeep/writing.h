@@ -12,7 +12,10 @@ namespace sheaf {
 // must, and on a full disk.
 void beginWriting(Repository& repository, Use use);
 
-// Likewise, but it needs no ledger if the format is up to date.
+// That for Use::kDelete, but first it refuses a ledger that is older than the store.
+void beginDeleting(Repository& repository);
+
+// That for Use::kWrite, but it needs no ledger if the format is up to date.
 void beginRepair(Repository& repository);
 
 struct LedgerRebuilt {

@@ -1,5 +1,8 @@
+#include <filesystem>
+
 #include "repository/damage.h"
 #include "repository/sealed_object.h"
+#include "store/unserved.h"
 #include "upkeep/check/records.h"
 #include "upkeep/site.h"
 
@@ -31,6 +34,79 @@ TEST(Check, FindsRowsThatAreAuthenticButWrong) {
   ObjectRecord record{{.type = FileType::kRegular, .size = 100}, ObjectRecord::kWhole};
   record.content = {{1, 2, 3}, 0, 0, 100};
   expectFound([&](Site& site) { site.put(kObjectsTable, recordKey({2, 7}), encodeRecord(record)); }, "is missing");
+}
+
+constexpr size_t kFileBytes = 3000;
+
+// Three files in one block. Returns the key of their pack.
+std::string publishOnePack(Site& site) {
+  site.bundled = false;
+  for (uint64_t file = 0; file < 3; ++file) site.write(file, kFileBytes);
+  site.publish();
+  return listKeys(site.store, "packs/").at(0);
+}
+
+// That pack, sealed anew with other bytes for the middle file.
+Bytes resealed(Site& site, const std::string& key) {
+  const Site::Files& files = site.saved.begin()->second;
+  PackBuilder pack(site.repository.sealer(), parsePackKey(key).value());
+  pack.add(files.at(0) + randomBytes(kFileBytes) + files.at(2));
+  return Bytes(ByteView(pack.finish()));
+}
+
+// By path: whether it only could not be read.
+std::map<Bytes, bool> namedFiles(Site& site) {
+  std::map<Bytes, bool> files;
+  CheckFindings(site.repository, site.scratch_cache, site.runProgram(makeCheck, CheckParameters{0, kRingSize}).state)
+      .forEachFile([&](const DamagedFile& file) { files[file.path] = file.unserved; });
+  return files;
+}
+
+TEST(Check, ComparesDigests) {
+  simulate(1, [] {
+    Site site;
+    const std::string key = publishOnePack(site);
+    site.store.replace(key, resealed(site, key));
+    EXPECT_THAT(site.check().at(0).message, HasSubstr("do not match their digests"));
+    EXPECT_THAT(namedFiles(site), testing::ElementsAre(testing::Pair("1", false)));
+  });
+}
+
+TEST(Check, MendsNothingWithBytesThatDoNotMatchTheirDigests) {
+  runFibers([] {
+    Site site;
+    const std::string key = publishOnePack(site);
+    const std::string other = testing::TempDir() + randomName();
+    openStore(other)->put(key, resealed(site, key));
+    const Bytes sound = site.store.get(key);
+    site.store.remove({key});
+    site.runProgram(makeCheck, CheckParameters{.repair = true, .copy = other});
+    EXPECT_TRUE(listKeys(site.store, "moved/").empty());
+    openStore(other)->remove({key});
+    openStore(other)->put(key, sound);
+    site.runProgram(makeCheck, CheckParameters{.repair = true, .copy = other});
+    site.expectAllRestore();
+    std::filesystem::remove_all(other);
+  });
+}
+
+TEST(Check, CallsNothingDamagedThatOnlyCouldNotBeRead) {
+  for (const int served : {0, 1}) {
+    simulate(1, [&] {
+      Site site;
+      const std::string pack = publishOnePack(site);
+      int reads = 0;
+      site.store.before = [&](std::string_view call, const std::string& key) {
+        if (call == "get" && key == pack && ++reads > served) throw Unserved("its disk is away");
+      };
+      EXPECT_EQ(namedFiles(site), (std::map<Bytes, bool>{{"0", true}, {"1", true}, {"2", true}}));
+      reads = 0;
+      const Problem problem = site.check().at(0);
+      EXPECT_TRUE(problem.unserved);
+      EXPECT_EQ(problem.message, "its disk is away");
+      EXPECT_STREQ(errorOf([&] { Site().pull(site); }).what(), "cannot copy: its disk is away");
+    });
+  }
 }
 
 TEST(Check, ADamagedListOfDamagedFilesIsNamedAndStopsNoBackup) {

@@ -4,6 +4,7 @@
 #include "engine/local.h"
 #include "engine/run.h"
 #include "repository/bundles.h"
+#include "repository/content_digest.h"
 #include "repository/pack.h"
 #include "repository/sealed_object.h"
 #include "table/fixture.h"
@@ -58,6 +59,7 @@ class Site {
     const Bytes& bytes = files_[file] = randomBytes(size);
     ObjectRecord record{{.type = FileType::kRegular, .size = size}, ObjectRecord::kWhole};
     record.content = contents_->add(bytes);
+    if (size >= 2 * kKiB) record.digest = digestOf(repository.sealer(), {}, bytes);
     if (file % kFilesInPack == kFilesInPack - 1) contents_->flush();
     put(kObjectsTable, recordKey(id), encodeRecord(record));
     put(kObjectsTable, backlinkKey(id, kRoot, nameOf(file)), {});

@@ -5,10 +5,8 @@
 #include "cli/output/browsing.h"
 #include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
-#include "repository/places.h"
-#include "upkeep/check/notes.h"
+#include "runner/check_run.h"
 #include "upkeep/check/records.h"
-#include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
@@ -16,11 +14,9 @@ namespace {
 constexpr uint64_t kMostInstalments = 10000;
 
 struct Options {
-  bool read_data = false;
-  bool repair = false;
+  CheckRequest request;
   std::string from;
   std::string from_password_file;
-  uint64_t instalments = 0;
   RunnerOptions runner;
 };
 
@@ -28,6 +24,14 @@ struct Totals {
   uint64_t problems = 0;
   uint64_t files = 0;
   uint64_t repaired = 0;
+  // Of the first two, those that only could not be read.
+  uint64_t unserved_problems = 0;
+  uint64_t unserved_files = 0;
+
+  const char* verdict() const {
+    if (problems == 0) return "sound";
+    return problems == unserved_problems ? "unread" : "damaged";
+  }
 };
 
 // JSON has them all.
@@ -42,6 +46,7 @@ Totals printFindings(Session& session, bool repair, const RunReport& report, Che
   LinePrinter out;
   const auto print = [&](const Problem& problem, std::string_view aside) {
     totals.problems += problem.harmless ? 0 : 1;
+    totals.unserved_problems += problem.unserved ? 1 : 0;
     totals.repaired += problem.mended ? 1 : 0;
     const char* type = problem.harmless ? "warning" : "problem";
     if (problem.mended) type = "repaired";
@@ -64,9 +69,11 @@ Totals printFindings(Session& session, bool repair, const RunReport& report, Che
   out.flush();
   findings.forEachFile([&](const DamagedFile& file) {
     ++totals.files;
+    totals.unserved_files += file.unserved ? 1 : 0;
     if (!session.json)
-      return out.print(fmt::format("damaged: {}{}", shownPath(file.path), describeSnapshots(file.snapshots)));
-    Json line = {{"type", "damaged_file"},
+      return out.print(fmt::format("{}: {}{}", file.unserved ? "could not be read" : "damaged", shownPath(file.path),
+                                   describeSnapshots(file.snapshots)));
+    Json line = {{"type", file.unserved ? "unread_file" : "damaged_file"},
                  {"source", file.source},
                  {"snapshots", file.snapshots},
                  {"in_newest", file.in_newest}};
@@ -79,9 +86,11 @@ Totals printFindings(Session& session, bool repair, const RunReport& report, Che
 
 void printSummary(const Session& session, const RunReport& report, size_t snapshots, Totals totals) {
   const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
+  const std::string started = formatTime(decode<CheckParameters>(report.run.parameters).started);
+  const uint64_t damaged = totals.files - totals.unserved_files;
   if (session.json) {
-    Json line = {{"type", "summary"},           {"verdict", totals.problems == 0 ? "sound" : "damaged"},
-                 {"problems", totals.problems}, {"damaged_files", totals.files},
+    Json line = {{"type", "summary"},           {"verdict", totals.verdict()}, {"time", started},
+                 {"problems", totals.problems}, {"damaged_files", damaged},    {"unread_files", totals.unserved_files},
                  {"snapshots", snapshots},      {"repaired", totals.repaired}};
     for (const std::string_view name : {kSegmentsChecked, kPacksChecked, kPacksRead, std::string_view("bytes_read")}) {
       line[std::string(name)] = counted(name);
@@ -91,8 +100,14 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
   }
   fmt::print("Checked {} snapshots, {} segments and {} packs, and read {} of those packs whole.\n", snapshots,
              counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
+  if (counted(kPacksRead) < counted(kPacksChecked))
+    fmt::print("Only reading the others tells whether they are sound, or archived.\n");
+  fmt::print("The check began at {}.\n", started);
   if (totals.problems == 0) return fmt::print("No problems were found.\n");
-  fmt::print("Problems: {}. Damaged files: {}.{}\n", totals.problems, totals.files,
+  if (totals.unserved_files > 0)
+    fmt::print("Files that could not be read: {}. Check again once the store has all its disks.\n",
+               totals.unserved_files);
+  fmt::print("Problems: {}. Damaged files: {}.{}\n", totals.problems, damaged,
              totals.files > 0 ? " The next backup stores again what the newest snapshots have lost." : "");
 }
 
@@ -102,66 +117,28 @@ std::string copyToMendFrom(Session& session, const Options& options) {
   fail(Fault::kFailed, "{} is neither a copy of this repository nor its origin", options.from);
 }
 
-Exit runCheck(Session& session, const Options& options) {
+Exit run(Session& session, Options options) {
   Repository& repository = session.repository();
-  CheckParameters parameters{0, options.read_data ? kRingSize : 0, describePlace(repository)};
-  if (options.instalments > 0) {
-    parameters.read_from = loadCheckPlace(repository);
-    parameters.read_size = (kRingSize + options.instalments - 1) / options.instalments;
-  }
-  parameters.repair = options.repair;
-  if (!options.from.empty()) parameters.copy = copyToMendFrom(session, options);
-  if (options.repair) beginRepair(repository);
-  const CheckRecord last = loadCheckRecord(repository).value_or(CheckRecord{});
-  parameters.suspects.insert(last.damaged_packs.begin(), last.damaged_packs.end());
-  const std::vector<Listed> listing = repository.listing();
+  if (!options.from.empty()) options.request.copy = copyToMendFrom(session, options);
   ScratchRun scratch(session, options.runner, isSmallRepository(repository));
-  // A quick check leaves a long one that is under way alone.
-  const char* name = parameters.read_size > 0 ? "check-data" : "check";
-  auto begun = decode<CheckParameters>(scratch.open({name, kCheckKind, encode(parameters)}));
-  RunReport report = scratch.drive();
+  const auto [report, repeats] = runCheck(repository, scratch, options.request);
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
-
-  std::optional<CheckFindings> findings(std::in_place, repository, scratch.cache(), report.run.result);
-  std::set<PackId> suspects = findings->damagedPacks();
-  const std::set<PackId> unread = unreadSuspects(repository, begun.suspects);
-  // A resumed check began before the newest snapshots, and another check may have found damage meanwhile. Then a quick
-  // one follows, which reads only what those have added.
-  if (std::set<std::string> missed = findings->missed(listing);
-      (scratch.resumed() && !missed.empty()) || !std::ranges::includes(suspects, unread)) {
-    suspects.insert(unread.begin(), unread.end());
-    if (parameters.read_size == 0) missed.clear();
-    const RunReport first = report;
-    begun = {0, 0, parameters.location, suspects, missed, options.repair, parameters.copy};
-    report = scratch.drive({name, kCheckKind, encode(begun)});
-    if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
-    report.seconds += first.seconds;
-    for (const std::string_view counted : {kPacksRead, std::string_view("bytes_read")}) {
-      report.run.counters[std::string(counted)] += counter(first.run.counters, counted);
-    }
-    findings.emplace(repository, scratch.cache(), report.run.result);
-  }
-
-  const Totals totals = printFindings(session, options.repair, report, *findings);
-  // The run's conclusion has counted what was mended only just now.
-  if (std::optional<CheckRecord> record = totals.repaired > 0 ? loadCheckRecord(repository) : std::nullopt) {
-    record->problems = totals.problems;
-    tryWriting("the result", [&] { saveCheckRecord(repository, *record); });
-  }
-  printSummary(session, report, findings->snapshots(), totals);
-  const bool goes_on = !parameters.isInstalment() || loadCheckPlace(repository) != parameters.read_from;
-  return totals.problems == 0 && goes_on ? Exit::kComplete : Exit::kFailed;
+  CheckFindings findings(repository, scratch.cache(), report.run.result);
+  const Totals totals = printFindings(session, options.request.repair, report, findings);
+  if (totals.repaired > 0) noteProblemsLeft(repository, totals.problems);
+  printSummary(session, report, findings.snapshots(), totals);
+  return totals.problems == 0 && !repeats ? Exit::kComplete : Exit::kFailed;
 }
 
 const Command kCommand("check", "Audit the repository, and name what is damaged", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();
-  CLI::Option* all = app.add_flag("--read-data", options->read_data, "Also read and authenticate all contents");
-  app.add_option("--instalments", options->instalments,
+  CLI::Option* all = app.add_flag("--read-data", options->request.read_data, "Also read and authenticate all contents");
+  app.add_option("--instalments", options->request.instalments,
                  "Read only the next Nth of the contents; N checks in a row read all")
       ->check(CLI::Range(uint64_t{1}, kMostInstalments))
       ->excludes(all);
   CLI::Option* repair =
-      app.add_flag("--repair", options->repair, "Write again whatever is lost or damaged and has a sound twin");
+      app.add_flag("--repair", options->request.repair, "Write again whatever is lost or damaged and has a sound twin");
   CLI::Option* from = app.add_option("--from", options->from, "Also mend contents, from this copy or origin")
                           ->type_name("REPO")
                           ->needs(repair);
@@ -169,7 +146,7 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
       ->type_name("FILE")
       ->needs(from);
   addScratchOptions(app, options->runner);
-  return [options](Session& session) { return runCheck(session, *options); };
+  return [options](Session& session) { return run(session, *options); };
 });
 
 }  // namespace

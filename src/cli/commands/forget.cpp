@@ -119,10 +119,7 @@ Exit forgetChosen(Session& session, const Options& options) {
   if (chosen.all && !session.sourceNames().contains(chosen.source)) {
     fail(Fault::kNotFound, "there is no snapshot of {}", chosen.source);
   }
-  if (!chosen.dry_run) {
-    session.repository().heads();
-    beginWriting(session.repository(), Use::kDelete);
-  }
+  if (!chosen.dry_run) beginDeleting(session.repository());
   const ForgetReport report = forget(session.repository(), chosen);
   print(session, report, chosen.dry_run);
   if (!report.problems.empty()) return Exit::kFailed;
@@ -132,7 +129,7 @@ Exit forgetChosen(Session& session, const Options& options) {
 Exit run(Session& session, const Options& options) {
   const Exit forgot = session.slot == Session::Slot::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
   const bool prunes = options.prune && !options.forget.dry_run && session.slot != Session::Slot::kOneOfSeveral;
-  const Exit pruned = prunes ? runPrune(session, options.pruning) : Exit::kComplete;
+  const Exit pruned = prunes ? pruneAndTell(session, options.pruning) : Exit::kComplete;
   return forgot == Exit::kFailed || pruned == Exit::kComplete ? forgot : pruned;
 }
 

@@ -1,8 +1,7 @@
 #include "cli/output/output.h"
 #include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
-#include "repository/places.h"
-#include "upkeep/writing.h"
+#include "runner/prune_run.h"
 
 namespace sheaf {
 namespace {
@@ -27,7 +26,7 @@ const Command kCommand("prune", "Give back the space that no snapshot uses", [](
   auto options = std::make_shared<PruneOptions>();
   app.add_flag("-n,--dry-run", options->parameters.dry_run, "Only show what would be freed");
   addPruneOptions(app, *options);
-  return [options](Session& session) { return runPrune(session, *options); };
+  return [options](Session& session) { return pruneAndTell(session, *options); };
 });
 
 }  // namespace
@@ -41,17 +40,8 @@ void addPruneOptions(CLI::App& app, PruneOptions& options) {
   addScratchOptions(app, options.runner);
 }
 
-Exit runPrune(Session& session, PruneOptions options) {
-  Repository& repository = session.repository();
-  repository.heads();
-  if (!options.parameters.dry_run) beginWriting(repository, Use::kDelete);
-  options.parameters.location = describePlace(repository);
-  const bool dry_run = options.parameters.dry_run;
-  ScratchRun scratch(session, options.runner, isSmallRepository(repository));
-  RunReport report = scratch.drive({dry_run ? "prune-dry-run" : "prune", kPruneKind, encode(options.parameters)});
-  for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
-    if (!dry_run) report.run.counters[std::string(name)] += counter(report.earlier, name);
-  }
+Exit pruneAndTell(Session& session, const PruneOptions& options) {
+  const RunReport report = runPrune(session, options.parameters, options.runner);
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
   return tellOfPrune(session, report);
 }

@@ -3,19 +3,13 @@
 #include <charconv>
 #include <cmath>
 
-#include "backup/run/handover.h"
-#include "base/location.h"
 #include "cli/output/browsing.h"
 #include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
-#include "repository/places.h"
+#include "runner/drill_run.h"
 
 namespace sheaf {
 namespace {
-
-// By default a hundredth, but all of a small snapshot.
-constexpr uint64_t kUsualSample = kWholeSample / 100;
-constexpr uint64_t kLeastFiles = 1000;
 
 struct Options {
   SnapshotChoice snapshot;
@@ -24,8 +18,8 @@ struct Options {
   RunnerOptions runner;
 };
 
-uint64_t sampleOf(const std::string& text, const SnapshotInfo& info) {
-  if (text.empty()) return std::clamp(kWholeSample * kLeastFiles / (info.files + 1), kUsualSample, kWholeSample);
+std::optional<uint64_t> parseSample(const std::string& text) {
+  if (text.empty()) return std::nullopt;
   const bool percent = text.ends_with('%');
   const char* end = text.data() + text.size() - (percent ? 1 : 0);
   double share = 0;
@@ -33,26 +27,6 @@ uint64_t sampleOf(const std::string& text, const SnapshotInfo& info) {
   share /= percent ? 100 : 1;
   if (parsed && share > 0 && share <= 1) return static_cast<uint64_t>(std::ceil(share * kWholeSample));
   fail(Fault::kUsage, "--sample takes a share above 0 and up to 1, such as 0.05 or 5%");
-}
-
-// The drill goes on without a source that is not there, as after a disaster.
-void chooseLiveSource(Repository& repository, VerifyParameters& parameters) {
-  const SnapshotInfo& info = parameters.snapshot;
-  const Bytes identity = savedIdentity(repository.load(info));
-  std::string why = "it is another filesystem now";
-  try {
-    if (const Location place = parseLocation(info.location); place.isPath() && !lookUp(place))
-      fail(Fault::kUnavailable, "it has not answered for {} s", kLongestLookup / 1s);
-    const bool same = openSource({info.location})->kinship(identity) == Kinship::kSame;
-    parameters.by_times = !same && info.proof == Proof::kFrozen;
-    if (same || parameters.by_times) {
-      parameters.source = SourceOptions{info.location};
-      return;
-    }
-  } catch (const Error& error) {
-    why = error.what();
-  }
-  warn(fmt::format("nothing is compared with {}: {}", sheaf::quoted(info.location), why));
 }
 
 void printReport(Session& session, const VerifyParameters& parameters, const RunReport& report,
@@ -63,7 +37,7 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
   if (session.json) {
     return printJson({{"type", "summary"},
                       {"verdict", drill.failures == 0 ? "passed" : "failed"},
-                      {"time", formatTime(drill.finished)},
+                      {"time", formatTime(drill.started)},
                       {"repository", session.access().id},
                       {"snapshot", info.id},
                       {"source", info.source},
@@ -74,7 +48,7 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
                       {"failures", drill.failures},
                       {"seconds", report.seconds}});
   }
-  fmt::print("Restore drill of {}, in repository {}\n", formatTime(drill.finished), session.access().id);
+  fmt::print("Restore drill of {}, in repository {}\n", formatTime(drill.started), session.access().id);
   fmt::print("Snapshot {} of {}, from {}\n", info.id, info.source, formatTime(info.time()));
   fmt::print("Read {:g}% of it: {} small files and chunks, {}. Compared {} of those with the source.\n", share * 100,
              drill.pieces, formatBytes(bytes), drill.pieces_compared);
@@ -82,15 +56,10 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
 }
 
 Exit drill(Session& session, const Options& options) {
-  Repository& repository = session.repository();
-  VerifyParameters parameters{.snapshot = options.snapshot.find(session), .seed = randomNumber()};
-  parameters.location = describePlace(repository);
-  const SnapshotInfo& info = parameters.snapshot;
-  parameters.sample = sampleOf(options.sample, info);
-  if (options.sample.empty()) parameters.least_pieces = kLeastFiles;
-  if (!options.no_compare) chooseLiveSource(repository, parameters);
+  const SnapshotInfo info = options.snapshot.find(session);
+  const DrillRequest request{info, parseSample(options.sample), !options.no_compare};
   ScratchRun scratch(session, options.runner, ScratchRun::isSmall(info.files, info.bytes));
-  const RunReport report = scratch.drive({"verify-" + info.source, kVerifyKind, encode(parameters)});
+  const RunReport report = runDrill(session.repository(), scratch, request);
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
 
   return tellOfDrill(session, scratch.cache(), report);
@@ -143,8 +112,7 @@ Exit tellOfDrill(Session& session, SegmentCache& scratch, const RunReport& repor
     out.print(line);
   });
   out.flush();
-  const std::optional<DrillRecord> drill =
-      drillRecordOf(parameters.snapshot, scratch, report.run.result, report.run.counters, wallClock());
+  const std::optional<DrillRecord> drill = drillRecordOf(parameters, scratch, report.run.result, report.run.counters);
   if (!drill) fail(Fault::kFailed, "the sample holds no file, so it proves nothing: give a larger --sample");
   printReport(session, parameters, report, *drill);
   return drill->failures == 0 ? Exit::kComplete : Exit::kFailed;

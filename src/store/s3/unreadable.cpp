@@ -6,6 +6,7 @@
 #include "base/warnings.h"
 #include "store/layout.h"
 #include "store/s3/reply.h"
+#include "store/unserved.h"
 
 namespace sheaf {
 namespace {
@@ -89,7 +90,10 @@ void UnreadableObjects::giveUp(const std::string& key, bool certain, const std::
   Verdict& verdict = damaged_[key];
   verdict = {now(), certain || verdict.certain};
   if (verdict.certain) fail(Fault::kDamaged, "{}", message);
-  if (kindOfKey(key).holds_contents) fail(Fault::kDamaged, "{}; is one of its disks away?", message);
+  if (kindOfKey(key).holds_contents) {
+    throw Unserved(fmt::format("{}. It could not be read for {} minutes or more: is one of its disks away?", message,
+                               kPatienceWithoutWord / 1min));
+  }
   fail(Fault::kUnreadable, "{}; is one of its disks away? If it is lost for good, delete it", message);
 }
 

@@ -31,7 +31,7 @@ class UnreadableObjects {
   bool isSuspect(const std::string& key, const HttpResponse& response) const;
   // Throws Error(kDamaged) if those bytes cannot be read, which takes half a minute or more the first time for each
   // object. It returns if they can, or if the store is unwell. Without `last`, they reach to the object's end.
-  // Of anything but contents it throws kUnreadable, unless the server shows that all its drives are up.
+  // Unless the server shows that all its drives are up, it throws Unserved of contents, and kUnreadable of the rest.
   // Without patience it throws that too, where it would begin to wait, and reaches no verdict.
   void examine(const std::string& key, uint64_t first, std::optional<uint64_t> last, Patience waits = Patience::kFull);
 

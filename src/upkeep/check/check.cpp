@@ -39,7 +39,7 @@ class Planner {
       return audit(0);
     }
     if (state_.phase == Phase::kAudit) return endAudit();
-    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected, kBundles})
+    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected, kBundles, kDigests})
       planMerge(stage_, table, kMostScratchDepth);
     if (!stage_.tasks.empty()) return;
     if (state_.phase == Phase::kMark) {
@@ -193,6 +193,8 @@ class Check final : public Program {
     // A quick check may have changed the suspects since.
     auto other = decode<CheckParameters>(begun);
     other.suspects = parameters_.suspects;
+    // A run of an older release has no date, and starts anew.
+    if (other.started != Time{}) other.started = parameters_.started;
     return {encode(other) == encode(parameters_) ? Resumption::kResume : Resumption::kReplace};
   }
 
@@ -212,7 +214,7 @@ class Check final : public Program {
     if (noted && parameters_.isInstalment()) {
       tryWriting("where to go on", [&] { saveCheckPlace(repository_, parameters_.read_from + parameters_.read_size); });
     }
-    CheckRecord record{services_.clock()};
+    CheckRecord record{parameters_.started};
     const auto count = [&](const Problem& problem) { record.problems += problem.harmless ? 0 : 1; };
     checkRecords(repository_, count);
     findings.forEachProblem(count);

@@ -1,8 +1,8 @@
 #pragma once
 
 // Check reads and authenticates every catalog, audits its rows, and makes sure that the packs hold
-// what the rows refer to. It takes no lock, and writes to the repository only to repair, and at its end to note
-// what it has found.
+// what the rows refer to, with the digests that those give. It takes no lock, and writes to the repository only to
+// repair, and at its end to note what it has found.
 
 #include <set>
 
@@ -27,6 +27,7 @@ struct CheckParameters {
   std::set<std::string> runs;
   bool repair = false;  // writes a segment or its twin anew from the other
   std::string copy;     // the location of a repository with the same master key, from which packs are mended
+  Time started;         // dates the verdict, since a resumed run does not read again
 
   bool isInstalment() const { return read_size > 0 && read_size < kRingSize; }
 };
@@ -45,6 +46,7 @@ struct Problem {
   std::vector<std::string> snapshots;
   bool harmless = false;  // no snapshot and no later backup needs what is damaged
   bool mended = false;    // then it is harmless too
+  bool unserved = false;  // nothing is known to be damaged: see store/unserved.h
 };
 
 struct DamagedFile {
@@ -52,6 +54,7 @@ struct DamagedFile {
   Bytes path;  // in the newest of the snapshots
   std::vector<std::string> snapshots;
   bool in_newest = false;  // of its source, so that the next backup can store it again
+  bool unserved = false;   // as for all of its problems
 };
 
 // What a finished run found, less what has been forgotten meanwhile. `cache` is the workspace's.

@@ -20,6 +20,7 @@ constexpr size_t kMostSuspects = 10'000;
 struct Affected {
   ObjectId id;
   std::vector<size_t> places;
+  bool unserved = false;
 };
 
 }  // namespace
@@ -45,10 +46,12 @@ struct CheckFindings::State {
     const auto idOfRow = [&] { return keyId(rows.row()->key.substr(source.size() + 1)); };
     const ObjectId id = idOfRow();
     SnapshotSet snapshots;
+    bool unserved = true;
     for (; rows.row() != nullptr && idOfRow() == id; rows.next()) {
       snapshots.add(SnapshotSet(decode<std::vector<uint64_t>>(rows.row()->value)));
+      unserved &= rows.row()->key.substr(source.size() + 1 + kIdBytes + sizeof(uint64_t)) == check::kUnservedMark;
     }
-    return {id, snapshots.places()};
+    return {id, snapshots.places(), unserved};
   }
 
   Bytes pathOf(ObjectId id, size_t place) {
@@ -99,18 +102,22 @@ std::set<PackId> CheckFindings::damagedPacks() {
 void CheckFindings::forEachProblem(const std::function<void(const Problem&)>& visit) {
   State& state = *state_;
   std::optional<Problem> open;
-  const auto add = [&](std::string_view message, uint32_t place) {
+  const auto add = [&](std::string_view message, uint32_t place, bool unserved) {
     const bool in_snapshot = place < state.run.snapshots.size();
     if (in_snapshot && !state.isKept(place)) return;
     if (open && open->message != message) visit(*std::exchange(open, std::nullopt));
     if (!open)
-      open = {
-          std::string(message), {}, place == check::kNoSnapshot || place == check::kMended, place == check::kMended};
+      open = {std::string(message),
+              {},
+              place == check::kNoSnapshot || place == check::kMended,
+              place == check::kMended,
+              unserved};
     if (in_snapshot) open->snapshots.push_back(state.run.snapshots[place].id);
   };
-  for (const auto& [message, place] : state.run.problems) add(message, place);
+  for (const auto& [message, place] : state.run.problems) add(message, place, false);
   for (Cursor rows = state.problems.scan({}); rows.row() != nullptr; rows.next()) {
-    std::apply(add, check::parseProblemKey(rows.row()->key));
+    const auto [message, place] = check::parseProblemKey(rows.row()->key);
+    add(message, place, rows.row()->value == check::kUnservedMark);
   }
   if (open) visit(*open);
 }
@@ -122,7 +129,11 @@ void CheckFindings::forEachFile(const std::function<void(const DamagedFile&)>& v
       Affected affected = state.takeFile(rows, source);
       std::erase_if(affected.places, [&](size_t place) { return !state.isKept(place); });
       if (affected.places.empty()) continue;
-      DamagedFile file{source, state.pathOf(affected.id, affected.places.back()), {}, affected.places.back() == newest};
+      DamagedFile file{source,
+                       state.pathOf(affected.id, affected.places.back()),
+                       {},
+                       affected.places.back() == newest,
+                       affected.unserved};
       for (const size_t place : affected.places) file.snapshots.push_back(state.run.snapshots[place].id);
       visit(file);
     }

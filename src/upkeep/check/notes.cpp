@@ -55,7 +55,7 @@ std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
   std::set<PackId> packs;
   for (const CheckRecord& record : loadNotes<CheckRecord>(repository, stored::kFindings.folder())) {
     packs.insert(record.damaged_packs.begin(), record.damaged_packs.end());
-    if (!latest || record.finished > latest->finished) latest = record;
+    if (!latest || record.started > latest->started) latest = record;
   }
   if (latest) latest->damaged_packs.assign(packs.begin(), packs.end());
   return latest;
@@ -81,7 +81,7 @@ std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& 
 std::optional<DrillRecord> loadDrillRecord(Repository& repository, const std::string& source) {
   const std::vector<DrillRecord> records = loadNotes<DrillRecord>(repository, stored::kDrills.folder(source));
   if (records.empty()) return std::nullopt;
-  return std::ranges::max(records, {}, &DrillRecord::finished);
+  return std::ranges::max(records, {}, &DrillRecord::started);
 }
 
 void saveDrillRecord(Repository& repository, const std::string& source, const DrillRecord& record) {

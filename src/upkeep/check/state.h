@@ -11,14 +11,17 @@ namespace sheaf::check {
 
 enum : TableId {
   kPacks = kFirstScratchTable,  // upkeep/pack_uses.h
-  kProblems,                    // problemKey() -> (empty)
+  kProblems,                    // problemKey() -> kUnservedMark, or nothing
   kLostBlocks,                  // blockKey() -> Loss
-  kAffected,                    // source, a zero byte, an id, a random number -> SnapshotSet
+  kAffected,                    // source, a zero byte, an id, a random number, perhaps kUnservedMark -> SnapshotSet
   kBundles,                     // key -> size
+  kDigests,                     // blockKey(), a random number -> its Chunks that have digests, if the pack may be read
 };
 
 // The Auditor's kinds are below these.
 enum TaskKind : uint8_t { kVerifySegments = 128, kMarkUses, kCheckPacks, kReadPack, kBlame, kListBundles };
+
+constexpr ByteView kUnservedMark = "?";
 
 constexpr std::string_view kDefects = "defects";
 

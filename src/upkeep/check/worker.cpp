@@ -4,6 +4,7 @@
 #include "base/retry.h"
 #include "repository/listing.h"
 #include "repository/pack_finder.h"
+#include "upkeep/check/pack_reading.h"
 #include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
 #include "upkeep/pack_merger.h"
@@ -16,13 +17,6 @@ namespace {
 
 // More than this from one task tell nothing new.
 constexpr size_t kMostDefectsShown = 16;
-
-// What is wrong with a block.
-struct Loss {
-  std::string message;
-  // What it still holds. The rest may have been pruned since, with the snapshots that used it.
-  std::vector<Extent> held;
-};
 
 std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
   if (!isBundleKey(key)) return std::nullopt;
@@ -52,6 +46,7 @@ class CheckWorker final : public Worker {
         bundles_(services.cache, tableOf(stage.tables, kBundles)),
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
+        digests_(services.cache, tableOf(stage.tables, kDigests)),
         reach_(services.cache, stage.tables) {
     store_.readFromDisk(state_.phase == Phase::kCatalogs || state_.phase == Phase::kPacks);
     if (!parameters_.copy.empty())
@@ -65,7 +60,7 @@ class CheckWorker final : public Worker {
       case kVerifySegments:
         return verifySegments(decode<std::vector<HeldSegment>>(task.state), step);
       case kMarkUses:
-        return scanning(task, step, [&] { markUses(catalog_cache_, task, step, kPacks); });
+        return scanning(task, step, [&] { mark(task, step); });
       case kCheckPacks:
         return visitPacks(packs_, task, step, [&](const PackUse& use) { checkPack(use, step); });
       case kReadPack:
@@ -96,7 +91,7 @@ class CheckWorker final : public Worker {
       read();
     } catch (const Error& error) {
       if (error.fault() != Fault::kArchived) throw;
-      report(step, error.what(), kUnlisted);
+      step.put(kProblems, problemKey(error.what(), kUnlisted), kUnservedMark);
     }
   }
 
@@ -187,69 +182,66 @@ class CheckWorker final : public Worker {
     });
   }
 
-  struct Losses {
-    std::map<uint32_t, Loss> used;  // by block
-    std::vector<std::string> unused;
-  };
-
-  Losses readCopy(const PackUse& use, const PackCopy& copy, Step& step) {
-    const Bytes bytes = readByRanges(store_, copy);
-    step.count("bytes_read", bytes.size());
-    const auto lossOf = [&](uint32_t number, const std::vector<Extent>& extents) -> std::optional<Loss> {
-      std::optional<ContentBlock> block;
-      const auto damage = damageIn([&] {
-        block = openBlock(sealer_, use.pack, number, copy.header.slot(number), bytes);
-        requireExtents(*block, extents);
-      });
-      if (!damage) return std::nullopt;
-      return Loss{fmt::format("{}: {}", copy.key, *damage), block ? block->extents() : std::vector<Extent>()};
-    };
-    Losses losses;
-    for (const auto& [number, extents] : use.extents) {
-      if (const auto loss = lossOf(number, extents)) losses.used[number] = *loss;
+  // A repair may read any pack.
+  void mark(const Task& task, Step& step) {
+    std::map<PackId, PackDigests> packs;
+    std::optional<PackId> last;
+    bool wanted = false;
+    markUses(catalog_cache_, task, step, kPacks, [&](const Chunk& piece) {
+      const PackId& pack = piece.content.pack;
+      if (std::exchange(last, pack) != pack) wanted = copy_ || isToBeRead(pack);
+      if (wanted && !piece.digest.empty()) packs[pack][piece.content.block].push_back(piece);
+    });
+    for (const auto& [pack, digests] : packs) {
+      for (const auto& [number, pieces] : digests) {
+        Bytes key = blockKey(pack, number);
+        Encoder(key).fixed64(randomNumber());
+        step.put(kDigests, key, encode(pieces));
+      }
     }
-    for (uint32_t number = 0; number < kMostBlocksInPack; ++number) {
-      if (copy.header.slots[number].stored_size == 0 || use.extents.contains(number)) continue;
-      if (const auto loss = lossOf(number, {})) losses.unused.push_back(loss->message);
-    }
-    return losses;
   }
 
-  // A block is lost only if no copy has it, since a reader tries them all.
-  Losses findLosses(const PackUse& use, Step& step) {
-    std::optional<Losses> losses;
-    const auto damage = damageIn([&] {
-      finder_.reading(use.pack, [&](const PackCopy& copy) {
-        const Losses found = readCopy(use, copy, step);
-        if (!losses || found.used.empty()) losses = found;
-        std::erase_if(losses->used, [&](const auto& lost) { return !found.used.contains(lost.first); });
-        for (auto& [number, loss] : losses->used) {
-          if (sizeOf(found.used.at(number).held) > sizeOf(loss.held)) loss.held = found.used.at(number).held;
-        }
-        if (!losses->used.empty()) Decoder::malformed();
-      });
-    });
-    if (losses) return *losses;
-    Losses all;
-    for (const auto& [number, extents] : use.extents) all.used[number] = {damage.value()};
-    return all;
+  PackDigests digestsOf(const PackId& pack) {
+    PackDigests digests;
+    for (Cursor rows = digests_.scan(prefixRange(packRowKey(pack))); rows.row() != nullptr; rows.next()) {
+      for (Chunk& piece : decode<std::vector<Chunk>>(rows.row()->value))
+        digests[piece.content.block].push_back(std::move(piece));
+    }
+    return digests;
   }
 
   // Block by block, since the other side may have pruned what is sound here. False if it has nothing to add.
-  bool mendFromCopy(const PackUse& use) {
+  bool mendFromCopy(const PackUse& use, const PackLosses& losses, Step& step) {
     PackMerger merger(sealer_, use);
     merger.gather(store_, finder_);
     if (!merger.gather(copy_->repository.store(), copy_->finder)) return false;
-    store_.put(successorKey(finder_.latestKey(use.pack)), merger.merged());
+    const Bytes merged = merger.merged();
+    PackDigests taken = digestsOf(use.pack);
+    std::erase_if(taken, [&](const auto& block) {
+      return !losses.used.contains(block.first) || !losses.used.at(block.first).altered.empty();
+    });
+    if (!matchesDigests(sealer_, use.pack, merged, std::move(taken))) {
+      report(step,
+             fmt::format("{} is not mended, since in {} its contents do not match their digests", packKey(use.pack),
+                         parameters_.copy),
+             kUnlisted);
+      return false;
+    }
+    store_.put(successorKey(finder_.latestKey(use.pack)), merged);
     return true;
   }
 
   void readPack(const PackUse& use, Step& step) {
-    Losses losses = findLosses(use, step);
+    const auto read = [&] {
+      PackLosses found = findLosses(repository_, finder_, use, digestsOf(use.pack));
+      step.count("bytes_read", found.bytes_read);
+      return found;
+    };
+    PackLosses losses = read();
     step.count(kPacksRead);
-    if (!losses.used.empty() && copy_ && mendFromCopy(use)) {
+    if (!losses.used.empty() && copy_ && mendFromCopy(use, losses, step)) {
       const std::string message = losses.used.begin()->second.message;
-      losses = findLosses(use, step);
+      losses = read();
       if (losses.used.empty()) return report(step, message, kMended);
     }
     for (const auto& [number, loss] : losses.used) step.put(kLostBlocks, blockKey(use.pack, number), encode(loss));
@@ -257,24 +249,26 @@ class CheckWorker final : public Worker {
   }
 
   void blame(const Task& task, Step& step) {
-    std::map<std::string, SnapshotSet> problems;
+    std::map<std::pair<std::string, ByteView>, SnapshotSet> problems;
     Bytes last_block;
     std::optional<Loss> loss;
-    const auto visit = [&](ByteView key, const ContentRef& content, const SnapshotSet& snapshots) {
-      if (Bytes block = blockKey(content.pack, content.block); block != last_block) {
+    const auto visit = [&](ByteView key, const Chunk& piece, const SnapshotSet& snapshots) {
+      if (Bytes block = blockKey(piece.content.pack, piece.content.block); block != last_block) {
         const std::optional<Bytes> found = lost_.get(block);
         loss = found ? std::optional(decode<Loss>(*found)) : std::nullopt;
         last_block = std::move(block);
       }
-      if (!loss || findExtent(loss->held, {content.offset, content.size})) return;
-      problems[loss->message].add(snapshots);
+      if (!loss || !loss->takes(piece)) return;
+      const ByteView mark = loss->unserved ? kUnservedMark : ByteView();
+      problems[{loss->message, mark}].add(snapshots);
       Bytes affected = state_.snapshots.at(snapshots.places().front()).source + '\0' + idKey(keyId(key));
       Encoder(affected).fixed64(randomNumber());
-      step.put(kAffected, affected, encode(snapshots.words()));
+      step.put(kAffected, affected.append(mark), encode(snapshots.words()));
     };
     scanVersions(catalog_cache_, task, step, visit);
-    for (const auto& [message, snapshots] : problems) {
-      for (const size_t place : snapshots.places()) report(step, message, place);
+    for (const auto& [problem, snapshots] : problems) {
+      for (const size_t place : snapshots.places())
+        step.put(kProblems, problemKey(problem.first, place), problem.second);
     }
   }
 
@@ -290,6 +284,7 @@ class CheckWorker final : public Worker {
   TableReader bundles_;
   TableReader packs_;
   TableReader lost_;
+  TableReader digests_;
   Reach reach_;
   std::optional<OpenCopy> copy_;
   Budget opening_{1};

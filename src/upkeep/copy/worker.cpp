@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "engine/partition.h"
 #include "repository/pack_finder.h"
+#include "store/unserved.h"
 #include "table/buffered_sink.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/admission.h"
@@ -58,10 +59,14 @@ class CopyWorker final : public Worker {
   size_t width() const override { return kUpkeepWidth; }
 
   void run(const Task& task, Step& step) override {
-    if (const auto damage = damageIn([&] { dispatch(task, step); })) {
+    try {
+      dispatch(task, step);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDamaged) throw;
+      if (isUnserved(error)) fail(Fault::kUnreadable, "cannot copy: {}", error.what());
       fail(Fault::kDamaged,
            "cannot copy: {}. If `sheaf check --read-data` finds a snapshot damaged, mend or forget it, and copy again",
-           *damage);
+           error.what());
     }
   }
 

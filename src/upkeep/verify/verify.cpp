@@ -201,6 +201,8 @@ class Verify final : public Program {
   Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
     auto other = decode<VerifyParameters>(begun);
     other.seed = parameters_.seed;
+    // A run of an older release has no date, and starts anew.
+    if (other.started != Time{}) other.started = parameters_.started;
     return {encode(other) == encode(parameters_) ? Resumption::kResume : Resumption::kReplace};
   }
 
@@ -233,8 +235,7 @@ class Verify final : public Program {
   void conclude(const Stage& last) override {
     if (hasRows(last.tables, kFailures)) tryWriting("the damage", [&] { tellBackups(last); });
     if (hasRows(last.tables, kFailedPacks)) tryWriting("the damaged packs", [&] { tellChecks(last); });
-    const std::optional<DrillRecord> drill =
-        drillRecordOf(parameters_.snapshot, services_.cache, last.state, last.counters, services_.clock());
+    const std::optional<DrillRecord> drill = drillRecordOf(parameters_, services_.cache, last.state, last.counters);
     if (drill) tryWriting("the drill", [&] { saveDrillRecord(repository_, parameters_.snapshot.source, *drill); });
   }
 
@@ -284,9 +285,11 @@ class Verify final : public Program {
 
 }  // namespace
 
-std::optional<DrillRecord> drillRecordOf(const SnapshotInfo& snapshot, SegmentCache& cache, ByteView result,
-                                         const Counters& counters, Time finished) {
-  DrillRecord drill{finished, snapshot.id, counter(counters, kPiecesRead), counter(counters, kPiecesCompared)};
+std::optional<DrillRecord> drillRecordOf(const VerifyParameters& parameters, SegmentCache& cache, ByteView result,
+                                         const Counters& counters) {
+  const SnapshotInfo& snapshot = parameters.snapshot;
+  DrillRecord drill{parameters.started, snapshot.id, counter(counters, kPiecesRead),
+                    counter(counters, kPiecesCompared)};
   forEachFailure(cache, result, [&](ByteView, ByteView) { ++drill.failures; });
   const bool missed = drill.pieces + drill.failures == 0 && snapshot.bytes > 0;
   return missed && counter(counters, kSampleDrawn) < kWholeSample ? std::nullopt : std::optional(drill);

@@ -53,7 +53,10 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
         return (500, "InternalError") if fails else None
     proxy.spoil_path = spoil
     backups = [repo.start("backup", tree, *SMALL) for repo in full]
+    check = rotten.start("check", "--read-data", *SMALL)
     assert "keeps failing to read" in rotten.start("restore", "latest", tmp_path / "part", *SMALL).wait(3, 500).stderr
+    summary = check.wait(1, 500).summary
+    assert (summary["verdict"], summary["damaged_files"], summary["unread_files"]) == ("unread", 0, 20)
     for backup in backups:
         assert "most likely full" in backup.wait(4, 500).stderr
     proxy.spoil_path = lambda *_: None

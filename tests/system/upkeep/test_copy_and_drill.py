@@ -1,5 +1,6 @@
 """A second repository, mending from it, and restore drills."""
 
+import datetime
 import os
 import re
 import select
@@ -9,7 +10,7 @@ import time
 
 import pytest
 
-from programs import Sheaf
+from programs import Sheaf, wait_until
 from trees import assert_identical, flip, make_plain_tree, write
 
 SMALL = ("--jobs", 1, "--walkers", 2)
@@ -223,3 +224,22 @@ def test_a_drill_reads_a_sample_and_compares_what_is_unchanged(repo, tmp_path):
     damaged = repo("check", "--read-data", "--json", code=1).lines("damaged_file")
     assert {line["path"] for line in failed.lines("failure")} == {line["path"] for line in damaged} != set()
     assert f'"}} {len(damaged)}\n' in repo("metrics").stdout.split("sheaf_last_drill_failures{")[1][:80]
+
+
+@pytest.mark.parametrize("kind, command", [("check", ("check", "--read-data")), ("drill", ("verify", "latest"))])
+def test_a_resumed_run_is_dated_by_its_start(repo, tree, kind, command):
+    repo.backup(tree, *SMALL)
+    began = int(time.time())
+    repo(*command, *SMALL, "--stop-at", "0s", code=4)
+    stopped = int(time.time())
+    if kind == "check":
+        repo.backup(tree, *SMALL)
+    wait_until(lambda: time.time() > stopped + 1, "the next second")
+    printed = datetime.datetime.fromisoformat(repo(*command, *SMALL, "--json").summary["time"]).timestamp()
+    noted = re.search(rf"^sheaf_last_{kind}_timestamp_seconds\S* (\S+)", repo("metrics").stdout, re.MULTILINE)[1]
+    assert began <= printed == float(noted) <= stopped
+
+
+def test_a_plain_check_says_what_it_has_not_seen(repo, tree):
+    repo.backup(tree, *SMALL)
+    assert "or archived" in repo("check").stdout and "or archived" not in repo("check", "--read-data").stdout

@@ -1,0 +1,71 @@
+#include "runner/check_run.h"
+
+#include <algorithm>
+
+#include "repository/places.h"
+#include "upkeep/check/check.h"
+#include "upkeep/check/notes.h"
+#include "upkeep/writing.h"
+
+namespace sheaf {
+namespace {
+
+CheckParameters parametersFor(Repository& repository, const CheckRequest& request) {
+  const CheckRecord last = loadCheckRecord(repository).value_or(CheckRecord{});
+  CheckParameters parameters{.read_size = request.read_data ? kRingSize : 0,
+                             .location = describePlace(repository),
+                             .suspects = {last.damaged_packs.begin(), last.damaged_packs.end()},
+                             .repair = request.repair,
+                             .copy = request.copy,
+                             .started = wallClock()};
+  if (request.instalments > 0) {
+    parameters.read_from = loadCheckPlace(repository);
+    parameters.read_size = (kRingSize + request.instalments - 1) / request.instalments;
+  }
+  return parameters;
+}
+
+// A resumed check began before the newest snapshots of `listing`, and another check may have found damage meanwhile.
+// Then a quick one follows, which reads only what those have added. It keeps the date of the first.
+std::optional<CheckParameters> followUp(Repository& repository, ScratchRun& scratch, CheckParameters begun,
+                                        ByteView result, const std::vector<Listed>& listing) {
+  CheckFindings findings(repository, scratch.cache(), result);
+  const std::set<PackId> unread = unreadSuspects(repository, begun.suspects);
+  const std::set<std::string> missed = findings.missed(listing);
+  begun.suspects = findings.damagedPacks();
+  if ((!scratch.resumed() || missed.empty()) && std::ranges::includes(begun.suspects, unread)) return std::nullopt;
+  begun.suspects.insert(unread.begin(), unread.end());
+  if (begun.read_size > 0) begun.runs = missed;
+  begun.read_from = begun.read_size = 0;
+  return begun;
+}
+
+}  // namespace
+
+CheckOutcome runCheck(Repository& repository, ScratchRun& scratch, const CheckRequest& request) {
+  if (request.repair) beginRepair(repository);
+  const CheckParameters parameters = parametersFor(repository, request);
+  const std::vector<Listed> listing = repository.listing();
+  // A quick check leaves a long one that is under way alone.
+  const char* name = parameters.read_size > 0 ? "check-data" : "check";
+  const auto begun = decode<CheckParameters>(scratch.open({name, kCheckKind, encode(parameters)}));
+  RunReport report = scratch.drive();
+  if (report.exit != Exit::kComplete) return {report};
+  if (const auto next = followUp(repository, scratch, begun, report.run.result, listing)) {
+    const RunReport first = std::exchange(report, scratch.drive({name, kCheckKind, encode(*next)}));
+    if (report.exit != Exit::kComplete) return {report};
+    report.seconds += first.seconds;
+    for (const std::string_view counted : {kPacksRead, std::string_view("bytes_read")})
+      report.run.counters[std::string(counted)] += counter(first.run.counters, counted);
+  }
+  return {report, parameters.isInstalment() && loadCheckPlace(repository) == parameters.read_from};
+}
+
+void noteProblemsLeft(Repository& repository, uint64_t problems) {
+  std::optional<CheckRecord> record = loadCheckRecord(repository);
+  if (!record) return;
+  record->problems = problems;
+  tryWriting("the result", [&] { saveCheckRecord(repository, *record); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,22 @@
+#include "runner/prune_run.h"
+
+#include "repository/places.h"
+#include "runner/scratch_run.h"
+#include "upkeep/writing.h"
+
+namespace sheaf {
+
+RunReport runPrune(Caller& caller, PruneParameters parameters, const RunnerOptions& options) {
+  Repository& repository = caller.repository();
+  // Even a dry run refuses a stale ledger before it lists the store.
+  parameters.dry_run ? void(repository.heads()) : beginDeleting(repository);
+  parameters.location = describePlace(repository);
+  ScratchRun scratch(caller, options, isSmallRepository(repository));
+  RunReport report = scratch.drive({parameters.dry_run ? "prune-dry-run" : "prune", kPruneKind, encode(parameters)});
+  for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
+    if (!parameters.dry_run) report.run.counters[std::string(name)] += counter(report.earlier, name);
+  }
+  return report;
+}
+
+}  // namespace sheaf
