@@ -15,3 +15,5 @@ In the second, each of the N has the only copy of a live file. So a rule that is
 | The same for a fixed number of nights | It only delays the loss, as a longer `--keep-daily` does. |
 
 So `forget` is unchanged. Each such night exits with 3, names the directory, and fails its systemd unit. Once the directory can be listed, the next night saves all that is in it.
+
+The third rule [was built after all](blind-places.md), with a person as its bound.

@@ -136,6 +136,7 @@ struct Schema<PullDates> {
     visit(optional(1), &PullDates::pulled);
     visit(optional(2), &PullDates::dated);
     visit(optional(3), &PullDates::counted);
+    visit(optional(4), &PullDates::is_first);
   }
 };
 

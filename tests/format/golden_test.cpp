@@ -107,7 +107,8 @@ TEST(Golden, WhatRelease040Adds) {
 }
 
 TEST(Golden, PullDates) {
-  expectBytes(SnapshotInfo{.arrival = PullDates{{1, 2}, {3, 4}, {5, 6}}}, "00361100020302020204030206040603020a060000");
+  expectBytes(SnapshotInfo{.arrival = PullDates{{1, 2}, {3, 4}, {5, 6}, true}},
+              "00361400020302020204030206040603020a060801010000");
 }
 
 TEST(Golden, Doubt) {

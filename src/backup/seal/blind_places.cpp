@@ -110,8 +110,10 @@ std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
     doubt.awaits_look = doubt.awaits_look && cut;
   }
 
-  if (!last.info.id.empty() && (by_path || counter(counters, kDroppedObjectsCounter) > 0)) {
-    doubts.push_back({.snapshot = last.info.id, .since = tonight.nightTime(), .awaits_look = cut});
+  const bool dropped = by_path || counter(counters, kDroppedObjectsCounter) > 0;
+  // A night that is cut short or unproved may leave the dropping to a later one, which sees no change any more.
+  if (!last.info.id.empty() && (dropped || cut || tonight.unproved > 0)) {
+    doubts.push_back({.snapshot = last.info.id, .since = tonight.nightTime(), .awaits_look = cut && dropped});
     addPlaces(doubts.back(), places.stirred(by_path));
   }
   std::erase_if(doubts, [](const Doubt& doubt) { return !doubt.hasPlaces() && !doubt.awaits_look; });

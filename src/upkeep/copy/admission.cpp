@@ -93,7 +93,8 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
 SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now) {
   info.removed = false;
   PullDates arrival{.pulled = now, .dated = info.nightTime(), .counted = info.nightTime()};
-  if (!head.id.empty() && !head.removed) {
+  arrival.is_first = head.id.empty() || head.removed;
+  if (!arrival.is_first) {
     // Releases before 0.5.0 noted no pull, which came after the snapshot's end.
     const PullDates before = head.arrival.value_or(PullDates{.pulled = head.finished, .dated = head.nightTime()});
     arrival.dated = std::min(std::max(arrival.dated, before.dated), now);

@@ -203,6 +203,18 @@ void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots,
   }
 }
 
+// In a copy, one flood would fill the last N. So they are counted again, with only the newest of each later pull.
+void keepLastPulls(uint64_t left, const std::vector<SnapshotInfo>& snapshots,
+                   std::vector<std::vector<std::string>>& reasons) {
+  std::set<Time> pulls;
+  for (size_t i = snapshots.size(); i-- > 0 && left > 0;) {
+    const std::optional<PullDates>& arrival = snapshots[i].arrival;
+    if (!counts(snapshots[i]) || (arrival && !arrival->is_first && !pulls.insert(arrival->pulled).second)) continue;
+    if (reasons[i].empty() && !pulls.empty()) reasons[i] = {"last, by pulls"};
+    --left;
+  }
+}
+
 }  // namespace
 
 Age parseAge(const std::string& text) {
@@ -229,6 +241,7 @@ std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now) {
   std::vector<std::vector<std::string>> reasons = applyByTime(policy, snapshots, now);
   keepWhatShortNightsLack(snapshots, reasons);
+  keepLastPulls(policy.counts.at(static_cast<size_t>(Period::kEach)), snapshots, reasons);
   const auto later = [](const SnapshotInfo& a, const SnapshotInfo& b) { return timeOf(a) > timeOf(b); };
   const auto fell = std::is_sorted_until(snapshots.rbegin(), snapshots.rend(), later).base();
   if (fell == snapshots.begin()) return reasons;

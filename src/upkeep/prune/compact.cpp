@@ -37,14 +37,20 @@ Bytes readCompacted(Repository& repository, PackFinder& finder, const PackUse& u
     const Bytes bytes = repository.store().getRange(copy.key, copy.offset, copy.header.copySize());
     compacted = compactCopy(repository.sealer(), use, copy.header, bytes);
   };
-  const auto damage = damageIn([&] { finder.reading(use.pack, read); });
-  if (!damage) return compacted;
+  std::exception_ptr damage;
+  try {
+    finder.reading(use.pack, read);
+    return compacted;
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged) throw;
+    damage = std::current_exception();
+  }
   PackMerger merger(repository.sealer(), use);
   merger.gather(repository.store(), finder);
   const Bytes merged = merger.merged();
   const PackHeader header(repository.sealer(), use.pack, merged);
   if (damageIn([&] { compacted = compactCopy(repository.sealer(), use, header, merged); }))
-    fail(Fault::kDamaged, "{}", *damage);
+    std::rethrow_exception(damage);
   return compacted;
 }
 

@@ -89,6 +89,17 @@ def test_the_doubt_follows_to_the_next_blind_place(site, way):
     assert before in site.forget()
 
 
+def test_a_cut_night_between_the_move_and_the_drop_hides_nothing(site):
+    for number in range(400):
+        (site.tree / f"slow/{number % 20}/{number}").mkdir(parents=True)
+    before = site.night()
+    site.move("project", "closed/project")
+    site.night("--stop-at", "8s", "--max-ops", 40, code=4)
+    site.night("--max-ops", 0)
+    site.night()
+    assert before in site.forget()
+
+
 def test_a_blind_place_that_stands_still_keeps_nothing(owned, site):
     mounted = owned(Local, "tmpfs", site.tree / "mounted").path
     site.night()

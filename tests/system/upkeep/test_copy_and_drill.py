@@ -85,7 +85,8 @@ def test_a_copy_asks_no_ledger_that_its_origin_names(sheaf, etcd, tree, tmp_path
     assert pulled.summary["snapshots"] == 1 and not pulled.stderr
 
 
-def test_a_flood_of_backdated_snapshots_takes_no_day_of_the_copy(owned, repo, tmp_path):
+@pytest.mark.parametrize("rule", ["--keep-daily", "--keep-last"])
+def test_a_flood_of_backdated_snapshots_takes_no_day_of_the_copy(owned, repo, tmp_path, rule):
     copy = owned(Sheaf, tmp_path / "copy")
     copy("init")
     for second, text in enumerate((b"good", b"junk")):
@@ -93,7 +94,7 @@ def test_a_flood_of_backdated_snapshots_takes_no_day_of_the_copy(owned, repo, tm
             repo.backup(write(tmp_path / "one/file", text).parent, "--time", f"2026-01-0{day} 01:00:0{second}", *SMALL)
         repo("copy", "--to", copy.path, *SMALL)
     assert copy("dump", "2026-01-02", "file").out == b"good"
-    copy("forget", "--keep-daily", 3)
+    copy("forget", rule, 3)
     assert ids(copy)[:2] == ids(repo)[:2]
 
 
