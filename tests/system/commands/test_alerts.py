@@ -164,7 +164,7 @@ def test_a_tree_that_a_mount_has_come_to_hide_fires(repo, owned, expect, tmp_pat
         write(tmp_path / "home" / name, b"x" * 100_000)
     repo.backup(tmp_path / "home")
     owned(Local, "tmpfs", tmp_path / "home/projects")
-    repo.backup(tmp_path / "home")
+    repo.backup(tmp_path / "home", code=3)
     repo("check")
     assert 200_000 <= repo.json("snapshots")[-1]["skipped_bytes"] < 300_000
-    expect(repo("metrics").stdout, "SheafMuchSkipped")
+    expect(repo("metrics").stdout, "SheafMuchSkipped", "SheafOutOfReach")
