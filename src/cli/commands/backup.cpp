@@ -2,7 +2,6 @@
 #include <filesystem>
 #include <regex>
 
-#include "backup/log_lag.h"
 #include "backup/program.h"
 #include "backup/result.h"
 #include "backup/saved_rules.h"
@@ -17,11 +16,8 @@
 #include "cli/output/output.h"
 #include "cli/output/snapshot_output.h"
 #include "engine/local_caps.h"
-#include "engine/survey.h"
 #include "monitor/standing.h"
-#include "runner/backup_run.h"
-#include "runner/backup_view.h"
-#include "runner/deadline.h"
+#include "runner/backup_night.h"
 #include "runner/stopping.h"
 
 namespace sheaf {
@@ -29,17 +25,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Options {
-  BackupParameters parameters;
+struct Options : BackupRequest {
   std::vector<std::string> exclude_files;
   bool dry_run = false;
   bool detailed_exit = false;
   std::string time;
   std::string rescan_every = "7d";
-  ListOrigin changes;
-  ViewCommands view;
-  RunnerOptions runner;
-  LimitOptions limits;
 };
 
 uint64_t parsePeriod(const std::string& text) {
@@ -66,14 +57,6 @@ Bytes pathInSource(const std::string& location, const std::string& typed) {
   return text;
 }
 
-std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
-  std::unique_ptr<Source> source =
-      openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
-  parameters.identity = source->info().identity;
-  parameters.landmarks = source->landmarks();
-  return source;
-}
-
 Exit tryOut(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
   const std::unique_ptr<Source> source = openSourceOf(parameters);
@@ -85,21 +68,6 @@ Exit tryOut(Session& session, Options& options) {
   });
   if (stopped) warn("the dry run is incomplete: " + *stopped);
   return exit;
-}
-
-Exit reportNoRun(Session& session, const BackupParameters& parameters, const std::string& reason) {
-  const RunReport report{.run = {.state = Run::kAborted},
-                         .failure = fmt::format("incomplete: {}, before the run began", reason),
-                         .exit = Exit::kIncomplete};
-  return printBackupSummary(session, report, parameters.name, {}, {});
-}
-
-bool leavesTimeToLookAgain(const RunReport& report, const Options& options) {
-  const std::string& stop_at = options.runner.stop_at;
-  // A list cannot be read from the standard input twice.
-  if (report.run.state != Run::kClosed || stop_at.empty() || options.changes.file == "-") return false;
-  const Duration left = timeUntil(stop_at);
-  return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(report.run.result, left);
 }
 
 // For what must neither change nor long delay the command's own answer.
@@ -136,109 +104,49 @@ void leaveWordOfFailure(Session& session, const BackupParameters& parameters, co
   });
 }
 
-Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper& views) {
-  BackupParameters& parameters = options.parameters;
-  std::unique_ptr<Source> source;
-  OpenedRun opened;
-  const auto open = [&](const View& view) {
-    parameters.view = view;
-    source = openSourceOf(parameters);
-    opened = openBackupRun(session, runner, *source, parameters, options.changes);
-  };
-  const auto stopped = unlessStopped(session, options.runner.stop_at, kOvertime, [&] {
-    // A timer's plain backup may open its run at the very moment of a rescan's.
-    for (bool again = parameters.full || parameters.rescan; again;) {
-      if (tolerate(Fault::kUsage, [&] { views.take(open); })) return;
-      views.leave();
-      again = outwaitLesserRun(runner.workspace(), parameters);
-    }
-    views.take(open);
-  });
-  if (stopped) return reportNoRun(session, parameters, *stopped);
-  const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
-  if (opened.resumed && !session.quiet && !session.json) {
-    warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
-    if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
+class NightOutput final : public NightObserver {
+ public:
+  NightOutput(Session& session, const BackupParameters& parameters) : session_(session), parameters_(parameters) {}
+
+  void resuming(const Run& run, bool keeps_other_caps) override {
+    remark(fmt::format("resuming the run that began at {}", formatLocalTime(run.started)));
+    if (keeps_other_caps) remark("the run keeps its caps; `sheaf limit` shows and changes them");
   }
-  if (isOfUnknownAge(parameters.view, source->info()) && !session.quiet && !session.json) {
-    warn(
+
+  void viewIsOfUnknownAge() override {
+    remark(
         "the view may be older than --make-view, so its newest change dates the snapshot: name it by $SHEAF_VIEW_NAME");
   }
-  RunReport report = runner.drive(opened.run);
-  if (leavesTimeToLookAgain(report, options)) {
-    const SnapshotInfo made = backupResultOf(report.run.result).snapshot;
-    if (!session.quiet && !session.json) {
-      warn(fmt::format("snapshot {} has the tree as of {}; the rest of the night goes to what has changed since",
+
+  void goingOnAfter(const SnapshotInfo& made) override {
+    remark(fmt::format("snapshot {} has the tree as of {}; the rest of the night goes to what has changed since",
                        made.id, formatLocalTime(made.time())));
-    }
-    parameters.started = wallClock();
-    parameters.full = false;
-    const auto open_next = [&] { opened = openBackupRun(session, runner, *source, parameters, options.changes); };
-    if (!unlessStopped(session, options.runner.stop_at, kOvertime, open_next)) {
-      applyLimits(runner.workspace(), opened, options.limits);
-      report = runner.drive(opened.run);
-    }
   }
-  if (report.run.state == Run::kClosed)
-    tellOfIdlePatterns(session, decode<BackupParameters>(opened.run.parameters).excludes, report.run);
-  if (report.exit == Exit::kFailed) leaveWordOfFailure(session, parameters, report.failure);
-  return printBackupSummary(session, report, parameters.name, resultOf(session, runner, report.run, parameters),
-                            source->info().trust);
-}
 
-void leaveView(Session& session, const Options& options, const std::function<void()>& leave) {
-  const std::string& stop_at = options.runner.stop_at;
-  if (stop_at.empty()) return leave();
-  // A view that stays burdens production all day, so its release may take as long again as the night was.
-  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), leave)) return;
-  session.stop_requested = true;
-  warn("there was no time to release the view. The next backup does");
-}
-
-// The source's time has passed, and it may still hang, so not even its path is looked up.
-Exit publishWhatIsSaved(Session& session, Options options, const std::string& stop_at) {
-  HangGuard::stopAt(stop_at);
-  options.runner.stop_at = stop_at;
-  options.runner.winds_down = !stop_at.empty();
-  Runner runner(session, options.runner);
-  Workspace& workspace = runner.workspace();
-  const std::optional<Run> run = findRun(workspace, backupRunName(options.parameters.name));
-  // Its second turn has ended it, or another command has.
-  if (!run || !run->live()) return Exit::kComplete;
-  if (isRunning(workspace, *run) || loadStage(workspace, *run).state.empty()) return Exit::kIncomplete;
-  const auto begun = decode<BackupParameters>(loadParameters(workspace, *run));
-  warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", begun.name));
-  const RunReport report = closeWithoutSource(session, runner, *run);
-  const BackupResult result = resultOf(session, runner, report.run, begun);
-  const Exit exit = printBackupSummary(session, report, begun.name, result, result.trust);
-  ViewKeeper views(workspace, options.view, begun);
-  leaveView(session, options, [&] { views.leaveEarlier(); });
-  return exit;
-}
-
-Exit backUpSource(Session& session, Options& options) {
-  BackupParameters& parameters = options.parameters;
-  parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
-  const std::string& stop_at = options.runner.stop_at;
-  if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { session.access(); })) {
-    session.stop_requested = true;
-    return reportNoRun(session, parameters, kOutOfTime);
+  void closingUnfinished(const std::string& source) override {
+    warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", source));
   }
-  Runner runner(session, options.runner);
-  ViewKeeper views(runner.workspace(), options.view, parameters);
-  finishEndingRun(session, runner, parameters);
-  if (session.gave_way) return Exit::kIncomplete;
-  Exit exit = Exit::kFailed;
-  std::exception_ptr failure;
-  try {
-    exit = openAndDrive(session, options, runner, views);
-  } catch (const Error&) {
-    failure = std::current_exception();
+
+  void viewStays() override { warn("there was no time to release the view. The next backup does"); }
+
+  void driven(const Run& opened, const RunReport& report) override {
+    if (report.run.state == Run::kClosed)
+      tellOfIdlePatterns(session_, decode<BackupParameters>(opened.parameters).excludes, report.run);
+    if (report.exit == Exit::kFailed) leaveWordOfFailure(session_, parameters_, report.failure);
   }
-  leaveView(session, options, [&] { views.leave(); });
-  if (failure) std::rethrow_exception(failure);
-  return exit;
-}
+
+  Exit summarize(const RunReport& report, const std::string& source, const BackupResult& result, Trust trust) override {
+    return printBackupSummary(session_, report, source, result, trust);
+  }
+
+ private:
+  void remark(std::string_view text) const {
+    if (!session_.quiet && !session_.json) warn(text);
+  }
+
+  Session& session_;
+  const BackupParameters& parameters_;
+};
 
 void completeParameters(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
@@ -269,12 +177,13 @@ void completeParameters(Session& session, Options& options) {
 }
 
 Exit backUp(Session& session, Options options) {
-  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by);
+  NightOutput output(session, options.parameters);
+  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by, output);
   std::exception_ptr failure;
   std::string message;
   try {
     completeParameters(session, options);
-    return options.dry_run ? tryOut(session, options) : backUpSource(session, options);
+    return options.dry_run ? tryOut(session, options) : runNight(session, options, output);
   } catch (const Error& error) {
     failure = std::current_exception();
     message = error.what();
@@ -286,14 +195,7 @@ Exit backUp(Session& session, Options options) {
 Exit release(Session& session, BackupParameters parameters) {
   parameters.location = normalLocation(parameters.location);
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
-  Runner runner(session, {});
-  const std::optional<Run> run = findRun(runner.workspace(), backupRunName(parameters.name));
-  if (run && run->live())
-    fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
-  if (!run && !session.repository().head(parameters.name)) {
-    fail(Fault::kNotFound, "{} was never backed up here; if it was under another name, give --name", parameters.name);
-  }
-  const bool released = releaseLog(parameters.location, logReader(session.access().id, parameters.name));
+  const bool released = releaseSource(session, parameters);
   if (session.json) {
     printJson({{"type", "summary"}, {"source", parameters.name}, {"released", released}});
   } else if (!session.quiet) {

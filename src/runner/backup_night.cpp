@@ -1,0 +1,140 @@
+#include "runner/backup_night.h"
+
+#include "backup/log_lag.h"
+#include "base/retry.h"
+#include "engine/survey.h"
+#include "runner/deadline.h"
+#include "runner/stopping.h"
+
+namespace sheaf {
+namespace {
+
+Exit reportNoRun(NightObserver& observer, const BackupParameters& parameters, const std::string& reason) {
+  const RunReport report{.run = {.state = Run::kAborted},
+                         .failure = fmt::format("incomplete: {}, before the run began", reason),
+                         .exit = Exit::kIncomplete};
+  return observer.summarize(report, parameters.name, {}, {});
+}
+
+bool leavesTimeToLookAgain(const RunReport& report, const BackupRequest& request) {
+  const std::string& stop_at = request.runner.stop_at;
+  // A list cannot be read from the standard input twice.
+  if (report.run.state != Run::kClosed || stop_at.empty() || request.changes.file == "-") return false;
+  const Duration left = timeUntil(stop_at);
+  return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(report.run.result, left);
+}
+
+Exit openAndDrive(Caller& caller, BackupRequest& request, Runner& runner, ViewKeeper& views, NightObserver& observer) {
+  BackupParameters& parameters = request.parameters;
+  std::unique_ptr<Source> source;
+  OpenedRun opened;
+  const auto open = [&](const View& view) {
+    parameters.view = view;
+    source = openSourceOf(parameters);
+    opened = openBackupRun(caller, runner, *source, parameters, request.changes);
+  };
+  const auto stopped = unlessStopped(caller, request.runner.stop_at, kOvertime, [&] {
+    // A timer's plain backup may open its run at the very moment of a rescan's.
+    for (bool again = parameters.full || parameters.rescan; again;) {
+      if (tolerate(Fault::kUsage, [&] { views.take(open); })) return;
+      views.leave();
+      again = outwaitLesserRun(runner.workspace(), parameters);
+    }
+    views.take(open);
+  });
+  if (stopped) return reportNoRun(observer, parameters, *stopped);
+  const Limits limits = applyLimits(runner.workspace(), opened, request.limits);
+  if (opened.resumed) observer.resuming(opened.run, limits != request.limits.over({}));
+  if (isOfUnknownAge(parameters.view, source->info())) observer.viewIsOfUnknownAge();
+  RunReport report = runner.drive(opened.run);
+  if (leavesTimeToLookAgain(report, request)) {
+    observer.goingOnAfter(backupResultOf(report.run.result).snapshot);
+    parameters.started = wallClock();
+    parameters.full = false;
+    const auto open_next = [&] { opened = openBackupRun(caller, runner, *source, parameters, request.changes); };
+    if (!unlessStopped(caller, request.runner.stop_at, kOvertime, open_next)) {
+      applyLimits(runner.workspace(), opened, request.limits);
+      report = runner.drive(opened.run);
+    }
+  }
+  observer.driven(opened.run, report);
+  return observer.summarize(report, parameters.name, resultOf(caller, runner, report.run, parameters),
+                            source->info().trust);
+}
+
+void leaveView(Caller& caller, const BackupRequest& request, NightObserver& observer,
+               const std::function<void()>& leave) {
+  const std::string& stop_at = request.runner.stop_at;
+  if (stop_at.empty()) return leave();
+  // A view that stays burdens production all day, so its release may take as long again as the night was.
+  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), leave)) return;
+  caller.stop_requested = true;
+  observer.viewStays();
+}
+
+}  // namespace
+
+std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
+  std::unique_ptr<Source> source =
+      openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
+  parameters.identity = source->info().identity;
+  parameters.landmarks = source->landmarks();
+  return source;
+}
+
+Exit publishWhatIsSaved(Caller& caller, BackupRequest request, const std::string& stop_at, NightObserver& observer) {
+  HangGuard::stopAt(stop_at);
+  request.runner.stop_at = stop_at;
+  request.runner.winds_down = !stop_at.empty();
+  Runner runner(caller, request.runner);
+  Workspace& workspace = runner.workspace();
+  const std::optional<Run> run = findRun(workspace, backupRunName(request.parameters.name));
+  // Its second turn has ended it, or another command has.
+  if (!run || !run->live()) return Exit::kComplete;
+  if (isRunning(workspace, *run) || loadStage(workspace, *run).state.empty()) return Exit::kIncomplete;
+  const auto begun = decode<BackupParameters>(loadParameters(workspace, *run));
+  observer.closingUnfinished(begun.name);
+  const RunReport report = closeWithoutSource(caller, runner, *run);
+  const BackupResult result = resultOf(caller, runner, report.run, begun);
+  const Exit exit = observer.summarize(report, begun.name, result, result.trust);
+  ViewKeeper views(workspace, request.view, begun);
+  leaveView(caller, request, observer, [&] { views.leaveEarlier(); });
+  return exit;
+}
+
+Exit runNight(Caller& caller, BackupRequest& request, NightObserver& observer) {
+  BackupParameters& parameters = request.parameters;
+  parameters.has_deadline = request.runner.winds_down = !request.runner.stop_at.empty();
+  const std::string& stop_at = request.runner.stop_at;
+  if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { caller.access(); })) {
+    caller.stop_requested = true;
+    return reportNoRun(observer, parameters, kOutOfTime);
+  }
+  Runner runner(caller, request.runner);
+  ViewKeeper views(runner.workspace(), request.view, parameters);
+  finishEndingRun(caller, runner, parameters);
+  if (caller.gave_way) return Exit::kIncomplete;
+  Exit exit = Exit::kFailed;
+  std::exception_ptr failure;
+  try {
+    exit = openAndDrive(caller, request, runner, views, observer);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  leaveView(caller, request, observer, [&] { views.leave(); });
+  if (failure) std::rethrow_exception(failure);
+  return exit;
+}
+
+bool releaseSource(Caller& caller, const BackupParameters& parameters) {
+  Runner runner(caller, {});
+  const std::optional<Run> run = findRun(runner.workspace(), backupRunName(parameters.name));
+  if (run && run->live())
+    fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
+  if (!run && !caller.repository().head(parameters.name)) {
+    fail(Fault::kNotFound, "{} was never backed up here; if it was under another name, give --name", parameters.name);
+  }
+  return releaseLog(parameters.location, logReader(caller.access().id, parameters.name));
+}
+
+}  // namespace sheaf
