@@ -29,12 +29,13 @@ undo it, and the next night opened the directory again, since the record of the 
 
 **What the judge found.** `simfs judge` objected to a few such files in short nights under churn: they had changed in some other way, or were only open. To believe a time before the run, unless the log's own times were as early, was built and
 taken out again. The clocks of simfs's servers differ by up to 4 s, as a real site's may, so it would have leaked. With no limit at all, 3 of 10 seeds then failed for files that had been idle for over 5 s, most likely under handles that the last night's churn had left. The judge now accepts `busy` for such a file only if something above it has moved or changed its rights. It also accepts a closed mode
-for what has left a directory that failed, as it did for one that is pending.
+for what has left a directory that failed, as it did for one that is pending. And it called a restored file torn that was a stand-in: a new file with two links was held back, and one of its names kept the copy that
+it had. The judge had never met one in a restore.
 
 **Without the late records.** A tester then stopped a night during "refreshing", and `abort --keep` published 52 secrets: no log could be read after the bytes were. Such a run now closes each file that is dated after its cut. To go back
 to the last version would undo what a checkpoint has acknowledged.
 
-**What it costs.** On 20,000 files with 1,500 changes a second, where hot directories move all the time, a night lists 700 to 1,100 files as skipped. It was 50 to 360.
+**What it costs.** On 20,000 files with 1,500 changes a second, where hot directories move all the time, nights listed 30 to 1,100 files as skipped, by how long they took. It was 50 to 360. On 3,000 files with 5,000 changes a second, 280 to 890 are `busy`.
 
 **Wrong guesses.** To allow for clocks, any mtime within 10 s before the cut counted as a write for a while. `Closing.Each*` failed at its 26th seed: a file that nobody had touched during the run was held back, which breaks
 the first promise. The slack now ends at the run's start. `simulate nights` found the same where a machine's clock is set back, so the time alone counts only where opens are not logged. The first oracle checked every version of the run. It failed 12 of 4,000 seeds, mostly for

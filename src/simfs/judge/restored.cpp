@@ -81,7 +81,7 @@ class RestoreCheck {
       claim.prefix = trial_.prefix(original);
       claim.may_be_closed = trial_.mayBeClosed(original);
       objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
-      if (objection && trial_.skipped(original) && heirs_.contains(original))
+      if (objection && trial_.skipped(original) && (heirs_.contains(original) || trial_.mayHaveStandIn(original)))
         objection = trial_.examineAsHeir(original, window, claim);
       matched |= !objection;
       if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));

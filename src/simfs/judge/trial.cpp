@@ -21,6 +21,7 @@ Trial::Trial(const History& history, const Circumstances& circumstances, const s
 void Trial::weigh(const Skip& skip) {
   if (skip.of_stand_in) {
     skipped_stand_ins_.insert(skip.id);
+    stand_in_parents_.insert(skip.parent);
     return;
   }
   // A late rolling rescan excuses nothing, since these logs leave nothing out.
@@ -103,6 +104,11 @@ bool Trial::mayBeHeldBack(Id file) const {
   const Window lately{window.from - std::min(window.from, kLongestIdleWriter), window.to};
   const auto is_recent = [&](const Trail::Write& write) { return lately.meets(write.stamp, write.stamp); };
   return has_changed(file) || !unmoved(history.tenures(file, window)) || std::ranges::any_of(trail->writes, is_recent);
+}
+
+bool Trial::mayHaveStandIn(Id id) const {
+  return std::ranges::any_of(history.tenures(id, window),
+                             [this](const Tenure& tenure) { return stand_in_parents_.contains(tenure.parent); });
 }
 
 bool Trial::mayBeClosed(Id id) const {

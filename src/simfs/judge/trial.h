@@ -54,6 +54,8 @@ class Trial : public Circumstances {
   bool skipped(Id id) const { return skipped_.contains(id); }
   // The same for a stand-in, of which there is no truth.
   bool skippedStandIn(ObjectId id) const { return skipped_stand_ins_.contains(id.low); }
+  // Whether a listed stand-in may have one of its names.
+  bool mayHaveStandIn(Id id) const;
   // Whether the run lists it, or a name in it, as unreadable or pending.
   bool failed(Id id) const { return failed_.contains(id); }
   // Whether the run lists the file as saved only in part, since it kept growing.
@@ -94,6 +96,7 @@ class Trial : public Circumstances {
 
   absl::flat_hash_set<Id> skipped_;
   absl::flat_hash_set<Id> skipped_stand_ins_;
+  absl::flat_hash_set<Id> stand_in_parents_;
   absl::flat_hash_set<Id> renamed_;
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
