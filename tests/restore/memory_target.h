@@ -55,8 +55,8 @@ class MemoryTarget final : public Target {
     return objects.contains(handle.id) ? std::make_unique<Opened>(*this, handle.id) : nullptr;
   }
 
-  void persist() { std::tie(synced_, synced_ctimes_) = std::tie(objects, ctimes_); }
-  void losePower() { std::tie(objects, ctimes_) = std::tie(synced_, synced_ctimes_); }
+  void persist() { std::tie(synced_, synced_ctimes_, synced_unseen_) = std::tie(objects, ctimes_, replaced_unseen); }
+  void losePower() { std::tie(objects, ctimes_, replaced_unseen) = std::tie(synced_, synced_ctimes_, synced_unseen_); }
   // As a journal would have it: the names and attributes are there, and of the contents only what was synced.
   std::map<ObjectId, Object> afterLosingOnlyData() const {
     std::map<ObjectId, Object> after = objects;
@@ -83,7 +83,7 @@ class MemoryTarget final : public Target {
   // Moves its ctime, as any change does.
   void touch(ObjectId id) { ctimes_[id] = ++ticks_; }
 
-  // Those that were changed in the gap between a look at their name and the move that replaced them.
+  // Those that were changed in the gap between a look at their last name and the move that replaced them.
   std::set<ObjectId> replaced_unseen;
   std::map<ObjectId, Object> objects{{kRoot, {.attributes = {.type = FileType::kDirectory, .mode = 0755}}}};
   Habits how;
@@ -191,7 +191,7 @@ class MemoryTarget final : public Target {
         if (if_taken != IfTaken::kReplace) return EEXIST;
         if (isDirectory(holder->second) != isDirectory(id)) return isDirectory(id) ? ENOTDIR : EISDIR;
         const auto& [looked_at, when] = static_cast<Opened&>(directory).last_look_;
-        if (looked_at == new_name && when < target_.ctimes_[holder->second])
+        if (looked_at == new_name && when < target_.ctimes_[holder->second] && find(holder->second)->names == 1)
           target_.replaced_unseen.insert(holder->second);
         target_.erase(directory.handle().id, taken);
       }
@@ -245,6 +245,7 @@ class MemoryTarget final : public Target {
 
   std::map<ObjectId, int64_t> ctimes_;
   std::map<ObjectId, int64_t> synced_ctimes_;
+  std::set<ObjectId> synced_unseen_;
   int64_t ticks_ = 0;
   Throttle throttle_;
   uint64_t last_id_ = kRoot.low;

@@ -1,5 +1,8 @@
 #include "sim/target.h"
 
+#include <fmt/format.h>
+
+#include "browse/difference.h"
 #include "restore/staging.h"
 
 namespace sheaf::sim {
@@ -66,8 +69,9 @@ void TargetUsers::edit() {
 
 void TargetUsers::compare(ObjectId saved, ObjectId copy) const {
   const MemoryTarget::Object& object = target_.objects.at(copy);
-  if (object.attributes != snapshot_.records.at(saved).attributes)
-    fail(Fault::kFailed, "{} has other attributes", saved.low);
+  if (const Attributes& wanted = snapshot_.records.at(saved).attributes; object.attributes != wanted)
+    fail(Fault::kFailed, "{} has other attributes: {}", saved.low,
+         fmt::join(differingFields(wanted, object.attributes), ", "));
   MemoryTarget::Data data;
   if (snapshot_.contents.contains(saved)) MemoryTarget::addData(snapshot_.contents.at(saved), data);
   if (object.data != data) fail(Fault::kFailed, "{} has other contents", saved.low);
