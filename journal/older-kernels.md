@@ -31,3 +31,9 @@ To take an unchanged table after an event for a remount would miss one that an a
 **An image on a device that outlives its mount** has nothing that stands for its mounting on an old kernel. Its files are hashed, as before, which is slow and right.
 
 The filter traces its command, since seccomp alone cannot change what `statx` answers, and a preloaded library would not reach into the tests' chroot. So tests that use `strace` are skipped under it.
+
+## What the seeds found
+
+The further call for each status is also a further step for the users of `./dev mounts`, so under the filter each seed is a new trial. Seed 590 fails there in 8 of 10 runs, and is **not mended**: `./dev rhel8 ./dev mounts --seed 590 --repeat 5`.
+In a night without a log, a saved directory moves three times, and a later pass finds it again. The run is then killed, and `abort --keep` publishes that directory empty and pending, without a file that the last snapshot had and nothing touched.
+The next night has the file again. Nothing in the trace points to the kernel. The seed does not fail every time, so it cannot serve as a strict expected failure.
