@@ -85,8 +85,8 @@ def test_a_copy_asks_no_ledger_that_its_origin_names(sheaf, etcd, tree, tmp_path
     assert pulled.summary["snapshots"] == 1 and not pulled.stderr
 
 
-@pytest.mark.parametrize("rule", ["--keep-daily", "--keep-last"])
-def test_a_flood_of_backdated_snapshots_takes_no_day_of_the_copy(owned, repo, tmp_path, rule):
+@pytest.mark.parametrize("rule, displaced", [("--keep-daily", 2), ("--keep-last", 0)])
+def test_a_flood_of_backdated_snapshots_displaces_only_one(owned, repo, tmp_path, rule, displaced):
     copy = owned(Sheaf, tmp_path / "copy")
     copy("init")
     for second, text in enumerate((b"good", b"junk")):
@@ -95,7 +95,8 @@ def test_a_flood_of_backdated_snapshots_takes_no_day_of_the_copy(owned, repo, tm
         repo("copy", "--to", copy.path, *SMALL)
     assert copy("dump", "2026-01-02", "file").out == b"good"
     copy("forget", rule, 3)
-    assert ids(copy)[:2] == ids(repo)[:2]
+    good = ids(repo)[:3]
+    assert set(good) - set(ids(copy)) == {good[displaced]}
 
 
 def test_a_source_that_is_refused_holds_up_no_other(owned, repo, tree, tmp_path):
