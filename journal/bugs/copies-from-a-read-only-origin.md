@@ -21,4 +21,4 @@ refuse every first copy of an upgraded repository.
 A tester of the look at `/etc/fstab` named the mount point there through a symlink, as with `/mnt -> /var/mnt`. Only the resolved place was compared with it, so `copy` filled the disk beneath. The place as typed is
 now compared too; resolving the table's entries could hang on a dead server. `test_a_mount_point_with_stray_files_is_known_by_the_table_of_filesystems[link]` failed before.
 
-All of this went in 0.5.0, where [`copy` makes no repository](copy-makes-no-repository.md).
+All of this went in 0.5.0, where [`copy` makes no repository](../copy-makes-no-repository.md).

@@ -16,4 +16,4 @@ In the second, each of the N has the only copy of a live file. So a rule that is
 
 So `forget` is unchanged. Each such night exits with 3, names the directory, and fails its systemd unit. Once the directory can be listed, the next night saves all that is in it.
 
-The third rule [was built after all](blind-places.md), with a person as its bound.
+The third rule [was built after all](../blind-places.md), with a person as its bound.

@@ -21,4 +21,4 @@ copy, after which the next copy that brings a snapshot mends them, as `check --r
 **Tests.** `Copy.ItsSealBringsAgainWhatTheDestinationHasLost`, `Copy.ItsSealFindsAPackThatWasLostDuringTheRun`,
 `Copy.NamesASnapshotThatItCanNoLongerBring`.
 
-Since 0.5.0 the seal [replaces no pack that an earlier snapshot uses](a-copy-distrusts-its-origin.md).
+Since 0.5.0 the seal [replaces no pack that an earlier snapshot uses](../a-copy-distrusts-its-origin.md).
