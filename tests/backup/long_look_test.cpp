@@ -92,6 +92,31 @@ TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
   });
 }
 
+TEST(LongLook, ListsADirectoryThatLeavesItsPathBeforeItsListing) {
+  int lacking = 0;
+  bool moved = true;
+  for (int moment = 0; moved && !HasFailure(); ++moment) {
+    onSite(1, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Trust::Ids::kStable);
+      const Place ahead = beginLongLook(site, filesystem).second;
+      const ObjectId inner = makeFiles(filesystem, {filesystem.at(ahead), "inner"}, 1);
+      sleepFor(24h);
+      int calls = 0;
+      Night night(site, {.begin = kAmple});
+      const SnapshotInfo info = night.run([&] {
+        if (night.row == "walk/later" && calls++ == moment) filesystem.rename(ahead, {kRoot, "moved"});
+      });
+      moved = calls > moment;
+      ASSERT_TRUE(info.newest_time) << "it goes on with the look";
+      const SnapshotRows rows(site.repository, info);
+      if (!rows.records.contains(inner) || rows.records.contains(filesystem.at({inner, "0"}))) return;
+      ++lacking;
+      EXPECT_TRUE(std::ranges::count(rows.notes, inner, &Note::id) > 0) << "saved as empty, at " << moment;
+    });
+  }
+  EXPECT_GT(lacking, 0);
+}
+
 TEST(LongLook, KeepsAFileThatMovesBehindIt) {
   for (const Trust::Ids ids : {Trust::Ids::kStable, Trust::Ids::kOpenable}) {
     for (const bool directory_goes : {false, true}) {

@@ -78,7 +78,10 @@ void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step) {
 }
 
 void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step) {
-  if (!walk.relists || outcome.code == Outcome::kDeleted) return;
+  if (outcome.code == Outcome::kDeleted) return;
+  // Nothing in a look of several nights comes back for it, and it must not pass for an empty one.
+  if (walk.state.closing.goes_on) putNote(step, {.reason = Note::kUnproved, .id = directory.handle.id});
+  if (!walk.relists) return;
   voidListing(directory, step);
   noteLoss(walk, directory.handle.id, step);
   if (!directory.listed_before) step.put(kLossesTable, lossKey(directory.handle.id, LossRow::kOwedListing), {});
