@@ -1,6 +1,7 @@
 #include "runner/backup_night.h"
 
 #include "backup/log_lag.h"
+#include "backup/night/closing.h"
 #include "base/retry.h"
 #include "engine/survey.h"
 #include "runner/deadline.h"
@@ -19,7 +20,11 @@ Exit reportNoRun(NightObserver& observer, const BackupParameters& parameters, co
 bool leavesTimeToLookAgain(const RunReport& report, const BackupRequest& request) {
   const std::string& stop_at = request.runner.stop_at;
   // A list cannot be read from the standard input twice.
-  if (report.run.state != Run::kClosed || stop_at.empty() || request.changes.file == "-") return false;
+  if (report.run.state != Run::kClosed || request.changes.file == "-") return false;
+  if (stop_at.empty()) {
+    // It may have resumed a night that had a deadline. If the run was cut, another command has asked for that.
+    return windDownOf(report.run.counters) == WindDown::kNone && isWorthAnotherLook(report.run.result, Duration::max());
+  }
   const Duration left = timeUntil(stop_at);
   return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(report.run.result, left);
 }

@@ -1,5 +1,7 @@
 """Rescans that take more than one night, on a source without a lasting log."""
 
+import signal
+
 from programs import wait_until
 from sample_tree import make_many
 from trees import write
@@ -41,3 +43,18 @@ def test_the_night_that_ends_a_long_rescan_also_takes_the_days_changes(repo, tmp
     assert repo("dump", "latest", "new").out == b"tuesday"
     *_, cut, ended, newest = (snapshot["verdict"] for snapshot in repo.json("snapshots"))
     assert cut == "incomplete" != ended and newest == "complete"
+
+
+def test_a_command_without_a_deadline_that_ends_a_long_rescan_also_takes_the_days_changes(repo, tmp_path):
+    source = tmp_path / "source"
+    make_many(source, 20, 50)
+    repo.backup(source, *OPTIONS)
+    begin_long_look(repo, source)
+    write(source / "new", b"tuesday")
+    night = repo.start("backup", source, *OPTIONS, "--max-ops", 5, "--stop-at", "1h")
+    night.wait_for("progress", lambda line: line["phase"] == "walk")
+    night.process.send_signal(signal.SIGINT)
+    night.wait(code=4)
+    summary = repo.backup(source, *OPTIONS, "--max-ops", 0)
+    assert repo("dump", "latest", "new").out == b"tuesday"
+    assert (summary["verdict"], summary["rescan_reason"].count("goes on")) == ("complete", 0)

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from kernel import needs_fanotify
 from mounts import Local, needs_root
 from programs import run, simfs
 from simfs_tools import judge, mounted
@@ -73,6 +74,25 @@ def test_no_job_waits_for_the_command_that_records_fanotify(repo, owned, overflo
         backup.process.send_signal(signal.SIGCONT)
     summary = backup.wait().summary
     assert (summary["files"], summary["proof"]) == (600, "log") and "gap" in summary["rescan_reason"]
+
+
+@needs_root
+@needs_fanotify
+def test_a_command_without_a_deadline_completes_a_night_that_lost_its_log_in_the_catch_up(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    files = [tree / str(number) for number in range(600)]
+    for path in files:
+        path.touch()
+    night = repo.start("backup", tree, *FEW, "--max-ops", 10, "--stop-at", "1h")
+    night.wait_for("progress", lambda line: line["phase"] == "walk")
+    for path in files:
+        path.write_bytes(b"x")
+    repo("limit", "--max-ops", 150)
+    night.wait_for("progress", lambda line: line["phase"] == "refreshing")
+    night.process.send_signal(signal.SIGINT)
+    night.wait(code=4)
+    summary = repo.backup(tree, *FEW, "--max-ops", 0)
+    assert (summary["verdict"], summary["bytes"]) == ("complete", len(files))
 
 
 def test_a_snapshot_has_one_time_and_totals_that_do_not_wrap(repo, owned):
