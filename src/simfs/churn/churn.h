@@ -25,6 +25,9 @@ Tally changeFiles(User& user, const Generator& generator, uint64_t seed, uint64_
 // Gives `files` files in a row another group.
 Tally changeGroups(User& user, const Generator& generator, uint64_t seed, uint64_t files, Share share);
 
+// Deletes `files` of the first names, scattered evenly: one at random of each stretch of the filesystem.
+Tally deleteFiles(User& user, const Generator& generator, uint64_t seed, uint64_t files, Share share);
+
 // Gives the big directory another name in the root.
 Tally renameBigDirectory(User& user, const Generator& generator);
 

@@ -26,6 +26,7 @@ struct Options {
   double rate = 5000;
   uint64_t files = 0;
   uint64_t chgrp = 0;
+  uint64_t deletions = 0;
   bool rename_big = false;
   uint64_t seed = 1;
   unsigned threads = 0;
@@ -35,8 +36,9 @@ struct Options {
 unsigned threadsFor(const Options& options) {
   if (options.rename_big) return 1;
   if (options.threads > 0) return options.threads;
-  const uint64_t wanted = options.seconds > 0 ? static_cast<uint64_t>(options.rate / kRateForEachThread)
-                                              : (options.files + options.chgrp) / kFilesForEachThread;
+  const uint64_t wanted = options.seconds > 0
+                              ? static_cast<uint64_t>(options.rate / kRateForEachThread)
+                              : (options.files + options.chgrp + options.deletions) / kFilesForEachThread;
   return std::clamp<uint64_t>(wanted, 1, (usableCores() + 1) / 2);
 }
 
@@ -48,6 +50,7 @@ Tally change(const Options& options, const Url& url, Share share) {
   if (options.rename_big) return renameBigDirectory(user, generator);
   if (options.files > 0) return changeFiles(user, generator, options.seed, options.files, share);
   if (options.chgrp > 0) return changeGroups(user, generator, options.seed, options.chgrp, share);
+  if (options.deletions > 0) return deleteFiles(user, generator, options.seed, options.deletions, share);
   const auto duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.seconds));
   return churnFor(user, generator, options.seed, duration, options.rate / static_cast<double>(share.count), terminated);
 }
@@ -84,6 +87,7 @@ const Command kCommand("churn", "Change files as users do", [](CLI::App& app) ->
       ->check(CLI::Range(0.0, 1e8));
   what->add_option("--files", options->files, "Change this many files, among ten times as many log records");
   what->add_option("--chgrp", options->chgrp, "Change the group of this many files");
+  what->add_option("--delete", options->deletions, "Delete this many files, scattered evenly");
   what->add_flag("--rename-big", options->rename_big, "Rename /big to /big-renamed, or back");
   app.add_option("--rate", options->rate, "Changes a second, with --seconds; 0 for no limit")
       ->check(CLI::Range(0.0, 1e9))
