@@ -32,15 +32,20 @@ void addHistory(History& history, const History& more) {
   history.resize(kMaxPeriods / 2);
 }
 
-void saveHistory(Store& store, Sealer& sealer, const std::string& run, const History& history) {
+void saveHistory(Store& store, Sealer& sealer, const std::string& run, const RunHistory& history) {
   const std::string key = stored::kHistories.folder(run) + randomName();
-  store.put(key, sealer.seal(key, encode(history)));
+  store.put(key, sealer.seal(key, encode(history.periods) + encode(history.costs)));
 }
 
-History loadHistory(Store& store, Sealer& sealer, const std::string& run) {
+RunHistory loadHistory(Store& store, Sealer& sealer, const std::string& run) {
   std::string key;
   store.list(stored::kHistories.folder(run), [&](const Store::Entry& entry) { key = entry.key; });
-  return key.empty() ? History() : decode<History>(sealer.open(key, store.get(key)));
+  if (key.empty()) return {};
+  const Bytes bytes = sealer.open(key, store.get(key));
+  Decoder in(bytes);
+  RunHistory history{in.get<History>()};
+  if (!in.done()) history.costs = decode<Costs>(in.rest());
+  return history;
 }
 
 }  // namespace sheaf

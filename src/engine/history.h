@@ -3,6 +3,7 @@
 // Who did what in a run, and when. It is for reports alone: times are each job's own clock.
 
 #include "base/time.h"
+#include "engine/costs.h"
 #include "engine/run.h"
 
 namespace sheaf {
@@ -36,9 +37,15 @@ void addSample(WorkPeriod& period, const WorkPeriod::Sample& sample);
 // Appends periods, dropping the shortest ones of a very large run.
 void addHistory(History& history, const History& more);
 
+// What a run leaves of itself.
+struct RunHistory {
+  History periods;
+  Costs costs;  // none up to release 0.4.0
+};
+
 // Under "history/<run>/".
-void saveHistory(Store& store, Sealer& sealer, const std::string& run, const History& history);
+void saveHistory(Store& store, Sealer& sealer, const std::string& run, const RunHistory& history);
 // Empty if the run left none.
-History loadHistory(Store& store, Sealer& sealer, const std::string& run);
+RunHistory loadHistory(Store& store, Sealer& sealer, const std::string& run);
 
 }  // namespace sheaf

@@ -163,6 +163,8 @@ class Job::State {
   void noteCommit(const ShardState& state) {
     if (status_.committed.size() >= kMaxUnsentCommits) status_.committed.erase(status_.committed.begin());
     status_.committed.push_back(state);
+    // No later checkpoint of the shard can tell what this one took to store.
+    if (state.done()) packTraffic(status_.committed.back().record.counters, takeTraffic());
     status_.commit_ms = main_.commitDuration() / 1ms;
     status_.ledger_ms = reachability_.ledgerTime().value() / 1ms;
     sendStatusSoon();

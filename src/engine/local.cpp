@@ -47,9 +47,16 @@ Results runTasks(Output& output, std::vector<Task> queue, Store& store) {
 
 }  // namespace
 
-Stage runLocally(Program& program, Stage start, Services& services, Store& store) {
+Stage runLocally(Program& program, Stage start, Services& services, Store& store, Costs* costs) {
+  CostMeter meter;
+  const auto charge = [&](std::string_view name) {
+    if (costs != nullptr) meter.charge(costOf(*costs, name));
+  };
+  if (costs != nullptr) takeTraffic();
   Stage stage = std::move(start);
   for (advanceStage(program, stage); !stage.last; advanceStage(program, stage)) {
+    charge(kPlanning);
+    const std::string name = costName(program, stage);
     std::vector<Task> tasks = std::exchange(stage.tasks, {});
     Results results;
     race({[&] {
@@ -63,8 +70,10 @@ Stage runLocally(Program& program, Stage start, Services& services, Store& store
           }});
     addTables(stage.tables, results.tables);
     addCounters(stage.counters, results.counters);
+    charge(name);
   }
   program.conclude(stage);
+  charge(kConcluding);
   return stage;
 }
 

@@ -103,6 +103,8 @@ class Program {
   // `tasks`, or `last`. With neither it is called again at once, so empty stages cost nothing. A
   // result may be lost and the call repeated, also on another job; Error(kUnavailable) repeats it.
   virtual void advance(Stage& stage) = 0;
+  // For reports: the row of its stage table that has planned the stage's tasks, or else the phase.
+  virtual std::string rowOf(const Stage& stage) const { return stage.name; }
   // In each walker. `stage` has no tasks; it and `sink` outlive the worker.
   virtual std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) = 0;
   // On the lead, beside a stage's tasks, and cancelled when they are done. Two may overlap.

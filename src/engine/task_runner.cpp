@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/costs.h"
 #include "engine/timing.h"
 
 namespace sheaf {
@@ -249,6 +250,7 @@ void TaskRunner::report(uint64_t starting) {
   // Nothing waits until the report is whole, so it shows one instant.
   Report report{.finished = std::exchange(finished_, {}), .starting = starting};
   report.results = output_.seal(&report.rows);
+  packTraffic(report.results.counters, takeTraffic());
   const auto introduce = [&report](auto& entries) {
     for (Entry& entry : entries) {
       if (!entry.reported) report.created.push_back(entry.held);

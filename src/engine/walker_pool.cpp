@@ -1,5 +1,6 @@
 #include "engine/walker_pool.h"
 
+#include "engine/costs.h"
 #include "engine/merge.h"
 
 namespace sheaf {
@@ -44,6 +45,7 @@ void WalkerPool::abandon() {
 void WalkerPool::sealResults() {
   state_.rows.add(kPackPlacesTable, uploader_.closeBundles(state_.sealer, state_.stamp));
   state_.sealRows();
+  packTraffic(state_.results.counters, takeTraffic());
 }
 
 size_t WalkerPool::busyWalkers() const { return std::ranges::count_if(walkers_, &WalkerConnection::busy); }

@@ -92,7 +92,7 @@ Bytes mainDirectory(const std::vector<Item>& items) {
 
 std::optional<uint64_t> nightsLeft(Repository& repository, const SnapshotInfo& info) {
   PendingShare night;
-  for (const WorkPeriod& period : loadHistory(repository.store(), repository.sealer(), info.id)) {
+  for (const WorkPeriod& period : loadHistory(repository.store(), repository.sealer(), info.id).periods) {
     if (period.samples.empty()) continue;
     night.entries += period.samples.back().files;
     night.bytes += period.samples.back().bytes;

@@ -284,6 +284,8 @@ class RestoreProgram final : public Program {
     stage.state = stage.last ? encode(tableOf(stage.tables, kFinalRemarks)) : encode(progress);
   }
 
+  std::string rowOf(const Stage& stage) const override { return progressOf(parameters_, stage).cursor.row; }
+
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
     const Progress progress = progressOf(parameters_, stage);
     return restoring::makeWorker({repository_, snapshot(), target(), parameters_, services_.cache, stage.tables,

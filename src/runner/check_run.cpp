@@ -55,6 +55,7 @@ CheckOutcome runCheck(Repository& repository, ScratchRun& scratch, const CheckRe
     const RunReport first = std::exchange(report, scratch.drive({name, kCheckKind, encode(*next)}));
     if (report.exit != Exit::kComplete) return {report};
     report.seconds += first.seconds;
+    addCosts(report.costs, first.costs);
     for (const std::string_view counted : {kPacksRead, std::string_view("bytes_read")})
       report.run.counters[std::string(counted)] += counter(first.run.counters, counted);
   }

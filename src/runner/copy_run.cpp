@@ -39,10 +39,12 @@ CopyOutcome runCopy(Repository& origin, Caller& destination, const std::string& 
   RunReport report = runner.drive(opened.run);
   while (opened.outdated && report.exit == Exit::kComplete) {
     const Counters earlier = report.run.counters;
+    const Costs earlier_costs = report.costs;
     holdDueSnapshots(origin, copy, source);
     opened = runner.open(request);
     report = runner.drive(opened.run);
     addCounters(report.run.counters, earlier);
+    addCosts(report.costs, earlier_costs);
   }
   if (report.exit != Exit::kComplete) return {report};
 

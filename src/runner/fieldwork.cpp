@@ -215,6 +215,8 @@ class ComparingProgram final : public Program {
     compare();
   }
 
+  std::string rowOf(const Stage& stage) const override { return program_->rowOf(stage); }
+
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     if (!watched_.mounted()) return program_->makeWorker(stage, sink);
     compare();

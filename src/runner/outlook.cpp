@@ -61,7 +61,7 @@ Forecast forecastBackup(Repository& repository, const BackupParameters& paramete
   if (mode == BackupMode::kFull) forecast.bytes = earlier.back().bytes;
   const auto alike = std::ranges::find(earlier.rbegin(), earlier.rend(), mode, &SnapshotInfo::mode);
   if (alike == earlier.rend()) return forecast;
-  const History history = loadHistory(repository.store(), repository.sealer(), alike->id);
+  const History history = loadHistory(repository.store(), repository.sealer(), alike->id).periods;
   forecast.last_rest = timeAfter(history, forecast.main_phase);
   forecast.last_main = timeAfter(history, "") - forecast.last_rest;
   return forecast;

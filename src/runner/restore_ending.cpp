@@ -34,8 +34,8 @@ void showRemarksOfRun(const RestoreParameters& parameters, SegmentCache& scratch
 
 RestoreOutcome concludeRestore(Repository& repository, Target& target, const RestoreParameters& parameters,
                                const RunReport& report, const ShowRemarks& show) {
-  RestoreOutcome outcome{parameters, report.exit, report.run.counters, counter(report.counters, "files_written"),
-                         report.seconds};
+  RestoreOutcome outcome{parameters,     report.exit, report.run.counters, counter(report.counters, "files_written"),
+                         report.seconds, report.costs};
   if (outcome.exit != Exit::kComplete) return outcome;
   if (counter(outcome.counters, kOverQuota) > 0) {
     warnUser("a quota of the target has refused some names; once it is raised, the same command restores them");

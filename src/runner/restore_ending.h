@@ -16,6 +16,7 @@ struct RestoreOutcome {
   Counters counters;
   uint64_t files_written = 0;  // by this invocation
   double seconds = 0;
+  Costs costs;
 };
 
 // For a run that has ended. `scratch` is its workspace's.

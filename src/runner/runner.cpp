@@ -199,6 +199,7 @@ RunReport Runner::State::work(const Run& run, Role role) {
   if (last.ended) {
     report.run = *last.ended;
     report.run.parameters = run.parameters;
+    report.costs = unpackCosts(report.run.counters);
     const bool closed = report.run.state == Run::kClosed;
     report.failure = closed ? "" : "the run was aborted";
     report.exit = closed ? Exit::kComplete : Exit::kFailed;

@@ -2,6 +2,7 @@
 
 // Running a program on this machine's share of the engine: opening the run, its jobs, and interruption.
 
+#include "engine/costs.h"
 #include "runner/caller.h"
 #include "runner/open.h"
 #include "runner/options.h"
@@ -25,6 +26,7 @@ struct RunReport {
   std::string failure;          // why it did not finish
   Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
   bool attended = false;        // a command was driving it when it ended, and tells its verdict
+  Costs costs;                  // of the whole run, if it finished
 };
 
 // Holds a workspace, and drives runs in it.

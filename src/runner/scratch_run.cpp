@@ -42,6 +42,7 @@ RunReport ScratchRun::drive() {
     opened_ = runner_->open(request_);
     report = runner_->drive(opened_.run);
     report.seconds += outdated.seconds;
+    addCosts(report.costs, outdated.costs);
     report.earlier = outdated.earlier;
     addCounters(report.earlier, outdated.run.counters);
   }
@@ -55,7 +56,8 @@ RunReport ScratchRun::driveInMemory() {
   const ProgramFactory factory = comparingVantage(programFactory(caller_.repository()), /*joins=*/false);
   const std::unique_ptr<Program> program = factory(run.kind, run.parameters, services);
   Stage last;
-  const auto work = [&] { last = runLocally(*program, start_, services, workspace().store); };
+  Costs costs;
+  const auto work = [&] { last = runLocally(*program, start_, services, workspace().store, &costs); };
   std::optional<std::string> stopped;
   try {
     stopped = unlessStopped(caller_, stop_at_, kOvertime, work);
@@ -68,7 +70,8 @@ RunReport ScratchRun::driveInMemory() {
   }
   return {.run = {.parameters = run.parameters, .state = Run::kClosed, .result = last.state, .counters = last.counters},
           .counters = last.counters,
-          .seconds = toSeconds(now() - started)};
+          .seconds = toSeconds(now() - started),
+          .costs = std::move(costs)};
 }
 
 void ScratchRun::abandon() {

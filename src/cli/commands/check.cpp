@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/output/browsing.h"
+#include "cli/output/costs_output.h"
 #include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
 #include "runner/check_run.h"
@@ -96,6 +97,7 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
       line[std::string(name)] = counted(name);
     }
     line["seconds"] = report.seconds;
+    line["stages"] = stagesJson(report.costs);
     return printJson(line);
   }
   fmt::print("Checked {} snapshots, {} segments and {} packs, and read {} of those packs whole.\n", snapshots,

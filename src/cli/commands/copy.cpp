@@ -1,6 +1,7 @@
 #include "upkeep/copy/copy.h"
 
 #include "base/location.h"
+#include "cli/output/costs_output.h"
 #include "cli/output/output.h"
 #include "cli/upkeep_run.h"
 #include "runner/copy_run.h"
@@ -31,6 +32,7 @@ void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcom
     line[std::string(name)] = counted(name);
   }
   line["seconds"] = report.seconds;
+  line["stages"] = stagesJson(report.costs);
   printJson(line);
 }
 

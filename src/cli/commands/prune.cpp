@@ -1,3 +1,4 @@
+#include "cli/output/costs_output.h"
 #include "cli/output/output.h"
 #include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
@@ -15,6 +16,7 @@ void printSummary(const Session& session, const PruneParameters& parameters, con
       line[std::string(name)] = counted(name);
     }
     line["seconds"] = report.seconds;
+    line["stages"] = stagesJson(report.costs);
     return printJson(line);
   }
   fmt::print("{} {}: {} objects removed, {} packs rewritten. {} stays unused in other packs.\n",

@@ -31,6 +31,7 @@ svg { width: 100% } svg text { font-size: 11px; fill: #566173 } .grid { stroke: 
 table { border-collapse: collapse; width: 100% } th { color: #566173; font-weight: 400; font-size: 13px }
 th, td { text-align: right; padding: .15em .5em; border-bottom: 1px solid #e4e8ee; white-space: nowrap }
 th:first-child, td:first-child { text-align: left; white-space: pre-wrap; overflow-wrap: anywhere; width: 55% }
+#stages th:first-child, #stages td:first-child { width: 30% } tfoot { font-weight: 600 }
 </style>
 )";
 
@@ -87,6 +88,27 @@ std::string charts(const History& history) {
       throughputChart(history, &WorkPeriod::Sample::files, grouped),
       throughputChart(history, &WorkPeriod::Sample::bytes, formatBytes), count(WorkPeriod::kDealt),
       count(WorkPeriod::kStolen), count(WorkPeriod::kTakenOver), timelineChart(history));
+}
+
+std::string stageRow(const StageCost& cost) {
+  const Traffic& traffic = cost.traffic;
+  return row("td", {cost.name, fmt::format("{:.2f}", cost.seconds()), grouped(traffic.reads),
+                    formatBytes(traffic.bytes_read), grouped(traffic.writes), formatBytes(traffic.bytes_written),
+                    grouped(traffic.listings), grouped(traffic.removals)});
+}
+
+std::string stages(const Costs& costs) {
+  if (costs.empty()) return "";
+  std::string html =
+      "<h2>Stages</h2><p>How long each took, and what it asked of the store.</p><table id=\"stages\">" +
+      row("th", {"Stage", "Seconds", "Reads", "Bytes read", "Writes", "Bytes written", "Listings", "Removals"});
+  StageCost total{"Total"};
+  for (const StageCost& cost : costs) {
+    html += stageRow(cost);
+    total.microseconds += cost.microseconds;
+    total.traffic += cost.traffic;
+  }
+  return html + "<tfoot>" + stageRow(total) + "</tfoot></table>\n";
 }
 
 std::string largestDirectories(const Origin& origin, SnapshotReader& snapshot) {
@@ -146,12 +168,13 @@ Exit writeReport(Session& session, const Options& options) {
   Repository& repository = session.repository();
   const SnapshotInfo info = options.snapshot.find(session);
   OpenSnapshot open(repository, info);
-  History history;
+  RunHistory history;
   if (!tolerate(Fault::kDamaged, [&] { history = loadHistory(repository.store(), repository.sealer(), info.id); })) {
     warn("the run's timeline is damaged, so the report has no charts");
   }
-  const std::string page = kHead + overview(info) + pending(repository, info) + charts(history) +
-                           largestDirectories(open.origin(session), open.reader) + skipped(open.reader) + "</html>\n";
+  const std::string page = kHead + overview(info) + pending(repository, info) + charts(history.periods) +
+                           stages(history.costs) + largestDirectories(open.origin(session), open.reader) +
+                           skipped(open.reader) + "</html>\n";
   const std::string path = options.output.empty() ? fmt::format("sheaf-{}.html", info.id) : options.output;
   if (path == "-") {
     writeOutput(page);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cli/output/browsing.h"
+#include "cli/output/costs_output.h"
 #include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
 #include "runner/drill_run.h"
@@ -46,7 +47,8 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
                       {"pieces_compared", drill.pieces_compared},
                       {"bytes_read", bytes},
                       {"failures", drill.failures},
-                      {"seconds", report.seconds}});
+                      {"seconds", report.seconds},
+                      {"stages", stagesJson(report.costs)}});
   }
   fmt::print("Restore drill of {}, in repository {}\n", formatTime(drill.started), session.access().id);
   fmt::print("Snapshot {} of {}, from {}\n", info.id, info.source, formatTime(info.time()));

@@ -3,6 +3,7 @@
 #include "backup/result.h"
 #include "backup/rolling/rolling.h"
 #include "backup/walk/dry_run.h"
+#include "cli/output/costs_output.h"
 #include "cli/output/output.h"
 #include "cli/output/pending_output.h"
 
@@ -132,6 +133,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
     line["seconds"] = report.seconds;
+    line["stages"] = stagesJson(report.costs);
     printJson(line);
   } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
     printForPeople(info, report, result.rescan_is_late);

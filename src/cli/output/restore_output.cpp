@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "cli/output/costs_output.h"
 #include "cli/output/verdicts.h"
 #include "upkeep/check/damage_met.h"
 
@@ -123,6 +124,7 @@ void printSummary(Session& session, const RestoreOutcome& summary) {
     Json line{{"type", "summary"}, {"verdict", verdict}, {"snapshot", parameters.snapshot.id}};
     addCounts(line, summary.counters);
     line.update({{"files_written", summary.files_written}, {"seconds", summary.seconds}});
+    line["stages"] = stagesJson(summary.costs);
     return printJson(line);
   }
   if (session.quiet) return;
