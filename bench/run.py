@@ -9,6 +9,7 @@ import time
 import traceback
 from pathlib import Path
 
+import growth
 import latency
 import peers
 import rates
@@ -16,7 +17,7 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (simulated, rates, latency, spread, peers)
+MODULES = (simulated, rates, latency, spread, growth, peers)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

@@ -1,0 +1,92 @@
+"""A site on MinIO with a calendar of its own, whose commands tell what they asked of the store. It needs faketime."""
+
+import contextlib
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Iterator
+from urllib.parse import quote
+from xml.etree import ElementTree
+
+from harness import MOST_SECONDS, Bench, Figures, Sheaf, Simfs, Site, run, simfs
+
+from faulty_proxy import FaultyProxy
+from programs import Line
+from servers import Minio
+
+DAY = 86400
+DELAY_SECONDS = 0.02
+
+
+def costs(summary: Line) -> Figures:
+    """Sums over a run's stages."""
+    total: Counter[str] = Counter()
+    for stage in summary["stages"]:
+        total.update({name: amount for name, amount in stage.items() if name != "name"})
+    serial = sum(stage["seconds"] for stage in summary["stages"] if stage["name"] in ("planning", "concluding"))
+    return {"s": summary["seconds"], "serial_s": serial, "reads": total["reads"], "read_MB": total["bytes_read"] / 1e6,
+            "writes": total["writes"], "written_MB": total["bytes_written"] / 1e6, "listings": total["listings"]}
+
+
+class DatedSite(Site):
+    def __init__(self, source: Simfs, repo: Sheaf, judged: bool, store: Minio) -> None:
+        super().__init__(source, repo, judged)
+        self.store = store
+        self.day = 0
+        self.true_time = repo.folder / "true_time.so"
+        run("clang++-19", "-shared", "-fPIC", "-o", self.true_time, Path(__file__).with_name("true_time.cpp"))
+
+    def command(self, *arguments: object) -> Line:
+        return self.repo(*arguments, "--json", timeout=MOST_SECONDS).summary
+
+    def night(self, changes: int, *options: object, mode: str = "log") -> Line:
+        """A day passes, in which so many files change, unevenly. Then comes a backup, which is not judged."""
+        if changes:
+            simfs("churn", self.source, "--files", changes, "--seed", self.day + 1, timeout=MOST_SECONDS)
+        self.pass_day()
+        return self.backup(*options, mode=mode, judge=False).summary
+
+    def pass_day(self) -> None:
+        self.day += 1
+        simfs("set", self.source, "--clock-skew", self.day * DAY)
+        self.repo.prefix = ("env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", f"LD_PRELOAD={self.true_time}",
+                            "faketime", "-f", f"+{self.day}d")
+
+    @contextlib.contextmanager
+    def delayed(self) -> Iterator[None]:
+        """Meanwhile each request waits 20 ms."""
+        proxy = FaultyProxy(self.repo.folder, self.store.address, lambda number, method: time.sleep(DELAY_SECONDS))
+        self.repo.env["SHEAF_REPOSITORY"] = self.repo.location.replace(self.store.address, proxy.address)
+        try:
+            yield
+        finally:
+            self.repo.env["SHEAF_REPOSITORY"] = self.repo.location
+            proxy.stop()
+
+    def sizes(self, folder: str) -> list[int]:
+        """Of the repository's objects in that folder."""
+        sizes: list[int] = []
+        after = ""
+        while True:
+            page = run("curl", "-fsS", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{Minio.USER}:{Minio.SECRET}",
+                       "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+                       f"{self.store.url}/sheaf?list-type=2&prefix=repo%2F{folder}%2F{after}")
+            objects = ElementTree.fromstring(page.out).findall("{*}Contents")
+            if not objects:
+                return sizes
+            sizes += [int(entry.findtext("{*}Size", "")) for entry in objects]
+            after = "&start-after=" + quote(objects[-1].findtext("{*}Key", ""), safe="")
+
+
+@contextlib.contextmanager
+def dated_site(bench: Bench, files: int, sizes: str = "tiny") -> Iterator[DatedSite]:
+    with contextlib.ExitStack() as stack:
+        source = stack.enter_context(bench.cluster("--files", bench.scaled(files), "--sizes", sizes, mds=8))
+        folder = stack.enter_context(bench.scratch())
+        store = Minio(folder / "minio")
+        stack.callback(store.stop)
+        # The listings of a single server do not lag.
+        repo = Sheaf(folder, store.location(), {**store.env, "SHEAF_S3_LISTING_LAG": "0"})
+        stack.callback(repo.stop)
+        repo("init", "--ledger", folder / "ledger")
+        yield DatedSite(source, repo, bench.judged, store)

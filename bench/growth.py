@@ -1,0 +1,121 @@
+"""How the store's requests and bytes grow with files, nights and jobs, by the `stages` of Sheaf's own summaries."""
+
+import statistics
+
+from dated_site import DatedSite, costs, dated_site
+from harness import Bench, Figures, simfs
+
+LOG_ALONE = ("--rescan-every", 0)
+POLICY = ("--keep-daily", 30, "--keep-monthly", 12)
+NIGHTS = 60
+WEEK = 7
+
+
+def flatten(scenes: dict[str, Figures]) -> Figures:
+    return {f"{scene}_{name}": value for scene, figures in scenes.items() for name, value in figures.items()}
+
+
+def ratios(before: Figures, after: Figures) -> Figures:
+    return {name: after[name] / before[name] for name in before if before[name]}
+
+
+def mean(runs: list[Figures]) -> Figures:
+    return {name: statistics.mean(figures[name] for figures in runs) for name in runs[0]}
+
+
+def catalog_megabytes(site: DatedSite) -> float:
+    """Of all snapshots, without the twins."""
+    return sum(site.sizes("segments")) / 1e6
+
+
+def content_objects(site: DatedSite) -> int:
+    return len(site.sizes("packs") + site.sizes("moved"))
+
+
+def rolling(bench: Bench) -> Figures:
+    """A night of 20,000 changes in 2 million files by the log alone, as a whole rescan, and with the rolling rescan."""
+    with dated_site(bench, 2_000_000) as site:
+        site.backup(judge=False)
+        catalog, changes = catalog_megabytes(site), bench.scaled(20_000)
+        scenes = {"log": costs(site.night(changes, *LOG_ALONE)),
+                  "rescan": costs(site.night(changes, "--rescan", mode="rescan")),
+                  "default": costs(site.night(changes))}
+        with site.delayed():
+            summary = site.night(changes)
+        assert "catch-up/share" in [stage["name"] for stage in summary["stages"]], summary
+        scenes["default_20ms"] = costs(summary)
+        site.judge()
+    for figures in scenes.values():
+        figures["catalogs"] = figures["read_MB"] / catalog
+    return {"catalog_MB": catalog, **flatten(scenes)}
+
+
+def night(bench: Bench) -> Figures:
+    """The same 20,000 changes in 1 and in 10 million files, and a night with none, by the log alone at 20 ms."""
+    scenes = {}
+    for name, files in (("few", 1_000_000), ("many", 10_000_000)):
+        with dated_site(bench, files) as site:
+            site.backup(judge=False)
+            with site.delayed():
+                scenes[f"{name}_idle"] = costs(site.night(0, *LOG_ALONE))
+                scenes[name] = costs(site.night(bench.scaled(20_000), *LOG_ALONE))
+            site.judge()
+    return flatten({**scenes, "growth": ratios(scenes["few"], scenes["many"])})
+
+
+def pruning(bench: Bench) -> Figures:
+    """A prune after a fifth of 200,000 small files are deleted, and idle nights, prunes and checks before and after."""
+    def idle(when: str) -> dict[str, Figures]:
+        return {f"night_{when}": costs(site.night(0, *LOG_ALONE)), f"prune_{when}": costs(site.command("prune")),
+                f"check_{when}": costs(site.command("check")), when: {"objects": content_objects(site)}}
+
+    with dated_site(bench, 200_000, "small") as site:
+        site.backup(judge=False)
+        scenes = idle("before")
+        simfs("churn", site.source, "--delete", bench.scaled(40_000))
+        site.night(0, *LOG_ALONE)
+        site.repo("forget", "--keep-last", 1)
+        pruned = site.command("prune")
+        assert pruned["packs_rewritten"] > 0, pruned
+        scenes["prune"] = {**costs(pruned), "freed_MB": pruned["bytes_freed"] / 1e6}
+        scenes["next_night"] = costs(site.night(0, *LOG_ALONE))
+        scenes |= idle("after")
+        site.judge()
+        site.check_contents()
+    return flatten(scenes)
+
+
+def ageing(bench: Bench) -> Figures:
+    """60 nights that change 1% of 200,000 small files, each with forget and prune: the last week over the first."""
+    with dated_site(bench, 200_000, "small") as site:
+        site.backup(judge=False)
+        first_check = costs(site.command("check"))
+        nights, prunes = [], []
+        for _ in range(NIGHTS):
+            nights.append(costs(site.night(bench.scaled(2000), *LOG_ALONE)))
+            site.repo("forget", *POLICY)
+            prunes.append(costs(site.command("prune")))
+        last_check = costs(site.command("check"))
+        site.judge()
+        site.check_contents()
+        return {**flatten({"night": ratios(mean(nights[:WEEK]), mean(nights[-WEEK:])),
+                           "prune": ratios(mean(prunes[:WEEK]), mean(prunes[-WEEK:])),
+                           "check": ratios(first_check, last_check)}),
+                "check_catalogs": last_check["read_MB"] / catalog_megabytes(site), "objects": content_objects(site),
+                "rewritten/stored": mean(prunes)["written_MB"] / mean(nights)["written_MB"]}
+
+
+def many_jobs(bench: Bench) -> Figures:
+    """A full run of 2 million files, and a night that changes 1%, with 16 and with 128 jobs of one walker at 20 ms."""
+    scenes = {}
+    for jobs in (16, 128):
+        width = ("--jobs", jobs, "--walkers", 1)
+        with dated_site(bench, 2_000_000) as site:
+            with site.delayed():
+                scenes[f"full_{jobs}"] = costs(site.backup(*width, judge=False).summary)
+                scenes[f"night_{jobs}"] = costs(site.night(bench.scaled(20_000), *LOG_ALONE, *width))
+            site.judge()
+    return flatten(scenes)
+
+
+BENCHMARKS = (rolling, night, pruning, ageing, many_jobs)
