@@ -1,5 +1,6 @@
 #include "runner/fieldwork.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "backup/run/parameters.h"

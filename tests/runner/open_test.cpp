@@ -179,7 +179,8 @@ TEST_F(OpenOrResume, RefusesTheRunOfAnotherRevisionByName) {
 
 TEST(RunRevision, RisesForOneKindAlone) {
   const auto leftByRelease040 = [](const char* kind) { return sheaf::Run{.kind = kind, .revision = 4}; };
-  EXPECT_TRUE(leftByRelease040("backup").legible());
+  EXPECT_TRUE(leftByRelease040("prune").legible());
+  EXPECT_FALSE(leftByRelease040("backup").legible());
   EXPECT_FALSE(leftByRelease040("restore").legible());
 }
 
