@@ -7,7 +7,7 @@ The command weighed them in five places before the engine was asked. Its file ha
 | Option | Verdict |
 |---|---|
 | Put it all into `Program::mayResume` | That is asked only if a run is open. Most of the cases are those with none. |
-| Keep one source, the record in the target | It must leave before the root gets its time, and users delete it. Receipts must outlast the restore. |
+| Keep one source, the record in the target | It [must leave](the-record-leaves-last.md) before the root gets its time, and users delete it. Receipts must outlast the restore. |
 | **Gather all into `RestoreHistory`, and decide in the pure `decideResumption`** | Each case is a row of a table that runs in microseconds |
 
 [The two rules](overwrite-covers-originals.md) came first, and removed the signs and the 72 hours. The mode and the xattr answer another question, whose a directory is, and stay in `rules.cpp`.

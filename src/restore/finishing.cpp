@@ -140,10 +140,12 @@ void finishDirectories(Context& context, const RangeTask& task, Step& step) {
   }
   std::erase_if(directories, [&](const MadeDirectory& made) {
     constexpr uint32_t kEnterable = S_IRUSR | S_IXUSR;
-    if (made.record.empty() || (decodeRecord(made.record).attributes.mode & kEnterable) == kEnterable) return false;
+    const bool waits = made.directory.depth == 0 && keepsRecordToTheEnd(context.parameters, context.moment.wave);
+    const bool closed = !made.record.empty() && (decodeRecord(made.record).attributes.mode & kEnterable) != kEnterable;
+    if (!waits && !closed) return false;
     Bytes key;
     Encoder(key).fixed32(~made.directory.depth);
-    step.put(kClosed, key + idKey(made.directory.id), encode(made));
+    step.put(waits ? kWaitingRoot : kClosed, key + idKey(made.directory.id), encode(made));
     return true;
   });
   finishAll(context, directories, step);

@@ -31,6 +31,7 @@ enum ScratchTable : TableId {
   kNextTurn,                        // the key in kInTurn that the next round starts at
   kPlaced,                          // parent, name          -> PlacedName
   kEarlierPlaced,                   // those of the pass before
+  kWaitingRoot,                     // as kClosed: the root, while it holds the record
 };
 
 enum class TaskKind : uint8_t {
@@ -56,7 +57,14 @@ enum class TaskKind : uint8_t {
   kTakeTurns,        // TurnTask
   kClearAllButRecord,
   kInspect,  // RangeTask
+  kClearRecord,
 };
+
+// Without its record, the same command is a new restore, and would overwrite what users have done since. The root can
+// be finished only once the record has left it.
+inline bool keepsRecordToTheEnd(const RestoreParameters& parameters, uint32_t wave) {
+  return parameters.overwrite != Overwrite::kNever && wave == parameters.wishes.order.size();
+}
 
 // What the lead keeps between stages.
 struct Progress {

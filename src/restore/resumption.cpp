@@ -100,7 +100,7 @@ class Decider {
     }
   }
 
-  // The record leaves the target some stages before the end, and a lost scratch then leaves only the hold.
+  // Once the record has left the target, a lost scratch leaves only the hold.
   void followOpenRestores() {
     for (const OpenRestore& other : open_restores_) {
       if (other.root != own_.root) continue;

@@ -99,7 +99,8 @@ void forgetPass(Planner& run) {
 }
 
 void planClearingAll(Planner& run) {
-  if (!run.metQuota()) return run.clear(std::nullopt);
+  const bool root_waits = keepsRecordToTheEnd(run.parameters, run.progress.wave) && run.has(kDirectories);
+  if (!root_waits && !run.metQuota()) return run.clear(std::nullopt);
   run.stage.tasks.push_back(makeTask(TaskKind::kClearAllButRecord, Bytes()));
 }
 
@@ -222,6 +223,16 @@ const std::vector<StageRow<Planner>> kStages{
      .shown = "closing",
      .drains = {kClosed},
      .plan = [](Planner& run) { run.cover(inputOf(kClosed), TaskKind::kClose, 0, 1); },
+     .jumps = {{hasAnotherLead, "inspect"}}},
+    {.id = "clear record",
+     .shown = "closing",
+     .due = [](Planner& run) { return run.has(kWaitingRoot) && !run.metQuota(); },
+     .plan = [](Planner& run) { run.stage.tasks.push_back(makeTask(TaskKind::kClearRecord, Bytes())); },
+     .finish = [](Planner& run) { moveTable(run.stage.tables, kWaitingRoot, kClosed); }},
+    {.id = "close root",
+     .shown = "closing",
+     .drains = {kClosed},
+     .plan = cover<inputOf(kClosed), TaskKind::kClose>,
      .jumps = {{hasAnotherLead, "inspect"}}},
     {.id = "hand over", .finish = handOver, .jumps = {{[](Planner& run) { return run.isLastWave(); }, "end"}}},
     {.id = "next wave", .finish = beginNextWave, .jumps = {{nullptr, "begin"}}},

@@ -220,8 +220,10 @@ void Staging::clear(Area area) {
 }
 
 void Staging::clearAll() {
-  if (!attempt_.empty())
-    removeAreas([&](ByteView name) { return name.starts_with(attempt_) || name.starts_with(kNotes); });
+  if (attempt_.empty()) return;
+  // Removing millions of notes takes long, and the record must outlast that.
+  for (const ByteView prefix : {kNotes, ByteView(attempt_)})
+    removeAreas([&](ByteView name) { return name.starts_with(prefix); });
 }
 
 void Staging::clearAllButRecord() {

@@ -57,8 +57,9 @@ class RestoreWorker final : public Worker {
       case TaskKind::kClear:
         return clear(decode<std::optional<Area>>(task.state), step);
       case TaskKind::kClearAllButRecord:
-        return insist(context_.parameters, "remove the temporary files from",
-                      [&] { context_.staging.clearAllButRecord(); });
+        return clearAllButRecord(step);
+      case TaskKind::kClearRecord:
+        return insist(context_.parameters, kClearing, [&] { context_.staging.clearAll(); });
       case TaskKind::kFinish:
         return finishDirectories(context_, range(), step);
       case TaskKind::kClose:
@@ -79,9 +80,22 @@ class RestoreWorker final : public Worker {
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 
+  static constexpr const char* kClearing = "remove the temporary files from";
+
+  void countIfSuperseded(std::optional<Area> area, Step& step) {
+    if (context_.staging.isCleared(area.value_or(context_.moment.area(Area::kLinks)))) step.count(kSuperseded);
+  }
+
+  void clearAllButRecord(Step& step) {
+    insist(context_.parameters, kClearing, [&] {
+      countIfSuperseded(std::nullopt, step);
+      context_.staging.clearAllButRecord();
+    });
+  }
+
   void clear(std::optional<Area> area, Step& step) {
-    insist(context_.parameters, "remove the temporary files from", [&] {
-      if (context_.staging.isCleared(area.value_or(context_.moment.area(Area::kLinks)))) step.count(kSuperseded);
+    insist(context_.parameters, kClearing, [&] {
+      countIfSuperseded(area, step);
       area ? context_.staging.clear(*area) : context_.staging.clearAll();
     });
   }

@@ -156,6 +156,24 @@ TEST(RestoreMeanwhile, AnUnfinishedDirectoryKeepsTheRightsThatItIsGiven) {
   }
 }
 
+TEST(RestoreMeanwhile, ItsBeginningIsOnRecordUntilOnlyTheRootIsLeft) {
+  for (const std::vector<Bytes>& paths : std::vector<std::vector<Bytes>>{{}, {"d"}}) {
+    simulate([&] {
+      Scene scene;
+      ruin(scene, /*large=*/false);
+      std::vector<std::string> without_record;
+      scene.before_stage = [&](Repeating&, const std::string& name) {
+        if (!recordInTarget(*scene.target, {})) without_record.push_back(name);
+      };
+      scene.restore(paths);
+      EXPECT_THAT(without_record, ElementsAre("closing", "end"));
+      EXPECT_THAT(scene.remarks, IsEmpty());
+      scene.restore({"no such path"});
+      EXPECT_THAT(scene.namesIn(), ElementsAre("d"));
+    });
+  }
+}
+
 TEST(RestoreMeanwhile, ItsOwnWorkCountsAsNoChange) {
   for (uint64_t seed = 1; seed <= 16; ++seed) {
     simulate(

@@ -37,7 +37,13 @@ void TargetUsers::ruin() {
 }
 
 void TargetUsers::work() {
-  const auto is_staging = [](const auto& child) { return child.first.starts_with(restoring::kStagingPrefix); };
+  const auto is_area = [](const auto& child) {
+    return child.first.ends_with("-files") || child.first.ends_with("-links");
+  };
+  const auto is_staging = [&](const auto& child) {
+    return child.first.starts_with(restoring::kStagingPrefix) &&
+           std::ranges::any_of(target_.objects.at(child.second).children, is_area);
+  };
   for (uint64_t left = world_.between(1, 8); left > 0; --left) {
     sleepFor(world_.spread(1ms, 5s));
     if (std::ranges::none_of(target_.objects.at(MemoryTarget::kRoot).children, is_staging)) return;

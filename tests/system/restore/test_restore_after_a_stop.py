@@ -87,7 +87,7 @@ def test_a_link_that_only_the_target_has_is_replaced(repo, owned, tmp_path):
     assert_same(source, out)
 
 
-@pytest.mark.parametrize("ending", ["same", "join", "no scratch"])
+@pytest.mark.parametrize("ending", ["same", "join", "no scratch", "abort"])
 def test_a_stop_in_the_last_look_brings_another(repo, tmp_path, ending):
     source, out, scratch = fill(tmp_path / "source", 2500, 1), tmp_path / "out", ("--scratch", tmp_path / "scratch")
     for name in ("closed", "removed"):
@@ -100,6 +100,8 @@ def test_a_stop_in_the_last_look_brings_another(repo, tmp_path, ending):
     repo("limit", *scratch, "--max-ops", 0)
     if ending == "no scratch":
         shutil.rmtree(scratch[1])
+    if ending == "abort":
+        repo("abort", *scratch)
     fill(out, 2500, 2)
     (out / "closed").chmod(0o700)
     (out / "removed").rmdir()
@@ -122,3 +124,38 @@ def test_only_a_small_restore_goes_to_a_target_that_cannot_be_written(owned, ope
     assert (home / "ann/thesis").read_bytes() == b"garbage" and "being restored" not in sheaf("hold").stdout
     sheaf(*command)
     assert (home / "ann/thesis").read_bytes() == b"saved" and (home / "ann/link").samefile(home / "ann/thesis")
+
+
+class EditUndone(Exception):
+    pass
+
+
+@needs_root
+@pytest.mark.parametrize("owner, mode, paths", [
+    (NOBODY, 0o755, ()), (NOBODY, 0o555, ()), (NOBODY, 0o755, ("--path", "ann")),
+    pytest.param(0, 0o755, ("--path", "ann"), marks=pytest.mark.xfail(
+        strict=True, raises=EditUndone, reason="stated limit: no record in a target that cannot be written"))])
+def test_a_small_restore_that_is_killed_in_its_last_stages_keeps_its_beginning(owned, open_folder, owner, mode, paths):
+    home = open_folder / "home"
+    thesis = write(home / "ann/thesis", b"saved")
+    run("chown", "-R", f"{NOBODY}:{NOBODY}", open_folder)
+    os.chown(home, owner, -1)
+    home.chmod(mode)
+    saved = home.stat()
+    sheaf = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
+    sheaf("init")
+    sheaf.backup(home)
+    thesis.write_bytes(b"garbage")
+    command = ("restore", "latest", home, *paths, "--overwrite", "if-changed")
+    kill_at_its_time = ("strace", "-f", "-o", "/dev/null", "-P", home / "ann", "-e", "inject=utimensat:signal=KILL")
+    assert sheaf.start(*command, prefix=kill_at_its_time).wait(code=None).code == -signal.SIGKILL
+    assert thesis.read_bytes() == b"saved"
+    thesis.write_bytes(b"edited")
+    result = sheaf(*command, "--json", code=None)
+    if thesis.read_bytes() != b"edited":
+        raise EditUndone
+    assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("kept", "ann/thesis")]
+    assert os.listdir(home) == ["ann"]
+    assert (home.stat().st_mode, home.stat().st_mtime_ns) == (saved.st_mode, saved.st_mtime_ns)
+    sheaf(*command)
+    assert thesis.read_bytes() == b"saved"
