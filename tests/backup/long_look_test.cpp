@@ -117,6 +117,27 @@ TEST(LongLook, ListsADirectoryThatLeavesItsPathBeforeItsListing) {
   EXPECT_GT(lacking, 0);
 }
 
+TEST(LongLook, ListsADirectoryThatMovesWhileNamesInItArePending) {
+  int lacking = 0;
+  forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    makeFiles(filesystem, {kRoot, "c"}, 8);
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 0);
+    makeFiles(filesystem, {kRoot, "e"}, 8);
+    backUp(site);
+    for (const char* name : {"x", "y", "z"}) filesystem.make({directory, name}, FileType::kRegular);
+    if (nextNight(site, calls).pending == 0) return true;
+    filesystem.rename({kRoot, "d"}, {kRoot, "moved"});
+    const SnapshotRows rows(site.repository, nextNight(site, kAmple));
+    const auto is_known = [&](const auto& entry) { return rows.records.contains(entry.second); };
+    if (rows.records.contains(directory) && !std::ranges::all_of(filesystem.find(directory)->children, is_known)) {
+      ++lacking;
+      EXPECT_GT(std::ranges::count(rows.notes, directory, &Note::id), 0) << "it passes for whole";
+    }
+    return false;
+  });
+  EXPECT_GT(lacking, 0);
+}
+
 TEST(LongLook, KeepsAFileThatMovesBehindIt) {
   for (const Trust::Ids ids : {Trust::Ids::kStable, Trust::Ids::kOpenable}) {
     for (const bool directory_goes : {false, true}) {

@@ -53,6 +53,8 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id)) {
     // To be moved or removed is no error. The look is unproved for it.
     putNote(step, {.reason = Note::kUnlisted, .id = task.id, .error = ENOENT, .is_error = false});
+    // That note does not hold if only names in it were owed, and theirs end here.
+    if (walk.catalog.fullyListed(task.id)) putNote(step, {.reason = Note::kUnproved, .id = task.id});
     // If only an error or a mount was in the way, no list will name it.
     if (walk.state.list.in_look) oweRescan(step, *path);
     return loseInLook(walk, task.id, step);
