@@ -19,6 +19,10 @@ moved, or was carried along, at three moments or more with a whole pass between 
 three passes can then have met a move; but not what is in a known directory, if ids can be opened, and not an untouched
 file that the last snapshot had. With no ids it may lack whatever moved at all, or have that twice.
 
+A snapshot is judged from the night on in which its stated time lies. That may be an earlier one only if it goes on with
+the rescan that the last snapshot left incomplete. It must keep all that that one had gained. It has no passes, so if it
+is unproved one move can hide something; but a directory that it stores is whole, unless it or what it lacks is listed.
+
 A line of `sheaf skipped` excuses its own object, or what lies below it, and only what its reason says. What is kept
 from before must be the last snapshot's copy.
 """
@@ -30,7 +34,7 @@ from dataclasses import dataclass
 from typing import Any, Iterator, NamedTuple
 
 from stored import Entry, Snapshot
-from truth import FIRST_GROUP, Night, Node, Place, held
+from truth import FIRST_GROUP, Night, Node, Place, first_version_with, held
 
 PASSES = 3
 KEPT_NIGHTS = 3
@@ -76,11 +80,20 @@ def split(path: str) -> tuple[str, str]:
 class Judgement:
     """`faults` is the result. `last` is the judgement of the snapshot before, and `tally` counts what was excused."""
 
+    night: Night  # since the snapshot's time
+    tonight: Night
+    earlier: Night | None = None  # the part before tonight, if it goes on with a rescan
+
     def __init__(self, night: Night, snapshot: Snapshot, conditions: Conditions, last: "Judgement | None") -> None:
-        self.night, self.snapshot, self.conditions = night, snapshot, conditions
+        self.night = self.tonight = night
+        self.snapshot, self.conditions = snapshot, conditions
         self.logged = snapshot.summary["proof"] in ("log", "frozen")
         self.complete = snapshot.summary["verdict"] == "complete"
-        self.cut_short = snapshot.summary["verdict"] == "incomplete"
+        self.cut_short: bool = snapshot.summary["verdict"] == "incomplete"
+        if last and last.cut_short and not self.logged and snapshot.is_older_than(night.began_ns):
+            self.earlier = last.earlier if last.tonight is night else last.night
+        if self.earlier:
+            self.night = self.earlier.followed_by(night)
         self.unproved = not self.logged and (self.cut_short or any(
             line["reason"] == "unproved" for line in snapshot.skipped))
         self.last_entries: dict[str, Entry] = last.snapshot.entries if last else {}
@@ -97,7 +110,9 @@ class Judgement:
         self.listed_places: set[Place] = set()
         self.identify()
         self.read_list()
-        self.faults = [*self.check_verdict(), *self.check_entries(), *self.check_names(), *self.check_objects()]
+        self.tally[f"snapshots of several nights {snapshot.summary['verdict']}"] += bool(self.earlier)
+        self.faults = [*self.check_verdict(), *self.check_entries(), *self.check_names(), *self.check_objects(),
+                       *self.check_gains()]
 
     def author(self, entry: Entry) -> Node | None:
         serial = entry.data[:15]
@@ -258,7 +273,7 @@ class Judgement:
         moments = self.night.moves.get(node, set()) | self.night.carried.get(node, set())
         if not self.unproved or not moments:
             return False
-        if self.conditions.ids is Ids.NONE:
+        if self.conditions.ids is Ids.NONE or self.earlier:
             return True
         return len(moments) >= PASSES and self.fits_a_pass(min(moments), max(moments))
 
@@ -269,9 +284,15 @@ class Judgement:
         return self.conditions.errors or self.cut_short or all(
             any(first <= look <= last for look in looks) for looks in still)
 
+    def is_doubted(self, path: str) -> bool:
+        """Whether the list says that this directory may not be whole."""
+        return self.lies_unseen(path) or any("unproved" in self.reasons.get(node, ()) for node in self.owners[path])
+
     def must_be_listed_in_full(self, directory: Node) -> bool:
         if directory not in self.night.always_inside:
             return False
+        if self.earlier:
+            return not self.can_hide(directory) or not all(map(self.is_doubted, self.paths.get(directory, ())))
         known = directory in self.paths or directory in self.last_paths
         opened = known and self.conditions.ids is Ids.OPENED and not self.conditions.errors
         return opened or not self.can_hide(directory)
@@ -286,12 +307,19 @@ class Judgement:
         moved = len(self.moments(node)) if node in self.night.places else 0
         return f"{node} ({names}; moved at {moved} moments; listed as {sorted(self.reasons.get(node, ()))})"
 
+    def tells_move(self, line: dict[str, Any]) -> bool:
+        """Whether it says, as no error and truly, that a directory was not where an earlier night had left it."""
+        moved = any(self.night.moves.get(node) for node in self.owners.get(line["path"], ()))
+        return bool(self.earlier) and moved and line["reason"] == "unlisted" and not line["error"]
+
     def check_verdict(self) -> Iterator[Fault]:
         verdict = self.snapshot.summary["verdict"]
         errors = [line for line in self.snapshot.skipped if line["error"]]
         if verdict != "incomplete" and self.complete == bool(errors):
             yield Fault("verdict", f"{verdict}, with {len(errors)} errors listed")
-        if accusations := list(filter(is_accusation, self.snapshot.skipped)):
+        if self.snapshot.is_older_than(self.night.began_ns):
+            yield Fault("verdict", f"it is as of {self.snapshot.summary['time']}, before its rescan can have begun")
+        if accusations := [line for line in self.snapshot.skipped if is_accusation(line) and not self.tells_move(line)]:
             yield Fault("verdict", f"a sound filesystem is accused: {accusations[:2]}")
         unproved = [line for line in errors if line["reason"] == "unproved"]
         if verdict == "partial" and not self.conditions.errors and errors != unproved:
@@ -351,7 +379,8 @@ class Judgement:
             untouched = node not in self.night.touched
             if node in self.rows.get(place, ()) or stored and not untouched:
                 continue
-            if not self.must_be_listed_in_full(place.directory):
+            carried_off = self.earlier and untouched and place in self.listed_places and self.can_hide(node)
+            if carried_off or not self.must_be_listed_in_full(place.directory):
                 inside = place.directory in self.night.always_inside
                 self.tally["names hidden by moves"] += inside
                 if inside and untouched and node in self.last_rows.get(place, ()) and node not in self.paths:
@@ -368,6 +397,21 @@ class Judgement:
             elif not (self.unproved and self.conditions.listings_miss_saves and len(nodes) > 1
                       and place not in self.last_rows and self.is_listed(place.directory)):
                 yield Fault("dropped", f"{place.name} in {place.directory} always held a file: {nodes[:6]}")
+
+    def check_gains(self) -> Iterator[Fault]:
+        """A rescan that goes on keeps what its earlier nights saved, even if that is newer than its time."""
+        for place, nodes in self.last_rows.items() if self.earlier else ():
+            node = place.holder()
+            if not node or nodes != [node] or node.kind == "directory" or node in self.tonight.touched:
+                continue
+            if node not in self.paths and place.directory in self.tonight.always_inside:
+                yield Fault("deleted", f"an earlier night of the rescan had {self.describe(node)}")
+            saved = min(first_version_with(node, self.last_entries[path].data) for path in self.last_paths[node])
+            for path in self.paths.get(node, ()) if node.kind == "file" else ():
+                entry = self.snapshot.entries[path]
+                if self.owners[path] == [node] and not self.is_last_copy(entry, node):
+                    if not held(node, entry.data, saved, "prefix" in self.reasons.get(node, ())):
+                        yield Fault("stale", f"{path} is older than the last snapshot's {self.describe(node)}")
 
     def stood_still(self, node: Node) -> bool:
         """Whether all its paths are those of the last snapshot."""

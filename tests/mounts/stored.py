@@ -5,6 +5,7 @@ import os
 import stat
 import tarfile
 from dataclasses import dataclass, field
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,10 @@ class Snapshot:
     entries: dict[str, Entry]  # by path, without the root
     summary: Line
     skipped: list[Line] = field(default_factory=list)
+
+    def is_older_than(self, nanoseconds: int) -> bool:
+        """By the time that `sheaf snapshots` gives it."""
+        return "time" in self.summary and datetime.fromisoformat(self.summary["time"]).timestamp() < nanoseconds / 1e9
 
 
 def read_archive(archive: bytes) -> dict[str, Entry]:

@@ -1,6 +1,7 @@
 """The oracle passes what is right, and names each fault that is planted in it."""
 
 import collections
+import errno
 import os
 import random
 import subprocess
@@ -8,11 +9,13 @@ import subprocess
 import pytest
 
 from oracle import Conditions, Ids, Judgement
-from stored import Entry, Snapshot, read_archive, read_directory
+from stored import DAY_NS, Entry, Snapshot, read_archive, read_directory
 from truth import Place, Tree, held, record
 from users import HARSH, Users
 
 UNPROVED = {"verdict": "partial", "listed": {"a": "unproved"}}
+SUNDAY, MONDAY, TUESDAY = (f"1970-01-0{day}T12:00:00.000000000Z" for day in (4, 5, 6))
+GOES_ON = {"verdict": "partial", "listed": {"": "unproved"}, "time": MONDAY}
 
 
 class Scene:
@@ -32,11 +35,11 @@ class Scene:
     def look(self):
         return read_directory(self.tree.source)
 
-    def judge(self, entries, proof="relisting", verdict="complete", listed=None, old=(), **conditions):
+    def judge(self, entries, proof="relisting", verdict="complete", listed=None, old=(), time=TUESDAY, **conditions):
         skipped = [{"path": path, "reason": reason, "error": reason in ("unreadable", "unlisted", "unproved"),
                     "kept": "old" if path in old else "current"}
                    for path, reason in (listed or {}).items()]
-        snapshot = Snapshot(entries, {"proof": proof, "verdict": verdict}, skipped)
+        snapshot = Snapshot(entries, {"proof": proof, "verdict": verdict, "time": time}, skipped)
         return Judgement(self.tree.night, snapshot, Conditions(**conditions), self.last)
 
     def kinds(self, entries, **options):
@@ -45,6 +48,13 @@ class Scene:
     def next_night(self):
         self.last = self.judge(self.look())
         self.tree.begin_night()
+
+    def end_monday(self, *unsaved, verdict="incomplete"):
+        self.tree.night.began_ns = 4 * DAY_NS
+        self.last = self.judge(without(self.look(), *unsaved), verdict=verdict, time=MONDAY)
+
+    def begin_tuesday(self):
+        self.tree.begin_night().began_ns = 5 * DAY_NS
 
     def move_inner(self, times):
         for number in range(times):
@@ -280,6 +290,80 @@ def test_a_run_that_was_cut_short_owns_up_to_what_it_lacks(scene):
     entries = without(scene.look(), "a/inner/")
     assert scene.kinds(entries, verdict="incomplete", listed={"a/inner": "pending"}) == set()
     assert scene.kinds(entries, verdict="incomplete", listed={"b": "pending"}) == {"lost"}
+
+
+@pytest.mark.parametrize("monday, options, kinds", [
+    ("incomplete", {"time": MONDAY}, set()),
+    ("incomplete", {"time": TUESDAY}, {"lost"}),
+    ("incomplete", {"time": SUNDAY}, {"verdict"}),
+    ("incomplete", {"time": MONDAY, "proof": "log"}, {"lost", "verdict"}),
+    ("complete", {"time": MONDAY}, {"lost", "verdict"})])
+def test_only_a_rescan_that_goes_on_may_lack_what_is_newer_than_its_time(scene, monday, options, kinds):
+    scene.end_monday(verdict=monday)
+    scene.tree.make(Place(scene.a, "new"), size=32)
+    scene.begin_tuesday()
+    assert scene.kinds(without(scene.look(), "a/new"), **options) == kinds
+
+
+@pytest.mark.parametrize("gone", ["a/still", "a/inner"])
+def test_a_rescan_that_goes_on_has_all_that_stayed_put_since_its_time(scene, gone):
+    scene.end_monday(gone)
+    scene.tree.make(Place(scene.a, "new"), size=32)
+    scene.begin_tuesday()
+    assert scene.kinds(scene.look(), **GOES_ON) == set()
+    assert scene.kinds(without(scene.look(), gone), **GOES_ON) == {"lost"}
+
+
+def test_one_move_hides_a_directory_from_a_rescan_that_goes_on_but_does_not_empty_it(scene):
+    scene.end_monday("a/inner")
+    scene.move_inner(1)
+    scene.begin_tuesday()
+    missing, empty = without(scene.look(), "a/inner0"), without(scene.look(), "a/inner0/")
+    assert scene.kinds(missing, **GOES_ON) == set()
+    assert scene.kinds(missing, time=MONDAY) == scene.kinds(empty, **GOES_ON) == {"lost"}
+    assert scene.kinds(empty, **GOES_ON | {"listed": {"a": "unproved"}}) == {"lost"}
+    assert scene.kinds(empty, **GOES_ON | {"listed": {"a/inner0": "unproved"}}) == set()
+    for gone, kinds in (("a/inner0/deep", set()), ("a/still", {"lost", "deleted"})):
+        listed = {"": "unproved", gone: "vanished"}
+        assert scene.kinds(without(scene.look(), gone), **GOES_ON | {"listed": listed}) == kinds
+
+
+@pytest.mark.parametrize("path, error, time, kinds", [
+    ("a/inner0", False, MONDAY, set()), ("a/inner0", True, MONDAY, {"verdict"}),
+    ("a/inner0", False, TUESDAY, {"verdict"}), ("b", False, MONDAY, {"verdict"})])
+def test_a_rescan_that_goes_on_may_miss_only_a_directory_that_has_moved(scene, path, error, time, kinds):
+    scene.end_monday()
+    scene.begin_tuesday()
+    scene.move_inner(1)
+    snapshot = scene.judge(scene.look(), **GOES_ON | {"time": time}).snapshot
+    snapshot.skipped.append({"path": path, "reason": "unlisted", "error": error, "errno": errno.ENOENT})
+    faults = Judgement(scene.tree.night, snapshot, Conditions(errors=True), scene.last).faults
+    assert {fault.kind for fault in faults} == kinds
+
+
+def test_a_rescan_that_goes_on_keeps_what_it_has_gained(scene):
+    older = scene.look()["a/changed"]
+    scene.tree.write(scene.changed, 0, 32)
+    scene.tree.make(Place(scene.a, "new"), size=32)
+    scene.end_monday()
+    saved = scene.look()
+    scene.tree.write(scene.changed, 0, 32)
+    scene.move_inner(1)
+    scene.begin_tuesday()
+    assert scene.kinds(saved, **GOES_ON) == set()
+    assert scene.kinds(saved | {"a/changed": older}, **GOES_ON) == {"stale"}
+    for gone in ("a/new", "a/inner"):
+        assert scene.kinds(without(saved, gone), **GOES_ON) == {"deleted"}
+
+
+def test_a_rescan_that_goes_on_has_nothing_from_before_its_time(scene):
+    old = scene.look()
+    scene.tree.write(scene.changed, 0, 32)
+    scene.tree.remove(Place(scene.a, "still"))
+    scene.next_night()
+    scene.end_monday()
+    scene.begin_tuesday()
+    assert scene.kinds(old, time=MONDAY) == {"stale", "misplaced"}
 
 
 def test_partial_needs_a_reason(scene):

@@ -15,7 +15,7 @@ from typing import IO, Any, NamedTuple
 
 from lockstep import Call, Lockstep, kill_session
 from oracle import Conditions, Fault, Ids, Judgement
-from stored import Line, Snapshot, read_archive, read_attributes, read_directory
+from stored import DAY_NS, Line, Snapshot, read_archive, read_attributes, read_directory
 from truth import Node, Tree
 from users import HARSH, ORDINARY, Users
 from volumes import LOCAL
@@ -173,10 +173,14 @@ class Trial:
         if "audit" in (summary.get("rescan_reason") or ""):
             raise Failure(Fault("audit", summary["rescan_reason"]))
         # A run that was stopped may have been published, before the one that gave the summary.
-        earlier = [{**summary, **line, "snapshot": line["id"]} for line in self.lines("snapshot", "snapshots")
-                   if line["id"] not in (*self.judged, summary["snapshot"])] if self.plan.faults else []
-        for each in [*earlier, summary]:
+        lines = {line["id"]: line for line in self.lines("snapshot", "snapshots")}
+        earlier = [{**summary, **line, "snapshot": name} for name, line in lines.items()
+                   if name not in (*self.judged, summary["snapshot"])]
+        earlier.sort(key=lambda line: int(line["sequence"]))
+        for each in [*earlier, {**summary, "time": lines[summary["snapshot"]]["time"]}]:
             self.judge_snapshot(run, each)
+        if self.last and self.last.earlier and not run.has_deadline and not run.stopped:
+            raise Failure(Fault("stale", "a command without a deadline ends with an earlier night's rescan"))
         if not run.quiet:
             self.tally += collections.Counter(
                 {"runs": 1, f"runs {summary['verdict']}": 1, f"proof {summary['proof']}": 1, "calls": run.calls,
@@ -188,7 +192,7 @@ class Trial:
     def judge_snapshot(self, run: "Run", summary: Line) -> None:
         self.judged.add(name := summary["snapshot"])
         entries, skipped = read_archive(self.sheaf("dump", name, codes=(0, 3))), self.lines("skipped", "skipped", name)
-        self.note(f"== snapshot {name}, {summary['verdict']}")
+        self.note(f"== snapshot {name}, {summary['verdict']}, as of {summary['time']}")
         self.tree.trace += [f"stored {path} {entry.data[:31]!r}" for path, entry in entries.items()]
         self.tree.trace += [f"listed {json.dumps(line)}" for line in skipped]
         snapshot = Snapshot(entries, summary, skipped)
@@ -230,6 +234,7 @@ class Run:
         self.forbidden: dict[Node, int] = {}
         self.outage: tuple[int, float] | None = None  # its errno, and when the operator stops the command
         self.night = self.tree.begin_night()
+        self.night.began_ns = time.time_ns() + len(trial.days) * DAY_NS
         self.began = self.ended = time.monotonic()
 
     def finish(self) -> Line:

@@ -4,12 +4,14 @@ Every change goes through `Tree`, which makes it on disk and in memory. `Night` 
 Files are made of records that name the file and the write, so stored bytes show by themselves whose they are.
 """
 
+import bisect
 import collections
 import contextlib
+import copy
 import ctypes
 import errno
 import os
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Callable, Iterator, Literal, NamedTuple
 
@@ -81,10 +83,14 @@ class Place(NamedTuple):
 
 
 class Night:
-    """What happened between the start of a run and its end. A moment is a gap between two of Sheaf's calls."""
+    """What happened between the start of a run and its end. A moment is a gap between two of Sheaf's calls.
+
+    The record goes on through the day, until the next night begins.
+    """
 
     def __init__(self, tree: "Tree") -> None:
         self.root, self.nodes = tree.root, tree.nodes
+        self.began_ns = 0  # by Sheaf's clock
         self.moment = 0
         self.changes = 0
         self.first_newborn = len(tree.nodes)
@@ -132,6 +138,25 @@ class Night:
 
     def is_newborn(self, node: Node) -> bool:
         return node.serial >= self.first_newborn
+
+    def followed_by(self, later: "Night") -> "Night":
+        """Both as one run, with the day between them."""
+        both, offset = copy.copy(self), self.moment + 1
+        both.moment, both.changes = offset + later.moment, self.changes + later.changes
+        both.removed_directories += later.removed_directories
+        both.always_inside = self.always_inside & later.always_inside
+        both.not_always_filled = self.not_always_filled | later.not_always_filled
+        both.touched = self.touched | later.touched
+        both.not_only_appended = self.not_only_appended | later.not_only_appended
+        both.first_version = later.first_version | self.first_version
+        both.most_links = {node: max(self.most_links.get(node, 0), later.most_links.get(node, 0))
+                           for node in both.touched}
+        for name in ("holders", "places", "old_modes", "moves", "carried", "looks"):
+            setattr(both, name, table := copy.copy(getattr(self, name)))
+            for key, values in getattr(later, name).items():
+                added = [offset + moment for moment in values] if name in ("moves", "carried", "looks") else values
+                table[key] = type(values)(dict.fromkeys([*table[key], *added]))
+        return both
 
 
 class Tree:
@@ -281,6 +306,12 @@ class Tree:
             self.detach(one)
             self.attach(self.detach(other), one)
             self.attach(first, other)
+
+
+def first_version_with(node: Node, data: bytes) -> int:
+    """The first at which a file began with these bytes, or else its last."""
+    return bisect.bisect_left(range(len(node.writes)), True, key=lambda version: held(
+        replace(node, writes=node.writes[:version]), data, 0, prefix=True))
 
 
 def held(node: Node, data: bytes, first: int, prefix: bool = False) -> bool:
