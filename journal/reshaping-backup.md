@@ -103,3 +103,6 @@ it. That of 0.4.0 also refused to forget and prune, and still listed, checked an
 
 So 0.4.0 cannot read the note of an unproved directory, or the record of a file that was left before its second reading. All readers of the
 old forms stay.
+
+**The feature is needed for reading too.** At first it stopped only writers, so that 0.4.0 could still list and restore. But 0.4.0 then asked for a newer
+Sheaf in the middle of some snapshots, and by its code takes a history with [costs](costs-by-stage.md) for damage. One refusal at the start is the truer answer.
