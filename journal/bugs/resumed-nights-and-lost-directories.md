@@ -18,6 +18,8 @@ In the last two the root was listed as unproved, so the verdict was right, but n
 
 **The oracle** now joins the records of all nights and days since the night of the snapshot's stated time. To excuse whatever an unproved snapshot lacks would have hidden the last two causes, and it was this rule
 that found the third. A snapshot may be older than its night only after an incomplete one, without a log, and never as the last word of a command without a deadline. It must keep what earlier nights of
-the rescan had gained. Few seeds get this far: 4 snapshots in 120 seeds, with both faults forced.
+the rescan had gained. Few seeds get this far: 4 snapshots in 120 seeds, with both faults forced. With four nights to a seed, no log and less churn, one seed in three does.
+Those runs showed three more things that are listed and lose nothing: a file that was carried off before it was read, the old copy under a pending name in a directory that moved, and
+the surplus name of a pending file that was not found again. The oracle allows each only with its move and its line.
 
 **Tests:** `LongLook.Lists*`; `test_a_command_without_a_deadline_*` in `test_long_looks.py` and `test_lost_logs.py`; `*a_rescan_that_goes_on*` in `tests/mounts/test_oracle.py`.

@@ -85,15 +85,14 @@ class Judgement:
     earlier: Night | None = None  # the part before tonight, if it goes on with a rescan
 
     def __init__(self, night: Night, snapshot: Snapshot, conditions: Conditions, last: "Judgement | None") -> None:
-        self.night = self.tonight = night
+        self.tonight = night
         self.snapshot, self.conditions = snapshot, conditions
         self.logged = snapshot.summary["proof"] in ("log", "frozen")
         self.complete = snapshot.summary["verdict"] == "complete"
         self.cut_short: bool = snapshot.summary["verdict"] == "incomplete"
         if last and last.cut_short and not self.logged and snapshot.is_older_than(night.began_ns):
-            self.earlier = last.earlier if last.tonight is night else last.night
-        if self.earlier:
-            self.night = self.earlier.followed_by(night)
+            self.earlier = last.earlier if last.tonight is night else last.record_so_far()
+        self.night = self.record_so_far()
         self.unproved = not self.logged and (self.cut_short or any(
             line["reason"] == "unproved" for line in snapshot.skipped))
         self.last_entries: dict[str, Entry] = last.snapshot.entries if last else {}
@@ -108,11 +107,15 @@ class Judgement:
         self.paths: dict[Node, list[str]] = {}
         self.reasons: dict[Node, set[str]] = collections.defaultdict(set)
         self.listed_places: set[Place] = set()
+        self.last_listed_places: set[Place] = last.listed_places if last else set()
         self.identify()
         self.read_list()
         self.tally[f"snapshots of several nights {snapshot.summary['verdict']}"] += bool(self.earlier)
         self.faults = [*self.check_verdict(), *self.check_entries(), *self.check_names(), *self.check_objects(),
                        *self.check_gains()]
+
+    def record_so_far(self) -> Night:
+        return self.earlier.followed_by(self.tonight) if self.earlier else self.tonight
 
     def author(self, entry: Entry) -> Node | None:
         serial = entry.data[:15]
@@ -256,18 +259,28 @@ class Judgement:
         listed = any(line["reason"] == "hidden" and f"{path}/".startswith(line["path"] + "/") for line in lines)
         return self.conditions.errors and failed and listed and self.may_have_survived(path)
 
+    def was_carried_off(self, path: str) -> bool:
+        """Whether an earlier night left the name pending, and its directory has since moved, and is listed."""
+        above, name = split(path)
+        return bool(self.earlier) and self.is_doubted(above) and any(
+            self.can_hide(directory) and (place := Place(directory, plain(name))) in self.last_listed_places
+            and set(self.owners[path]) & set(self.last_rows.get(place, ())) for directory in self.owners[above])
+
     def may_be_old(self, path: str) -> bool:
         """Whether the entry may be what the last snapshot had."""
-        return any(node in self.old for node in self.owners[path]) or self.lies_unseen(path) or self.was_put_back(path)
+        listed = any(node in self.old for node in self.owners[path])
+        return listed or self.lies_unseen(path) or self.was_put_back(path) or self.was_carried_off(path)
 
     def is_last_copy(self, entry: Entry, node: Node) -> bool:
         return any(self.last_entries[path].data == entry.data for path in self.last_paths.get(node, ()))
 
     def is_inherited(self, path: str, node: Node) -> bool:
-        """Whether the entry is another file, which was not read, with the copy that its path had."""
+        """Whether the entry is another file, which was not read, with the copy that its path or its name had."""
         above, name = split(path)
         kept = any(line["path"] == path and line.get("kept") == "old" for line in self.snapshot.skipped)
-        return kept and path in self.last_paths.get(node, ()) and set(self.holders(self.owners[above], name)) != {node}
+        had_it = path in self.last_paths.get(node, ()) or any(
+            node in self.last_rows.get(Place(directory, name), ()) for directory in self.owners[above])
+        return kept and had_it and set(self.holders(self.owners[above], name)) != {node}
 
     def can_hide(self, node: Node) -> bool:
         moments = self.night.moves.get(node, set()) | self.night.carried.get(node, set())
@@ -428,6 +441,9 @@ class Judgement:
             if len(certain) > night.most_links.get(node, len(node.places)):
                 last_names = {(above, plain(name)) for above, name in map(split, filter(self.was_put_back, certain))}
                 kept = any(map(self.lies_unseen, certain)) or len(last_names) == len(certain)
+                # It kept all its names while it was pending, and the rescan has not found it since.
+                if self.earlier and node in self.old and self.can_hide(node):
+                    kept |= len(certain) <= len(self.last_paths.get(node, ()))
                 if (has_ids or not self.can_hide(node)) and not kept:
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
             if has_ids and node not in night.touched and node.kind != "directory":

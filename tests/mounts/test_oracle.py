@@ -201,6 +201,20 @@ def test_doubled(scene):
     assert scene.kinds(before | scene.look()) == {"doubled"}
 
 
+@pytest.mark.parametrize("name, old, kinds", [
+    ("twin2", True, set()), ("twin2", False, {"doubled", "misplaced"}), ("other", True, {"doubled"})])
+def test_an_unread_file_has_the_copy_of_its_name_also_in_a_renamed_directory(scene, name, old, kinds):
+    scene.next_night()
+    scene.tree.remove(Place(scene.b, "twin2"))
+    new = scene.tree.make(Place(scene.b, name), size=32)
+    scene.tree.rename(Place(scene.tree.root, "b"), Place(scene.tree.root, "c"))
+    scene.tree.begin_night()
+    scene.tree.write(new, 0, 32)
+    entries, path = scene.look(), f"c/{name}"
+    entries[path] = entries["a/twin"]
+    assert scene.kinds(entries, listed={path: "busy"}, old=[path] * old) == kinds
+
+
 def test_a_directory_is_doubled(scene):
     before = scene.look()
     scene.move_inner(1)
@@ -339,6 +353,42 @@ def test_a_rescan_that_goes_on_may_miss_only_a_directory_that_has_moved(scene, p
     snapshot.skipped.append({"path": path, "reason": "unlisted", "error": error, "errno": errno.ENOENT})
     faults = Judgement(scene.tree.night, snapshot, Conditions(errors=True), scene.last).faults
     assert {fault.kind for fault in faults} == kinds
+
+
+@pytest.mark.parametrize("pending, moves, doubted, kinds", [
+    ("a/inner/deep", 1, "a/inner", set()), ("b", 1, "a/inner", {"stale"}),
+    ("a/inner/deep", 0, "a/inner", {"stale"}), ("a/inner/deep", 1, "a", {"stale"})])
+def test_a_rescan_that_goes_on_may_leave_a_pending_name_old_if_its_directory_left(
+        scene, pending, moves, doubted, kinds):
+    old = scene.look()
+    scene.tree.write(scene.inner.children["deep"], 0, 32)
+    scene.tree.begin_night()
+    scene.last = scene.judge(old, verdict="incomplete", listed={pending: "pending"}, time=MONDAY)
+    scene.begin_tuesday()
+    scene.tree.write(scene.changed, 0, 32)
+    scene.move_inner(moves)
+    assert scene.kinds(old, **GOES_ON | {"listed": {doubted: "unproved"}}) == kinds
+
+
+@pytest.mark.parametrize("had_both, old, kinds", [
+    (True, ["b/twin2"], set()), (True, [], {"doubled"}), (False, ["b/twin2"], {"doubled"})])
+def test_a_rescan_that_goes_on_may_leave_a_listed_file_the_names_that_it_had(scene, had_both, old, kinds):
+    before = scene.look()
+    scene.tree.rename(Place(scene.b, "twin2"), Place(scene.b, "twin3"))
+    both = before | scene.look()
+    scene.last = scene.judge(both if had_both else before, verdict="incomplete", time=MONDAY)
+    scene.begin_tuesday()
+    assert scene.kinds(both, old=old, **GOES_ON | {"listed": {"": "unproved", "b/twin2": "vanished"}}) == kinds
+
+
+def test_a_rescan_that_goes_on_twice_is_judged_with_both_days(scene):
+    scene.end_monday()
+    scene.begin_tuesday()
+    scene.last = scene.judge(scene.look(), verdict="incomplete", time=MONDAY)
+    scene.move_inner(1)
+    scene.tree.begin_night().began_ns = 6 * DAY_NS
+    assert scene.kinds(scene.look(), **GOES_ON) == set()
+    assert "lost" in scene.kinds(without(scene.look(), "a/still"), **GOES_ON)
 
 
 def test_a_rescan_that_goes_on_keeps_what_it_has_gained(scene):
