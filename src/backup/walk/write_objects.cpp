@@ -155,6 +155,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       return keepContents(walk, file, std::move(record), previous, step);
     }
     case ObjectAction::kStore:
+      if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});
       return store(walk, file, capture, previous, step);
     case ObjectAction::kReadLater:
     case ObjectAction::kRetry:
@@ -166,6 +167,13 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       return 0;
     case ObjectAction::kReadInChunks:
       if (postponeLargeFile(walk, file, capture.attributes, isOutdated(previous, capture), step)) return 0;
+      // The source tries to clear that doubt only in the capture of a task that reads the file.
+      if (capture.written_in_view && !file.alone) {
+        file.alone = true;
+        spawnFile(walk, file, step);
+        return 0;
+      }
+      if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});
       step.count("files_read");
       readLargeFile(walk, file, recordOf(file, capture), capture, previous, step);
       return 0;
@@ -325,7 +333,6 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   if (capture.watched && walk.state.logged) oweVisit(step, id, file.type);
   if (file.type == FileType::kRegular && mayBeWrittenLate(walk.state, attributes))
     markLate(step, id, {LateMark::kDatedLate});
-  if (capture.written_in_view) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   const ObjectAction action = decideObject(file, outcome, capture, previous);
   return carryOut(action, walk, std::move(file), outcome, capture, previous, step);

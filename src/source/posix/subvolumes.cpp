@@ -70,7 +70,7 @@ Bytes numberOfUuid(const Node& any, ByteView uuid) {
 
 }  // namespace
 
-bool isAsInOrigin(const Volume& volume, const Node& file, const Status& status) {
+bool isAsInOrigin(const Volume& volume, const Node& file, const Status& status, ByteView read) {
   constexpr uint64_t kLargestCompared = 256 * kMiB;
   constexpr size_t kSubvolumeInHandle = 8;
   if (status.stx_size > kLargestCompared) return false;
@@ -82,15 +82,19 @@ bool isAsInOrigin(const Volume& volume, const Node& file, const Status& status) 
   const Node live = openByHandle(file, handle, O_RDONLY | O_NOATIME);
   const auto is_unchanged = [&] { return timeOf(live.status().stx_ctime) == timeOf(status.stx_ctime); };
   if (!live || !is_unchanged()) return false;
+  const auto readPart = [&](const Node& from, uint64_t at, Bytes& part) {
+    part.resize(std::min<uint64_t>(kMiB, status.stx_size - at));
+    bytesOfProofs() += part.size();
+    return from.readAt(at, part.data(), part.size());
+  };
+  const bool has_all = read.size() == status.stx_size;
   Bytes ours;
   Bytes theirs;
-  for (uint64_t at = 0; at < status.stx_size && ours == theirs; at += ours.size()) {
-    ours.resize(std::min<uint64_t>(kMiB, status.stx_size - at));
-    theirs.resize(ours.size());
-    if (!file.readAt(at, ours.data(), ours.size()) || !live.readAt(at, theirs.data(), theirs.size())) return false;
-    bytesOfProofs() += 2 * ours.size();
+  for (uint64_t at = 0; at < status.stx_size; at += theirs.size()) {
+    if (!readPart(live, at, theirs) || (!has_all && !readPart(file, at, ours))) return false;
+    if (theirs != (has_all ? read.substr(at, theirs.size()) : ByteView(ours))) return false;
   }
-  return ours == theirs && is_unchanged();
+  return is_unchanged();
 }
 
 std::optional<Subvolume> subvolumeOf(const Node& directory) {

@@ -1,10 +1,12 @@
 """A snapshot is called frozen only if its view is provably one instant of the source, from its start to the seal."""
 
 import os
+import re
 import signal
 
 import pytest
 
+from kernel import needs_strace
 from mounts import NOBODY, Bound, Local, needs_root, unmount
 from odd_sources import BY_PATHS, FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
 from programs import BIN, run
@@ -279,11 +281,30 @@ def test_a_subvolume_that_the_view_lacks_counts_also_if_it_cannot_be_opened(repo
 @pytest.mark.parametrize("preload, prefix, doubted", [
     ("", [], {b"goes on"}), ("", BY_PATHS, {b"goes on", b"done"}), (BIN / "old_ctimes.so", [], set())],
     ids=["root", "plain", "old"])
-def test_what_changed_just_before_anothers_snapshot_is_proved_or_listed(repo, home, preload, prefix, doubted):
+@pytest.mark.parametrize("size", [MIB // 64, MIB, 5 * MIB])
+def test_what_changed_just_before_anothers_snapshot_is_proved_or_listed(repo, home, preload, prefix, doubted, size):
     for name in ("done", "goes on"):
-        write(home / name, os.urandom(MIB))
+        write(home / name, os.urandom(size))
     view = snapshot(home, home.with_name("view"), "-r")
     write(home / "goes on", os.urandom(MIB))
     repo.prefix = prefix
     repo.backup(view, *FEW, env={"LD_PRELOAD": str(preload)})
     assert listed(repo) == doubted
+
+
+@needs_strace
+@pytest.mark.parametrize("deadline", [(), ("--stop-at", "1h")])
+def test_a_young_file_is_proved_once_when_it_is_read(repo, home, tmp_path, deadline):
+    sizes = {"whole": 2 * MIB, "chunked": 5 * MIB}
+    for name, size in sizes.items():
+        write(home / name, os.urandom(size))
+    view = snapshot(home, home.with_name("view"), "-r")
+    repo.prefix = ["strace", "-ff", "-y", "-s0", "-e", "trace=pread64", "-o", tmp_path / "reads"]
+    repo.backup(view, *FEW, *deadline)
+    reads = "".join(path.read_text() for path in tmp_path.glob("reads.*"))
+
+    def readings(path):
+        return sum(map(int, re.findall(rf"<{re.escape(str(path))}>.* = (\d+)", reads))) / sizes[path.name]
+
+    assert [readings(home / name) for name in sizes] == [1, 1]
+    assert readings(view / "whole") == 1
