@@ -4,7 +4,7 @@
 
 **Cause.** The project dodged the walk, which dropped it. The catch-up met it as a new directory, and closed before it had read it back.
 
-**Open.** No copy is lost, since `forget` keeps the night before.
+**Open, with a log.** No copy is lost, since `forget` keeps the night before.
 
 **What failed.** In `backup/keep/last_entries.cpp`, such a directory inherited from itself, as one with a new id does from its path. If not even its new name was looked up, it was
 inherited at the old one, which was pending too. That passed the test below and the sweeps of short nights. But a tester then deleted deep subtrees before a cut rescan, and the audit
@@ -14,3 +14,14 @@ A next try must ask that the root reaches that directory, and should leave out w
 Not dropping the directory until the catch-up ends would be wrong: the walk has not seen what changed in it.
 
 **Test.** `MovedInACutNight.ADirectoryThatDodgesTheWalkKeepsItsFiles` is expected to fail. It closes after each number of calls, and 33 of those lack files.
+
+## Without a log it is fixed
+
+Seed 590 of `tests/mounts/seeds.py` met the same thing in a pass. A directory dodged the walk and was dropped, a pass found it at the root, and a kill and `abort --keep` came before its listing.
+The snapshot had it empty and pending. Had no pass found it, it would have been kept whole, so finding it made the snapshot worse.
+
+The passes already keep the last entries of a directory that leaves its path before it has been listed (`backup/keep/kept.cpp`). A first listing that a pass cannot finish, because the run closes,
+is now owed in the same way. Unlike the try above, that code asks that the root reaches the directory. The cost is that a file which was deleted from it can stay for that night.
+A catch-up has no such stage, so with a log the limit stands.
+
+**Test.** `MovedInACutNight.ADirectoryThatAPassFindsAgainKeepsItsFiles` closes after each number of calls. Without the rule, 60 of those nights lack files.

@@ -44,6 +44,48 @@ TEST(MovedInACutNight, ADirectoryThatDodgesTheWalkKeepsItsFiles) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lacking, 0), "lacking");
 }
 
+// The same without a log, where a pass meets it. Returns the verdict of a night that closes after so many of its calls.
+Verdict dodgeAndCloseInAPass(uint64_t calls, bool opens_ids) {
+  Verdict verdict = Verdict::kComplete;
+  onSite(1, {.logged = false, .width = 1, .lists_ids = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId deep = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 0), "deep"}, 0);
+    const ObjectId project = makeFiles(filesystem, {deep, "project"}, 4);
+    makeFiles(filesystem, {makeFiles(filesystem, {project, "below"}, 3), "further"}, 2);
+    filesystem.make({project, "large"}, FileType::kRegular, true);
+    if (!opens_ids) mount(site, Trust::Ids::kStable);
+    sleepFor(1h);
+    const SnapshotRows before(site.repository, site.backUp().info);
+
+    Night night(site, {.begin = UINT64_MAX - 1});
+    bool moved = false;
+    uint64_t later_calls = 0;
+    filesystem.failing = [&](ObjectId id) {
+      if (id == deep && !std::exchange(moved, true)) filesystem.rename({deep, "project"}, {kRoot, "project"});
+      return false;
+    };
+    const SnapshotInfo info = night.run([&] {
+      if (night.row.starts_with("relist") && later_calls++ == calls) night.closeNow();
+    });
+    ASSERT_TRUE(moved);
+    verdict = info.verdict;
+    EXPECT_TRUE(SnapshotRows(site.repository, info).contents == before.contents) << calls;
+    EXPECT_EQ(info.errors, 0) << calls;
+    const SnapshotInfo next = site.backUp().info;
+    EXPECT_EQ(next.verdict, Verdict::kComplete) << calls;
+    EXPECT_EQ(next.files, 10) << calls;
+  });
+  return verdict;
+}
+
+TEST(MovedInACutNight, ADirectoryThatAPassFindsAgainKeepsItsFiles) {
+  for (const bool opens_ids : {false, true}) {
+    SCOPED_TRACE(opens_ids);
+    uint64_t calls = 0;
+    while (dodgeAndCloseInAPass(calls, opens_ids) == Verdict::kIncomplete) ++calls;
+    EXPECT_GT(calls, 20);
+  }
+}
+
 // A file and a directory move into a new tree, and are written there. Two nights close after so many calls.
 // Returns how often what was written is open to others at an old place.
 int countOpenings(uint64_t calls, bool hurries, int& kept) {

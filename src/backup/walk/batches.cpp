@@ -168,6 +168,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
     return finishBatch(batch, step);
   }
   if (isPostponed(outcome)) leaveEntries(walk, batch, step);
+  oweListingIfCut(walk, batch.directory, outcome, step);
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
   noteDisturbed(walk, step);
   loseListing(walk, batch.directory, outcome, step);

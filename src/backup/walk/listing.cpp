@@ -203,7 +203,10 @@ class Listing {
   }
 
   void deliver() {
-    if (failure_) putUnlisted(step_, id_, failure_->error);
+    if (failure_) {
+      putUnlisted(step_, id_, failure_->error);
+      oweListingIfCut(walk_, task_.directory, *failure_, step_);
+    }
     if (isWhole() && shows_all_ && !failure_ && !task_.spill) forgetUnseen(walk_, id_, policy(), step_);
     const bool claims = claimRanges();
     // A computed range stands for its cookies. Otherwise ranges count batches, and the last ends them all.

@@ -87,6 +87,11 @@ void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step)
   if (!directory.listed_before) step.put(kLossesTable, lossKey(directory.handle.id, LossRow::kOwedListing), {});
 }
 
+void oweListingIfCut(const Walk& walk, const Node& directory, Outcome outcome, Step& step) {
+  if (isPostponed(outcome) && walk.state.base && walk.state.in("relist") && !directory.listed_before)
+    step.put(kLossesTable, lossKey(directory.handle.id, LossRow::kOwedListing), {});
+}
+
 void noteLoss(const Walk& walk, ObjectId directory, Step& step) {
   step.count(kChangesCounter);
   // Only an id shows that what was lost twice is one directory, and a path is all that can be lost.

@@ -205,6 +205,7 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
   const Place place{parent.handle.id, entry.listed.name};
   const bool unheld = entry.isUnheld() || held->excluded;
   const bool hidden = outcome.code == Outcome::kHidden;
+  oweListingIfCut(walk, parent, outcome, step);
   if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
     failLookup(step, walk.state, place, held, outcome);
   } else if (unheld && hidden) {
