@@ -1,6 +1,7 @@
 // Nights of one fixed length, shorter than a look at the tree, through some stormy days and then until it is complete.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "backup/night.h"
 #include "backup/run/tables.h"
@@ -241,6 +242,11 @@ TEST(EqualNights, OverPickedViews) {
     runSeason(6 * seed + static_cast<uint64_t>(Kind::kNoLog), {.views = true});
     if (HasFailure()) break;
   }
+}
+
+// A stated limit, so this is expected to fail (journal/bugs/ordered-rescans-fill-the-nights.md).
+TEST(EqualNights, GainThoughEachIsToldToRescan) {
+  EXPECT_NONFATAL_FAILURE(runSeason(9407407, {}), "the night has gained nothing");
 }
 
 // Each of these has failed.

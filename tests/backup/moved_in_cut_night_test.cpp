@@ -155,6 +155,49 @@ TEST(MovedInACutNight, WhatIsWrittenAfterTheCutIsClosedIfTheRunEndsWithoutItsLog
   });
 }
 
+// `inner` leaves the root in a gap of the log, and keeps its last place in `outer`, which then moves into it.
+TEST(MovedInACutNight, AMoveBelowALastPlaceClosesNoCycle) {
+  int kept = 0;
+  for (uint64_t calls = 1; calls < 50; ++calls) {
+    onSite(1, {.logged = true, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId outer = makeFiles(filesystem, {kRoot, "outer"}, 1);
+      const ObjectId inner = makeFiles(filesystem, {outer, "inner"}, 1);
+      backUp(site);
+      filesystem.rename({outer, "inner"}, {MemoryFilesystem::kTop, "inner"});
+      makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "new"}, 1), "newer"}, 1);
+      filesystem.dropReaders(0);
+      sleepFor(1h);
+      uint64_t made = 0;
+      const SnapshotInfo info = Night(site, {.begin = calls}).run([&] {
+        if (++made == calls) filesystem.rename({kRoot, "outer"}, {inner, "outer"});
+      });
+      EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::Not(testing::HasSubstr("audit"))) << calls;
+      kept += SnapshotRows(site.repository, info).records.contains(inner);
+      backUp(site);
+    });
+  }
+  EXPECT_GT(kept, 0);
+}
+
+TEST(MovedInACutNight, ANameThatIsNoLongerExcludedIsPendingAndNoError) {
+  int pending = 0;
+  for (uint64_t calls = 0; calls < 60; ++calls) {
+    onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId project = makeFiles(filesystem, {kRoot, "old"}, 2);
+      site.parameters.excludes = {"/old/0"};
+      backUp(site);
+      filesystem.rename({kRoot, "old"}, {kRoot, "new"});
+      sleepFor(1h);
+      const SnapshotInfo info = Night(site, {.begin = calls, .hurry = calls}).run([] {});
+      EXPECT_EQ(info.errors, 0) << calls;
+      for (const Note& note : SnapshotRows(site.repository, info).notes)
+        pending += note.place == Place{project, "0"} && lackOf(note).isPending();
+      EXPECT_EQ(backUp(site).info.files, 2);
+    });
+  }
+  EXPECT_GT(pending, 0);
+}
+
 // A note on the directory follows it to its new place.
 TEST(MovedInACutNight, ANewFileAtTheNameOfADirectoryThatHasLeftIsSavedOrListed) {
   int unlisted = 0;

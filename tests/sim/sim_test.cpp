@@ -58,6 +58,11 @@ TEST(Simulator, NightsKeepThePromises) {
   }
 }
 
+// In each, a night closes before it has looked up a name that a move has taken out of an exclude rule's reach.
+TEST(Simulator, ALookupThatIsCutShortMakesNoBlindPlace) {
+  for (const uint64_t seed : {9411074, 9700234, 9701165}) EXPECT_EQ(simulate(nightsWorkload, seed).failure, "") << seed;
+}
+
 TEST(Simulator, ASeedReplaysExactly) {
   for (const Workload workload : {tallyWorkload, nightsWorkload}) {
     for (uint64_t seed = 0; seed < 5; ++seed) {

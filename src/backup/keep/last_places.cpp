@@ -132,6 +132,7 @@ void LastPlaces::keepAsPending(ObjectId directory, Step& step) {
 void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
   putName(step, place, row);
   list(place, step);
+  if (row.type == FileType::kDirectory) countLastPlace(walk_.state, step);
   if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place.parent, place.name), {});
   // It may have changed before the log began, and the look may not come to it under this name.
   if (walk_.state.closing.look.marked) step.put(kUnseenTable, unseenObjectKey(row.id), {});

@@ -15,6 +15,7 @@ constexpr std::string_view kClosingCounter = "closing";
 constexpr std::string_view kHurriedCounter = "closing_at_once";
 constexpr std::string_view kCutWalkCounter = "closing_in_walk";
 constexpr std::string_view kUnwalkedCounter = "closing_kept_unwalked";
+constexpr std::string_view kLastPlacesCounter = "closing_last_places_in_walk";
 constexpr std::string_view kCutWorkCounter = "closing_in_work";
 constexpr std::string_view kDroppedCounter = "closing_dropped";
 
@@ -69,7 +70,8 @@ Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& sta
       // A pass would take the names that a look keeps for changes, and leave it unproved.
       lacks_listings_(hasRows(stage.tables, kUnlistedTable) ||
                       (keepsPlace(state) && counter(stage.counters, kPendingNamesCounter) > 0)),
-      keeps_old_names_(state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) {
+      keeps_old_names_((state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) ||
+                       counter(stage.counters, kLastPlacesCounter) > 0) {
   source_.hideLog(state.closing.lost_log);
   source_.allow(Calls::kAll);
   windDown(source_.gone() ? WindDown::kAtOnce : windDownOf(stage.counters));
@@ -79,7 +81,7 @@ void Closer::windDown(WindDown level) {
   if (level <= level_) return;
   level_ = level;
   // What puts names in their places goes on for as long as there is time. Passes prove nothing of a tree in part,
-  // and a move among the old names of an unfinished rescan could close a cycle.
+  // and a move among the old names of an unfinished rescan, or below a last place, could close a cycle.
   const bool names =
       (state_.in("catch-up") && !takesPostponedWork(state_) && !keeps_old_names_) || state_.in("seal/survivors");
   const bool passes = state_.in("relist") && !lacks_listings_;
@@ -116,6 +118,10 @@ bool cutRescanShort(const Planner& run) {
 }
 
 void countUnwalked(Step& step) { step.count(kUnwalkedCounter); }
+
+void countLastPlace(const BackupState& state, Step& step) {
+  if (state.in("walk")) step.count(kLastPlacesCounter);
+}
 
 bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkCounter) > 0; }
 

@@ -44,6 +44,8 @@ bool lostMovesOfWalk(Planner& run);
 bool cutRescanShort(const Planner& run);
 // For what a rescan keeps, though its walk has not come to it.
 void countUnwalked(Step& step);
+// For a directory that is given back a name which it has left.
+void countLastPlace(const BackupState& state, Step& step);
 // Whether it began to close before it had come to the end of what is owed.
 bool leftWork(const Planner& run);
 bool leftTreeUnproved(Planner& run);
