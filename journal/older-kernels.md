@@ -34,9 +34,7 @@ The filter traces its command, since seccomp alone cannot change what `statx` an
 
 ## What the seeds found
 
-The further call for each status is also a further step for the users of `./dev mounts`, so under the filter each seed is a new trial. Seed 590 fails there in 8 of 10 runs, and is **not mended**: `./dev rhel8 ./dev mounts --seed 590 --repeat 5`.
-In a night without a log, a saved directory moves three times, and a later pass finds it again. The run is then killed, and `abort --keep` publishes that directory empty and pending, without a file that the last snapshot had and nothing touched.
-The next night has the file again. Nothing in the trace points to the kernel. The seed does not fail every time, so it cannot serve as a strict expected failure.
+The further call for each status is also a further step for the users of `./dev mounts`, so under the filter each seed is a new trial. Seed 590 failed there in 8 of 10 runs. The kernel was not the cause, and [it is fixed](bugs/a-project-moved-during-a-cut-night.md#without-a-log-it-is-fixed).
 
 Of seeds 0 to 999, one more failed: 924, with three walkers, a kill with `abort --keep`, and a deadline. A file that never moved lost its last copy, and was listed as `slipped`.
 On a later build it passed 12 times with the filter and 12 times without. Its cause is not known, and neither is whether it has been mended.
