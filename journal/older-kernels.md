@@ -36,5 +36,5 @@ The filter traces its command, since seccomp alone cannot change what `statx` an
 
 The further call for each status is also a further step for the users of `./dev mounts`, so under the filter each seed is a new trial. Seed 590 failed there in 8 of 10 runs. The kernel was not the cause, and [it is fixed](bugs/a-project-moved-during-a-cut-night.md#without-a-log-it-is-fixed).
 
-Of seeds 0 to 999, one more failed: 924, with three walkers, a kill with `abort --keep`, and a deadline. A file that never moved lost its last copy, and was listed as `slipped`.
-On a later build it passed 12 times with the filter and 12 times without. Its cause is not known, and neither is whether it has been mended.
+Of seeds 0 to 999, one more failed: 924, with three walkers, a kill with `abort --keep`, and a deadline. The oracle said that a file which never moved had lost its last copy.
+A script gets the same message with no filter and nothing lost: [the oracle takes an empty file for its successor](bugs/an-empty-file-taken-for-its-successor.md).

@@ -1,4 +1,6 @@
-// Nights of a still tree that are told to close at random moments.
+// The names that a night keeps, at whatever moment it is told to close.
+
+#include <gtest/gtest-spi.h>
 
 #include "backup/night.h"
 #include "support/dropped_names.h"
@@ -29,6 +31,106 @@ TEST(ShortNightNames, NoneThatWasSavedAndIsStillThereIsDropped) {
   const char* wanted = std::getenv("SHEAF_SEEDS");
   for (uint64_t seed = 0; seed < (wanted ? std::stoull(wanted) : 300); ++seed)
     EXPECT_EQ(droppedByShortNights(seed), "") << seed;
+}
+
+// An editor keeps the saved file under another name, and renames a new one over it. A night that sees only the other
+// name takes that for a move. It may supersede the last snapshot, so it must have the saved bytes.
+Verdict expectSavedOverFileIsKept(const Night::Plan& plan, int& slipped) {
+  Verdict verdict = Verdict::kComplete;
+  onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const Place name{makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 0), "project"}, 3), "0"};
+    const ObjectId saved = filesystem.at(name);
+    sleepFor(1h);
+    const SnapshotRows before(site.repository, backUp(site).info);
+    const ObjectId fresh = filesystem.make({name.parent, "new"}, FileType::kRegular);
+    filesystem.link(saved, {kRoot, "old"});
+    filesystem.rename({name.parent, "new"}, name);
+    sleepFor(24h);
+
+    const SnapshotInfo info = Night(site, plan).run([] {});
+    verdict = info.verdict;
+    const SnapshotRows rows(site.repository, info);
+    EXPECT_EQ(rows.contents.at(saved), before.contents.at(saved));
+    if (!rows.at({"home", "project", "0"})) {
+      EXPECT_EQ(verdict, Verdict::kIncomplete);
+      EXPECT_EQ(rows.at({"old"}), saved);
+      const auto tells = [&](const Note& note) { return note.reason == Note::kSlipped && note.place == name; };
+      EXPECT_TRUE(std::ranges::any_of(rows.notes, tells));
+      slipped += info.supersedes;
+    }
+    const SnapshotRows next(site.repository, Night(site, {}).run([] {}));
+    EXPECT_EQ(next.at({"home", "project", "0"}), fresh);
+    EXPECT_EQ(next.at({"old"}), saved);
+  });
+  return verdict;
+}
+
+TEST(ShortNightNames, AFileThatIsLinkedAndSavedOverKeepsItsCopyWhereverTheNightCloses) {
+  int slipped = 0;
+  for (const bool loses_source : {false, true}) {
+    Verdict verdict = Verdict::kIncomplete;
+    for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
+      SCOPED_TRACE(testing::Message() << calls << " calls, loses its source: " << loses_source);
+      verdict = expectSavedOverFileIsKept({calls, calls, loses_source}, slipped);
+    }
+  }
+  EXPECT_GT(slipped, 0);
+}
+
+// The walk sees three names of a file with two links. Only a lookup would tell which of them it has left.
+TEST(ShortNightNames, ALinkThatMovesDuringTheNightCostsNoNameThatStays) {
+  for (const bool loses_source : {false, true}) {
+    Verdict verdict = Verdict::kIncomplete;
+    for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
+      onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        mount(site, Trust::Ids::kStable);
+        const ObjectId file = filesystem.make({kRoot, "stays"}, FileType::kRegular);
+        const ObjectId deep = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 3), "deep"}, 0);
+        sleepFor(1h);
+        backUp(site);
+        const Place link{kRoot, "moves"};
+        filesystem.link(file, link);
+        sleepFor(24h);
+        const MountQuirks quirks{.before_open = [&](ByteView path) {
+          if (path.ends_with("deep") && filesystem.at(link)) filesystem.rename(link, {deep, "moved"});
+        }};
+        site.make_source = [&](MemoryFilesystem& mounted) {
+          return makeMountedSource(mounted, Trust::Ids::kStable, quirks);
+        };
+        const SnapshotInfo info = Night(site, {calls, calls, loses_source}).run([] {});
+        verdict = info.verdict;
+        EXPECT_EQ(SnapshotRows(site.repository, info).at({"stays"}), file) << calls << ' ' << loses_source;
+      });
+    }
+  }
+}
+
+// The link goes between its lookup and the reading of the count, so the night sees what a move would show.
+// A stated limit, so this is expected to fail.
+TEST(ShortNightNames, ALinkThatGoesAsItIsReadCostsNoNameThatStays) {
+  int dropped = 0;
+  for (uint64_t goes_at = 0; goes_at < 20; ++goes_at) {
+    for (uint64_t cut = goes_at; cut < goes_at + 10; ++cut) {
+      onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        mount(site, Trust::Ids::kStable);
+        const ObjectId deep = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 0), "deep"}, 1);
+        const ObjectId file = filesystem.at({deep, "0"});
+        sleepFor(1h);
+        backUp(site);
+        filesystem.link(file, {kRoot, "goes"});
+        sleepFor(24h);
+        uint64_t calls = 0;
+        const SnapshotInfo info = Night(site, {cut, cut}).run([&] {
+          if (calls++ == goes_at) filesystem.remove({kRoot, "goes"});
+        });
+        const SnapshotRows rows(site.repository, info);
+        EXPECT_TRUE(rows.contents.contains(file));
+        dropped += rows.at({"home", "deep", "0"}) != file;
+      });
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped, 0), "dropped");
 }
 
 }  // namespace

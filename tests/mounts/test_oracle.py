@@ -437,3 +437,19 @@ def test_no_move_and_no_error_excuses_a_shared_id(scene, reason, kinds):
     scene.move_inner(3)
     listed = {"a/inner2": reason, "b": "unlisted"}
     assert scene.kinds(scene.look(), verdict="partial", listed=listed, errors=True) == kinds
+
+
+@pytest.mark.parametrize("size", [32, pytest.param(0, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/an-empty-file-taken-for-its-successor.md"))])
+def test_a_file_that_no_snapshot_had_is_not_deleted(scene, size):
+    tree, name, temporary = scene.tree, Place(scene.a, "name"), Place(scene.a, "new")
+    saved = tree.make(name, size=size)
+    tree.begin_night()
+    entries = scene.look()
+    tree.make(temporary, size=32)
+    tree.link(saved, Place(scene.b, "old"))
+    tree.rename(temporary, name)
+    scene.last = scene.judge(entries)
+    tree.begin_night()
+    listed = {"a": "pending", "a/name": "slipped"}
+    assert scene.kinds(without(scene.look(), "a/name"), verdict="incomplete", listed=listed) == set()

@@ -138,15 +138,18 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
   std::vector<Sighting> sightings = sightingsOf(walk, id);
   if (links > 1 && sightings.size() > 1) giveUpLostNames(walk, id, sightings, step);
   // No listing tells which of its names has moved, and the others must not suffer for it.
-  if (std::ranges::count(sightings, true, &Sighting::current) > links) links = confirm(walk, id, links, sightings);
+  const size_t current = std::ranges::count(sightings, true, &Sighting::current);
+  if (current > links) links = confirm(walk, id, links, sightings);
   const std::set<Place> unseen = sightings.size() > links ? judge.unseen(id) : std::set<Place>{};
   for (Sighting& each : sightings) each.listed = !unseen.contains(each.place);
   const auto is_seen = [&](const Sighting& each) {
     const bool tonight = !walk.state.closing.goes_on || each.stamp > walk.state.base_stamp;
     return each.confirmed || (each.current && each.listed && tonight);
   };
-  const size_t current = std::ranges::count(sightings, true, &Sighting::current);
-  const bool keeps_all = keepsAllNames(walk, id, record, std::ranges::count_if(sightings, is_seen), current, step);
+  size_t seen = std::ranges::count_if(sightings, is_seen);
+  // A link that moves between two listings is seen twice. A file with one link has its latest name.
+  if (links > 1 && current > links) seen = std::ranges::count(sightings, true, &Sighting::confirmed);
+  const bool keeps_all = keepsAllNames(walk, id, record, seen, current, step);
   if (keeps_all) links = current;
   std::ranges::sort(sightings, std::greater(), [&](const Sighting& each) {
     return std::tuple(each.confirmed, keeps_all ? each.current : is_seen(each), each.listed, each.current,
