@@ -13,4 +13,11 @@ default mask has. The test avoided such handles only before its first night. Aft
 Seeds 9201353 and 18602460, from later sweeps, were the same after a night that only cleared its log. In 9300350 a gap had swallowed a close, so that a file which had just been written
 still seemed open, and [was held back](../new-bytes-under-a-name-that-was-left.md). The oracle now knows such files.
 
-**Tests.** All three seeds, in `EqualNights.WithSeedsThatHaveFoundFaults`.
+**Seed 18824875** was not complete in 48 still nights. The first guess, that the extra calls of `locateFile` used up the nights, was wrong: the last night of each rescan made 43 calls of its 83. Two small files had been replaced, and
+the nights went round in a cycle of five. One closed just before their lookups, so they were owed. The next rescan set their names aside unasked. A later night listed the directory for what it was owed, but passed over those names,
+since by then such files are taken alone, as they may have grown. `locateFile` missed them, the rescan ended unproved, and nobody had saved the new files.
+
+Now, where listings cannot tell files apart, that listing looks up each name that was set aside (`isOwedAndMayBeReplaced`). To look up the large and linked files there too was not built: the rescan does not set them aside, and
+many of them could fill each night before one is read. In a directed test with nights of 30 to 69 calls, 30 of 40 rescans of a still tree ended `partial` before, and none does now. The seed itself now takes another course from its fifth stormy night on, so that test is the proof.
+
+**Tests.** `EqualNights.FindTheFilesThatHaveReplacedOwedOnes`, and the seeds in `EqualNights.WithSeedsThatHaveFoundFaults`.

@@ -249,6 +249,31 @@ TEST(EqualNights, GainThoughEachIsToldToRescan) {
   EXPECT_NONFATAL_FAILURE(runSeason(9407407, {}), "the night has gained nothing");
 }
 
+// Nothing changes once the nights have begun, so none of them has a reason to be unproved.
+TEST(EqualNights, FindTheFilesThatHaveReplacedOwedOnes) {
+  for (uint64_t calls = 30; calls < 70; ++calls) {
+    onSite(calls, optionsFor(Kind::kLogWithoutIds, 1), [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      std::vector<ObjectId> directories{kRoot};
+      for (int level = 0; level < 6; ++level)
+        directories.push_back(makeFiles(filesystem, {directories.back(), "sub"}, 4));
+      sleepFor(24h);
+      backUp(site);
+      for (const Tree tree(filesystem); const auto& [place, id] : tree.names) {
+        if (std::ranges::count(directories, id) > 0) continue;
+        filesystem.remove(place);
+        filesystem.make(place, FileType::kRegular, false);
+      }
+      Verdict verdict = Verdict::kIncomplete;
+      for (int night = 0; night < 20 && verdict == Verdict::kIncomplete; ++night) {
+        sleepFor(24h);
+        filesystem.dropReaders(0);
+        verdict = Night(site, {.begin = calls, .hurry = calls + 20}).run([] { sleepFor(1s); }).verdict;
+      }
+      EXPECT_EQ(verdict, Verdict::kComplete);
+    });
+  }
+}
+
 // Each of these has failed.
 TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
   for (const uint64_t seed :
@@ -258,7 +283,7 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
   runSeason(918670, {});
-  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460})
+  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875})
     runSeason(seed, {.gaps = true});
 }
 

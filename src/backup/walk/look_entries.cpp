@@ -38,9 +38,24 @@ bool isOwed(Walk& walk, ObjectId directory, const Entry& entry) {
          hasRow(walk, kLastPendingTable, idKey(entry.held->id)) && !wasUnlooked(walk, directory, entry);
 }
 
+bool listingsTellApart(const Walk& walk, ObjectId id) {
+  return walk.source.info().lists_ids || walk.source.numberOf(id) != 0;
+}
+
+bool isLinkedOrLarge(Walk& walk, ObjectId id, const ObjectRecord& record) {
+  return record.attributes.links > 1 || walk.catalog.places(id, 2).size() > 1 || waitsForTurn(record);
+}
+
 bool isSmallAndOwed(Walk& walk, ObjectId directory, const Entry& entry) {
   if (!isOwed(walk, directory, entry)) return false;
   return !isTakenAlone(walk, entry.held->id, walk.catalog.record(entry.held->id).value_or(ObjectRecord{}));
+}
+
+// It was set aside as small with no lookup, and the listing cannot show that its name has gone to another file. Later
+// nights ask for such a file alone, which would never save the other.
+bool isOwedAndMayBeReplaced(Walk& walk, ObjectId directory, const Entry& entry) {
+  if (!isOwed(walk, directory, entry) || listingsTellApart(walk, entry.held->id)) return false;
+  return !isLinkedOrLarge(walk, entry.held->id, walk.catalog.record(entry.held->id).value_or(ObjectRecord{}));
 }
 
 bool wasRead(Walk& walk, ObjectId id) {
@@ -100,9 +115,8 @@ void leaveUnlooked(Walk& walk, ObjectId directory, const Entry& entry, Step& ste
 
 // A listing would leave it to a later stage, which a short night may never reach.
 bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record) {
-  const bool linked = record.attributes.links > 1 || walk.catalog.places(id, 2).size() > 1;
   const bool may_have_grown = record.old && walk.state.closing.goes_on;
-  return record.attributes.type == FileType::kDirectory || linked || may_have_grown || waitsForTurn(record);
+  return record.attributes.type == FileType::kDirectory || isLinkedOrLarge(walk, id, record) || may_have_grown;
 }
 
 void copyUnlooked(Walk& walk, const KeyRange& range, Step& step) {
@@ -122,7 +136,8 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
     return;
   } else if (directory.takes == Node::kOwed) {
     std::erase_if(entries, [&](const Entry& entry) {
-      return !isNew(entry) && !isSmallAndOwed(walk, id, entry) && !isOwedAndWasMet(walk, id, entry);
+      return !isNew(entry) && !isSmallAndOwed(walk, id, entry) && !isOwedAndWasMet(walk, id, entry) &&
+             !isOwedAndMayBeReplaced(walk, id, entry);
     });
   } else if (directory.takes == Node::kUnlooked) {
     std::erase_if(entries, [&](const Entry& entry) { return !wasUnlooked(walk, id, entry); });
@@ -217,7 +232,7 @@ bool locateFile(Walk& walk, FileTask& file, Step& step) {
   const ObjectId id = file.node.handle.id;
   PathFinder finder(walk, PathFinder::kRemembering);
   // Where listings do not show which file a name leads to, no other call finds that one has gone to a new file.
-  const bool asks_all = !walk.source.info().lists_ids && walk.source.numberOf(id) == 0;
+  const bool asks_all = !listingsTellApart(walk, id);
   std::optional<Handle> found;
   bool has_lost_name = false;
   for (const Place& place : walk.catalog.places(id, kMostPlacesOfOwed)) {
