@@ -35,6 +35,12 @@ it had. The judge had never met one in a restore.
 **Without the late records.** A tester then stopped a night during "refreshing", and `abort --keep` published 52 secrets: no log could be read after the bytes were. Such a run now closes each file that is dated after its cut. To go back
 to the last version would undo what a checkpoint has acknowledged.
 
+**A handle that was long closed.** In seed 9415289 of `Closing.Each*` a gap swallowed a close, so the file counted as open for good. It was written seconds before a run, its directory left the source
+during the run, and it was held back though nobody had it open. Now the 10 s before the run count only if one of tonight's records shows the handle (`kSeenOpen`). With an old count alone, the time must be in the run's
+first second or later. simfs tells its open files each night, so it keeps the whole slack. The price is on Lustre with `OPEN` logged: a write through a handle from an earlier night is missed if a slow clock dates
+it before the run, as it is with the default mask. To drop the counts at a gap was not built, since Lustre would stop looking at files that are still open. Nor was a second count for what is older than a gap, which every snapshot would have to store.
+The oracle had excused seed 9300350 for the same cause, and now excuses only a time from the run's first second on. A file that is truly open, and was last written within 10 s before the run, can still be held back untouched.
+
 **What it costs.** On 20,000 files with 1,500 changes a second, where hot directories move all the time, nights listed 30 to 1,100 files as skipped, by how long they took. It was 50 to 360. On 3,000 files with 5,000 changes a second, 280 to 890 are `busy`.
 
 **Wrong guesses.** To allow for clocks, any mtime within 10 s before the cut counted as a write for a while. `Closing.Each*` failed at its 26th seed: a file that nobody had touched during the run was held back, which breaks

@@ -120,6 +120,34 @@ TEST(Guard, AFileThatIsOpenAtTheCutMayBeWritten) {
   });
 }
 
+TEST(Guard, ACloseThatAGapHasSwallowedHoldsNoUntouchedFileBack) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.openForWriting(project.file);
+    scene.night(BackupMode::kLog);
+    filesystem.dropReaders(0);
+    scene.night(BackupMode::kRescan);
+    filesystem.write(project.file);
+    sleepFor(2s);
+    scene.during("refreshing", [&] { project.moveTo(project.closed); });
+    const SnapshotRows rows = scene.rows(BackupMode::kLog);
+    EXPECT_NE(rows.contents.at(project.file), project.saved);
+    EXPECT_THAT(rows.notes, testing::IsEmpty());
+  });
+}
+
+TEST(Guard, ASlowClockHidesNoWriteThroughAHandleThatTheSourceTellsOf) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.openForWriting(project.file);
+    const Contents saved = scene.rows(BackupMode::kLog).contents.at(project.file);
+    sleepFor(1h);
+    filesystem.options.tells_open_files = true;
+    filesystem.options.clock_lag = 4;
+    EXPECT_EQ(project.night([](Project& p) { p.moveTo(p.closed); }).contents.at(project.file), saved);
+  });
+}
+
 TEST(Guard, WhatComesIntoADirectoryAfterThatHasLeftIsAbsentOrClosed) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);

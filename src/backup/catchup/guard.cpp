@@ -123,9 +123,11 @@ class Exposure {
 bool mayBeWrittenLate(const CatchUpTools& tools, const History& history, const Attributes& attributes) {
   if (history.has(LateMark::kSuccessor)) return true;
   if (history.has(LateMark::kDatedLate) && !tools.state.traits.logs_opens) return true;
-  // A handle may have been idle for long.
+  // A handle may have been idle for long. An old count alone is no reason to doubt a time before the run, since a gap
+  // may have swallowed the close. New cuts drop the marks that tell the two apart.
+  const int64_t slack = history.has(LateMark::kSeenOpen) || tools.state.retakes > 0 ? kClockSlackSeconds : 0;
   const bool is_idle =
-      std::max(attributes.mtime, attributes.ctime).seconds < tools.walk.state.walk_began.seconds - kClockSlackSeconds;
+      std::max(attributes.mtime, attributes.ctime).seconds < tools.walk.state.walk_began.seconds - slack;
   if (history.has(LateMark::kWritten) || (history.has(LateMark::kHeldOpen) && !is_idle)) return true;
   // The log of a local filesystem does not tell a write from another change.
   return history.has(LateMark::kChanged) && !tools.state.persistent;
