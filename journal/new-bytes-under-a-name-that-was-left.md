@@ -41,6 +41,9 @@ first second or later. simfs tells its open files each night, so it keeps the wh
 it before the run, as it is with the default mask. To drop the counts at a gap was not built, since Lustre would stop looking at files that are still open. Nor was a second count for what is older than a gap, which every snapshot would have to store.
 The oracle had excused seed 9300350 for the same cause, and now excuses only a time from the run's first second on. A file that is truly open, and was last written within 10 s before the run, can still be held back untouched.
 
+**A handle that is older than the log.** That mark shifted the schedule of `Churn.KeepsThemAmongHazards`, whose seed 974 then leaked, with the old guard too. A log that lasts for one run knows no handle from before, and the file
+was written through one with no record. So the time counts there as it does on Lustre.
+
 **What it costs.** On 20,000 files with 1,500 changes a second, where hot directories move all the time, nights listed 30 to 1,100 files as skipped, by how long they took. It was 50 to 360. On 3,000 files with 5,000 changes a second, 280 to 890 are `busy`.
 
 **Wrong guesses.** To allow for clocks, any mtime within 10 s before the cut counted as a write for a while. `Closing.Each*` failed at its 26th seed: a file that nobody had touched during the run was held back, which breaks

@@ -148,6 +148,23 @@ TEST(Guard, ASlowClockHidesNoWriteThroughAHandleThatTheSourceTellsOf) {
   });
 }
 
+TEST(Guard, AWriteThroughAHandleThatIsOlderThanTheLogShowsByItsTime) {
+  const auto test = [](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.openForWriting(project.file);
+    scene.before_stage = [&, moved = false](const Stage& stage) mutable {
+      // This record has the catch-up read it again.
+      if (stage.name == "walk") filesystem.chmod(project.file, 0644);
+      if (stage.name != "refreshing" || std::exchange(moved, true)) return;
+      project.moveTo(project.closed);
+      sleepFor(1s);
+      filesystem.write(project.file);
+    };
+    EXPECT_EQ(scene.rows(BackupMode::kRescan).contents.at(project.file), project.saved);
+  };
+  play(test, {.persistent = false});
+}
+
 TEST(Guard, WhatComesIntoADirectoryAfterThatHasLeftIsAbsentOrClosed) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);

@@ -122,7 +122,9 @@ class Exposure {
 
 bool mayBeWrittenLate(const CatchUpTools& tools, const History& history, const Attributes& attributes) {
   if (history.has(LateMark::kSuccessor)) return true;
-  if (history.has(LateMark::kDatedLate) && !tools.state.traits.logs_opens) return true;
+  // A log that begins with the run knows no older handle.
+  const bool knows_handles = tools.state.traits.logs_opens && tools.state.persistent;
+  if (history.has(LateMark::kDatedLate) && !knows_handles) return true;
   // A handle may have been idle for long. An old count alone is no reason to doubt a time before the run, since a gap
   // may have swallowed the close. New cuts drop the marks that tell the two apart.
   const int64_t slack = history.has(LateMark::kSeenOpen) || tools.state.retakes > 0 ? kClockSlackSeconds : 0;
