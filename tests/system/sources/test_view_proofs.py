@@ -164,7 +164,7 @@ def test_a_dated_snapshot_leaves_out_the_repository_in_its_subvolume(sheaf, home
 def test_a_file_that_is_written_while_the_view_is_made_is_saved_and_listed(repo, home):
     settle(home)
     repo.backup(home, *made_by_command(home, before=f"echo text > {home}/busy"), *FEW)
-    assert (saved(repo, "busy"), listed(repo)) == (b"text\n", {b"busy"})
+    assert (saved(repo, "busy", 3), listed(repo)) == (b"text\n", {b"busy"})
     settle(home)
     assert repo.backup(home, *made_by_command(home), *FEW)["files_read"] == 1
     assert listed(repo) == set()
