@@ -41,6 +41,18 @@ first second or later. simfs tells its open files each night, so it keeps the wh
 it before the run, as it is with the default mask. To drop the counts at a gap was not built, since Lustre would stop looking at files that are still open. Nor was a second count for what is older than a gap, which every snapshot would have to store.
 The oracle had excused seed 9300350 for the same cause, and now excuses only a time from the run's first second on. A file that is truly open, and was last written within 10 s before the run, can still be held back untouched.
 
+**The slack went after all.** A check on the real programs showed what that last sentence means. 100 new files were written, synced and left open just before the run, and an ancestor got `chmod 750` during the
+catch-up. The night was `complete`, and restored 0 of them. Within the slack, an untouched file and one that was written under a slow clock give the same answers, so one promise had to yield:
+
+| Option | Outcome |
+|---|---|
+| Hold it back, and make the night `partial` | Not built. Any busy site would be `partial` now and then, for a file that could have been saved. |
+| Store it, closed to all but its owner | Not built. An untouched file would come back with another mode. |
+| No slack before the run, as for Lustre's times | Chosen. The promise about untouched files is the first. A leak now takes a slow clock, and a move and a write within its lag of the run's start. It also deletes the mark that told old counts from new. |
+
+The oracle no longer excuses an open file whose ctime is before the run. At first a logged opening or close still counted whatever the times said, since that needs no clock. That was half a fix: on ext4 a first backup
+still lacked 100 of 100 files that were merely closed, and 27 of 3,000 seeds failed the stricter oracle. Now the ctime is asked first, for every log.
+
 **A handle that is older than the log.** That mark shifted the schedule of `Churn.KeepsThemAmongHazards`, whose seed 974 then leaked, with the old guard too. A log that lasts for one run knows no handle from before, and the file
 was written through one with no record. So the time counts there as it does on Lustre.
 

@@ -136,7 +136,23 @@ TEST(Guard, ACloseThatAGapHasSwallowedHoldsNoUntouchedFileBack) {
   });
 }
 
-TEST(Guard, ASlowClockHidesNoWriteThroughAHandleThatTheSourceTellsOf) {
+TEST(Guard, AFileThatIsOpenAndWasLastWrittenJustBeforeTheRunIsSaved) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.openForWriting(project.file);
+    filesystem.write(project.file);
+    sleepFor(2s);
+    scene.during("refreshing", [&] {
+      project.moveTo(project.closed);
+      filesystem.openForWriting(project.file);
+    });
+    const SnapshotRows rows = scene.rows(BackupMode::kLog);
+    EXPECT_NE(rows.contents.at(project.file), project.saved);
+    EXPECT_THAT(rows.notes, testing::IsEmpty());
+  });
+}
+
+TEST(Guard, ASlowClockHidesNoWriteThatComesLaterInTheRunThanItsLag) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);
     filesystem.openForWriting(project.file);
@@ -144,7 +160,11 @@ TEST(Guard, ASlowClockHidesNoWriteThroughAHandleThatTheSourceTellsOf) {
     sleepFor(1h);
     filesystem.options.tells_open_files = true;
     filesystem.options.clock_lag = 4;
-    EXPECT_EQ(project.night([](Project& p) { p.moveTo(p.closed); }).contents.at(project.file), saved);
+    const auto hide = [](Project& p) {
+      p.moveTo(p.closed);
+      sleepFor(5s);
+    };
+    EXPECT_EQ(project.night(hide).contents.at(project.file), saved);
   });
 }
 

@@ -16,7 +16,6 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostLinks = 1024;
-constexpr int64_t kClockSlackSeconds = 10;
 
 std::vector<Xattr> aclsOf(Attributes attributes) {
   std::erase_if(attributes.xattrs, std::not_fn(isAccessAcl));
@@ -122,15 +121,12 @@ class Exposure {
 
 bool mayBeWrittenLate(const CatchUpTools& tools, const History& history, const Attributes& attributes) {
   if (history.has(LateMark::kSuccessor)) return true;
+  // Opens and closes need not stand for a write, and a file that nobody changes must be saved. So there is no slack.
+  if (attributes.ctime.seconds < tools.walk.state.walk_began.seconds && !history.has(LateMark::kNewborn)) return false;
   // A log that begins with the run knows no older handle.
   const bool knows_handles = tools.state.traits.logs_opens && tools.state.persistent;
   if (history.has(LateMark::kDatedLate) && !knows_handles) return true;
-  // A handle may have been idle for long. An old count alone is no reason to doubt a time before the run, since a gap
-  // may have swallowed the close. New cuts drop the marks that tell the two apart.
-  const int64_t slack = history.has(LateMark::kSeenOpen) || tools.state.retakes > 0 ? kClockSlackSeconds : 0;
-  const bool is_idle =
-      std::max(attributes.mtime, attributes.ctime).seconds < tools.walk.state.walk_began.seconds - slack;
-  if (history.has(LateMark::kWritten) || (history.has(LateMark::kHeldOpen) && !is_idle)) return true;
+  if (history.has(LateMark::kWritten) || history.has(LateMark::kHeldOpen)) return true;
   // The log of a local filesystem does not tell a write from another change.
   return history.has(LateMark::kChanged) && !tools.state.persistent;
 }

@@ -90,9 +90,8 @@ void noteNewBytes(const Change& change, const LogTraits& traits, Step& step) {
   if (change.kind == Change::kOther && !change.from && !change.to) markLate(step, change.id, {LateMark::kChanged});
   if (change.kind == Change::kBorn || change.kind == Change::kOpenedForWriting)
     markLate(step, change.id, {LateMark::kWritten});
-  if (change.kind != Change::kClosedAfterWriting) return;
-  markLate(step, change.id, {traits.logs_opens ? LateMark::kHeldOpen : LateMark::kWritten});
-  markLate(step, change.id, {LateMark::kSeenOpen});
+  if (change.kind == Change::kClosedAfterWriting)
+    markLate(step, change.id, {traits.logs_opens ? LateMark::kHeldOpen : LateMark::kWritten});
 }
 
 // Only cache tags and the rolling rescan ask for these.
@@ -178,7 +177,6 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
   for (const auto& [id, sum] : by_object) {
     markObject(step, id, sum.flags);
     if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
-    if (sum.writers.open() > 0) markLate(step, id, {LateMark::kSeenOpen});
   }
   noteHiddenVictims(tools, {changed.begin(), changed.end()}, step);
   const Bytes origin = encode(stretch.log) + encode(stretch.from);

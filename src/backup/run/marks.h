@@ -69,7 +69,6 @@ struct LateMark {
     kDatedLate,  // its mtime may be later than the first cut
     kHeldOpen,   // for writing, since before the first cut
     kLeft,       // as kDoubted, and an earlier record says that it has moved
-    kSeenOpen,   // by one of tonight's records, where kHeldOpen may rest on a count from before a gap
     kKinds,
   };
   Kind kind = kNewborn;
