@@ -155,7 +155,8 @@ class Site {
   }
 
   void backUp() {
-    const Oracle oracle(filesystem_, excludes_);
+    Oracle oracle(filesystem_, excludes_);
+    oracle.clocks_agree = false;
     changes_left_ = world_.chance(0.3) ? 0 : kMostChangesPerRun;
     BackupParameters parameters{.name = kName,
                                 .location = "/site",

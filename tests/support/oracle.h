@@ -39,6 +39,9 @@ class Oracle {
 
   uint64_t changes() const { return changes_; }
 
+  // Those of the backup's machines and of the filesystem. If not, no time tells whether an open file is idle.
+  bool clocks_agree = true;
+
  private:
   struct Revisions {
     uint64_t version = 0;

@@ -291,7 +291,7 @@ def test_a_shared_mount_closes_what_lies_below_a_directory_that_was_closed_unsee
     (source / "gone").rmdir()
     cover = owned(Local, "tmpfs", source / "covered")
     cover.path.chmod(0o700)
-    repo.backup(source)
+    assert repo.backup(source, code=3)["out_of_reach"] == 1
     cover.stop()
     repo("forget", closed)
     old = mount("--allow-other") / "ids" / first

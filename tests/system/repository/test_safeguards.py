@@ -147,8 +147,9 @@ def test_a_resumed_check_covers_the_snapshots_since(repo, tree, tmp_path):
     first.kill()
     aside.replace(pack)
     write(tree / "new", os.urandom(1000))
-    [added] = repo.path.glob(f"packs/{repo.backup(tree, *SMALL)['snapshot']}/*")
-    flip(added, -1)
+    # A run that starts over stores so young a file again.
+    for added in repo.path.glob(f"packs/{repo.backup(tree, *SMALL)['snapshot']}/*"):
+        flip(added, -1)
     assert "check-data" in repo("status", "--scratch", tmp_path / "scratch", code=None).stdout
     assert [line["path"] for line in repo(*check, "--json", code=1).lines("damaged_file")] == ["new"]
 
