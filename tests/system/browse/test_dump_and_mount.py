@@ -293,7 +293,7 @@ def test_a_shared_mount_closes_what_lies_below_a_directory_that_was_closed_unsee
     cover.path.chmod(0o700)
     assert repo.backup(source, code=3)["out_of_reach"] == 1
     cover.stop()
-    repo("forget", closed)
+    repo("forget", "--force", closed)
     old = mount("--allow-other") / "ids" / first
     assert [name for name in names if reads(5001, old / name)] == ["unchanged"]
 

@@ -1,0 +1,38 @@
+# Quicker tests
+
+**The problem.** `.ci/run` took 25 to 33 minutes on 32 cores, so little was tried before it was merged. It printed no times. `./dev test` ran its build, lint,
+C++ tests and system tests in turn, and the system tests, which wait much, came last and had 12 workers.
+
+**The floor** is the CPU time of all parts over the cores. With each part timed:
+
+| Part | CPU seconds |
+|---|---|
+| The optimised build, with the packages | 4,470 |
+| System tests | 6,040 |
+| The build with ThreadSanitizer | 3,420 |
+| Lint | 2,570 |
+| C++ tests | 840 |
+| Fuzzers, with their build | 650 |
+
+**What was done.**
+
+| Change | Gain by itself |
+|---|---|
+| clang-tidy 22, which does not match its checks against system headers | `backup/open.cpp` 14.0 to 3.6 s of CPU, `gaps_test.cpp` 30.1 to 7.3 s. The first figures are with its profiler on; an earlier sample without it came to 5,300 s for all sources, against 2,570 now. Four of its new checks are off. All the old ones stay. |
+| The system tests start right after the build, beside everything else, on 20 workers, the long folders first and one test at a time | Not timed alone |
+| The build that they wait for goes first, then the sanitizers' builds; clang-tidy, which divides evenly, fills the gaps | With the sanitizers' builds at the lowest priority too, on a busy machine, they ended after the system tests, and all their tests were still to come |
+| 16 shards for the three long C++ test programs, in place of 5 | Not timed alone |
+
+**What was not taken.**
+
+| Option | Why |
+|---|---|
+| Precompiled standard headers | 19 to 27% of a compile, on three files. They hide a missing include, and did so within an hour of use. |
+| `-O1` | 4 to 9% more, and it would no longer test what is shipped |
+| ccache in CI; lint only for what has changed | A fresh clone is cold. `./dev check` uses both. |
+| A cheaper password hash for tests | Each command spends 0.4 s in scrypt, which may be a third or more of the system tests. It would take a switch in the product that weakens passwords. |
+| Fewer seeds under the sanitizers | It eases a check |
+
+**What more workers showed.** A port of simfs is free from its drawing until its server starts, and while that is down, and dozens of clusters at once had clashed. Each test's cluster now has a
+loopback address of its own. One test took for granted that a night writes one bundle, and got three. The likely cause is that all tests share a filesystem, so that their changes
+overflowed its fanotify queue and it started over. A filesystem for each worker would end that, and the waits in `syncfs`; it was not tried.
