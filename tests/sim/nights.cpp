@@ -156,7 +156,6 @@ class Site {
 
   void backUp() {
     Oracle oracle(filesystem_, excludes_);
-    oracle.clocks_agree = false;
     changes_left_ = world_.chance(0.3) ? 0 : kMostChangesPerRun;
     BackupParameters parameters{.name = kName,
                                 .location = "/site",
@@ -178,6 +177,7 @@ class Site {
     abort.wait();
     changes_left_ = 0;
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
+    oracle.lag_seconds = world_.most_lag_seconds;
     if (run.state == Run::kClosed) accept(decode<BackupState>(run.result).result, parameters, oracle);
   }
 

@@ -11,7 +11,11 @@ class SkewedDriver final : public Driver {
 
   Time wallClock() override {
     Time time = inner_->wallClock();
-    if (const SimProcess* process = SimProcess::current()) time.seconds += world_.skew_seconds[process->machine];
+    if (const SimProcess* process = SimProcess::current()) {
+      const int64_t skew = world_.skew_seconds[process->machine];
+      time.seconds += skew;
+      world_.most_lag_seconds = std::max(world_.most_lag_seconds, -skew);
+    }
     return time;
   }
   Instant now() override { return inner_->now(); }

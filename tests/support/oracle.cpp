@@ -290,7 +290,7 @@ bool Oracle::mayBeBusy(ObjectId id) const {
   if (touched_.contains(id)) return true;
   const MemoryFilesystem::Object& file = *filesystem_.find(id);
   const bool was_open = (file.writers > 0 || file.closes != oldest_.at(id).closes || file.seems_open) &&
-                        (!clocks_agree || file.attributes.ctime.seconds >= began_.seconds);
+                        file.attributes.ctime.seconds >= began_.seconds - lag_seconds;
   const auto lies_above = [&](ObjectId changed) {
     return std::ranges::any_of(file.places,
                                [&](const Place& place) { return filesystem_.holds(changed, place.parent); });

@@ -39,8 +39,8 @@ class Oracle {
 
   uint64_t changes() const { return changes_; }
 
-  // Those of the backup's machines and of the filesystem. If not, no time tells whether an open file is idle.
-  bool clocks_agree = true;
+  // The most by which a clock of the backup has been behind the filesystem's.
+  int64_t lag_seconds = 0;
 
  private:
   struct Revisions {
