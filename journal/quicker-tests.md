@@ -9,7 +9,7 @@ C++ tests and system tests in turn, and the system tests, which wait much, came 
 |---|---|
 | The optimised build, with the packages | 4,470 |
 | System tests | 6,040 |
-| The build with ThreadSanitizer | 3,420 |
+| The builds with AddressSanitizer and ThreadSanitizer | 4,760 and 3,420 |
 | Lint | 2,570 |
 | C++ tests | 840 |
 | Fuzzers, with their build | 650 |
@@ -20,8 +20,8 @@ C++ tests and system tests in turn, and the system tests, which wait much, came 
 |---|---|
 | clang-tidy 22, which does not match its checks against system headers | `backup/open.cpp` 14.0 to 3.6 s of CPU, `gaps_test.cpp` 30.1 to 7.3 s. The first figures are with its profiler on; an earlier sample without it came to 5,300 s for all sources, against 2,570 now. Four of its new checks are off. All the old ones stay. |
 | The system tests start right after the build, beside everything else, on 20 workers, the long folders first and one test at a time | Not timed alone |
-| Their build and TSan's, whose longest test takes 7 minutes, go first, then the other builds; clang-tidy, which divides evenly, fills the gaps | With the sanitizers' builds at the lowest priority too, on a busy machine, they ended after the system tests, and all their tests were still to come |
-| 16 shards for the three long C++ test programs, in place of 5 | Not timed alone |
+| Their build and TSan's, whose tests take longest, go first, then the other builds; clang-tidy, which divides evenly, fills the gaps | With the sanitizers' builds at the lowest priority too, on a busy machine, they ended after the system tests, and all their tests were still to come |
+| 16 shards for the three long C++ test programs, in place of 5; one test that took over 8 minutes under TSan is cut in two | Not timed alone |
 
 **What was not taken.**
 

@@ -29,8 +29,10 @@ TEST_P(Mounts, KeepTheRulesUnderHarshChurn) {
   }
 }
 
-TEST_P(Mounts, OrdinaryWorkIsNoErrorAndEndsCompleteOnceItPauses) {
+// In two halves, since all seeds in one test take ten minutes under TSan.
+void expectOrdinaryWorkToEndComplete(Mounts::ParamType ids, uint64_t half) {
   for (const uint64_t seed : seeds(40)) {
+    if (seed % 2 != half) continue;
     onSite(seed, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       const std::vector<ObjectId> directories = growTree(filesystem, kRoot, 20, 40);
       int steps = 0;
@@ -54,12 +56,16 @@ TEST_P(Mounts, OrdinaryWorkIsNoErrorAndEndsCompleteOnceItPauses) {
       };
       for (const double pace : {0.02, 0.2, 1.5}) {
         // Watch allows no errors.
-        backUpWhile(site, GetParam(), pace, work);
-        EXPECT_EQ(backUpWhile(site, GetParam(), pace, work, 100).info.verdict, Verdict::kComplete);
+        backUpWhile(site, ids, pace, work);
+        EXPECT_EQ(backUpWhile(site, ids, pace, work, 100).info.verdict, Verdict::kComplete);
       }
     });
   }
 }
+
+TEST_P(Mounts, OrdinaryWorkIsNoErrorAndEndsCompleteOnceItPauses) { expectOrdinaryWorkToEndComplete(GetParam(), 0); }
+
+TEST_P(Mounts, OrdinaryWorkDoesSoWithTheOddSeeds) { expectOrdinaryWorkToEndComplete(GetParam(), 1); }
 
 TEST_P(Mounts, AQuietRunTakesTwoPasses) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
