@@ -2,10 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "store/traffic.h"
+
 namespace sheaf::sim {
 
 Trial simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
   oldRelease();
+  takeTraffic();  // What the last seed has left would change the sizes of this one's records.
   World world(seed, plant, tracing);
   std::string failure;
   try {
