@@ -201,8 +201,6 @@ class Site {
     const bool cut_short = info.verdict == Verdict::kIncomplete && parameters.has_deadline;
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable");
-    if (std::ranges::any_of(cluster_.truth.load(info).facts.doubts, &Doubt::hasPlaces))
-      fail(Fault::kFailed, "the snapshot has a blind place, though nothing was unreadable");
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {
       const Bytes dropped = droppedName(filesystem_, archive_.rowsOf(snapshots_.back()), archive_.rowsOf(info));
       if (!dropped.empty()) fail(Fault::kFailed, "a short night has dropped {}", dropped);
@@ -210,6 +208,8 @@ class Site {
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
+    if (std::ranges::any_of(cluster_.truth.load(info).facts.doubts, &Doubt::hasPlaces))
+      fail(Fault::kFailed, "the snapshot has a blind place, though nothing was unreadable");
     const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
                           world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete;
     if (!may_walk && info.mode != BackupMode::kLog)
