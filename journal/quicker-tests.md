@@ -11,8 +11,10 @@ C++ tests and system tests in turn, and the system tests, which wait much, came 
 | System tests | 6,040 |
 | The builds with AddressSanitizer and ThreadSanitizer | 4,760 and 3,420 |
 | Lint | 2,570 |
-| C++ tests | 840 |
+| C++ tests: plain, under ASan, under TSan | 840; 2,240; 3,540 |
 | Fuzzers, with their build | 650 |
+
+In all that is 28,700 s, or 15 minutes. A fresh clone on 32 cores took 1,088 s, with a few small builds beside it. So little is left to gain by scheduling, and 12 minutes needs less work.
 
 **What was done.**
 

@@ -3,6 +3,7 @@
 SHEAF_TEST_SCALE=100 gives the full sizes: 10 million tiny files, and 200,000 small ones.
 """
 
+import errno
 import os
 
 import pytest
@@ -64,7 +65,11 @@ def test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was(path, repo, si
         assert run["verdict"] == "complete"
         result = repo("restore", run["snapshot"], f"{target}/{run['snapshot']}", "--jobs", 1, "--walkers", 2, "--json",
                       code=None)
-        kinds = {line["kind"] for line in result.lines("remark") if line["cause"] != "name"}
+        # What came from outside into a directory that had left is closed, and listed so.
+        closed = {("inexact", line["path"]) for line in repo.json("skipped", run["snapshot"])
+                  if (line["reason"], line["errno"]) == ("lacks_attributes", errno.EBUSY)}
+        remarks = {(line["kind"], line["path"]) for line in result.lines("remark") if line["cause"] != "name"}
+        kinds = {kind for kind, _ in remarks - closed}
         assert kinds <= {"old", "missing"} and result.code == (3 if result.lines("remark") else 0)
         judge(repo, source, run["snapshot"], "--restored", f"{target}/{run['snapshot']}")
 
