@@ -24,8 +24,8 @@ def costs(summary: Line) -> Figures:
     for stage in summary["stages"]:
         total.update({name: amount for name, amount in stage.items() if name != "name"})
     serial = sum(stage["seconds"] for stage in summary["stages"] if stage["name"] in ("planning", "concluding"))
-    return {"s": summary["seconds"], "serial_s": serial, "reads": total["reads"], "read_MB": total["bytes_read"] / 1e6,
-            "writes": total["writes"], "written_MB": total["bytes_written"] / 1e6, "listings": total["listings"]}
+    return {"s": summary["seconds"], "serial_s": serial, "reads": total["reads"], "read_MB": total["read_bytes"] / 1e6,
+            "writes": total["writes"], "written_MB": total["written_bytes"] / 1e6, "listings": total["listings"]}
 
 
 class DatedSite(Site):

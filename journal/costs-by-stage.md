@@ -43,3 +43,5 @@ Sheaf reads `clock_gettime()`, so a small library that is preloaded first gives 
 The study drew its changes by Zipf's law. `simfs churn --files` is uneven already, so the benchmarks use that, and their figures cannot be held against the
 study's one for one. Only scattered deletions were missing. The first `--delete` cut the files into stretches and put the longer ones first, so
 with just over half to delete it emptied the last directory. Its test found that, and the stretches are now cut by proportion.
+
+**The names.** A stage's bytes were first called `bytes_read`, as the summary's own are. A script that takes that field out of the line with `grep` then got many. They are `read_bytes` and `written_bytes`.

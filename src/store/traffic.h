@@ -23,9 +23,9 @@ struct Traffic {
 
 inline constexpr std::array<std::pair<const char*, uint64_t Traffic::*>, 6> kTrafficFields{{
     {"reads", &Traffic::reads},
-    {"bytes_read", &Traffic::bytes_read},
+    {"read_bytes", &Traffic::bytes_read},
     {"writes", &Traffic::writes},
-    {"bytes_written", &Traffic::bytes_written},
+    {"written_bytes", &Traffic::bytes_written},
     {"listings", &Traffic::listings},
     {"removals", &Traffic::removals},
 }};

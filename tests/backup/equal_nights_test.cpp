@@ -249,6 +249,11 @@ TEST(EqualNights, GainThoughEachIsToldToRescan) {
   EXPECT_NONFATAL_FAILURE(runSeason(9407407, {}), "the night has gained nothing");
 }
 
+// A known issue, so this is expected to fail (journal/bugs/a-long-rescan-lacks-a-name.md).
+TEST(EqualNights, ALongRescanAmongGapsHasEveryNameOfItsTime) {
+  EXPECT_NONFATAL_FAILURE(runSeason(20021510, {.gaps = true}), "lacks its name");
+}
+
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.
 TEST(EqualNights, FindTheFilesThatHaveReplacedOwedOnes) {
   for (uint64_t calls = 30; calls < 70; ++calls) {

@@ -11,6 +11,7 @@ import pytest
 from programs import simfs
 from simfs_tools import churning, judge, mounted, requests
 
+NOT_SAVED = "attributes that the snapshot's run could not save"
 SCALE = int(os.environ.get("SHEAF_TEST_SCALE", 1))
 JOBS = ("--jobs", 4, "--walkers", 2)
 
@@ -53,6 +54,14 @@ def test_large_sparse_files_of_several_extents(repo, simfs_up):
     assert_restores_identically(repo, filesystem, simfs_up)
 
 
+def closed_directories(repo, snapshot):
+    """Those that came late from outside, behind a closed one: they are for their owners alone, and listed so."""
+    listed = {line["path"] for line in repo.json("skipped", snapshot)
+              if (line["reason"], line["errno"]) == ("lacks_attributes", errno.EBUSY)}
+    return {line["path"] for line in repo.json("ls", "-R", snapshot)
+            if line["path"] in listed and line["kind"] == "directory" and line["mode"] & 0o077 == 0}
+
+
 @pytest.mark.parametrize("path", ["", "/big"])
 def test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was(path, repo, simfs_up):
     """Everything changes all the time. With a path, subtrees also move into and out of the source."""
@@ -65,11 +74,9 @@ def test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was(path, repo, si
         assert run["verdict"] == "complete"
         result = repo("restore", run["snapshot"], f"{target}/{run['snapshot']}", "--jobs", 1, "--walkers", 2, "--json",
                       code=None)
-        # What came from outside into a directory that had left is closed, and listed so.
-        closed = {("inexact", line["path"]) for line in repo.json("skipped", run["snapshot"])
-                  if (line["reason"], line["errno"]) == ("lacks_attributes", errno.EBUSY)}
-        remarks = {(line["kind"], line["path"]) for line in result.lines("remark") if line["cause"] != "name"}
-        kinds = {kind for kind, _ in remarks - closed}
+        remarks = [line for line in result.lines("remark") if line["cause"] != "name"]
+        closed = closed_directories(repo, run["snapshot"])
+        kinds = {line["kind"] for line in remarks if line["path"] not in closed or line["cause"] != NOT_SAVED}
         assert kinds <= {"old", "missing"} and result.code == (3 if result.lines("remark") else 0)
         judge(repo, source, run["snapshot"], "--restored", f"{target}/{run['snapshot']}")
 

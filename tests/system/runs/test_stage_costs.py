@@ -11,7 +11,7 @@ from faulty_proxy import FaultyProxy
 from programs import Sheaf, simfs
 from trees import write
 
-FIELDS = ["name", "seconds", "reads", "bytes_read", "writes", "bytes_written", "listings", "removals"]
+FIELDS = ["name", "seconds", "reads", "read_bytes", "writes", "written_bytes", "listings", "removals"]
 # What the command itself asks, around its run and to estimate the end, and the listing that cleans up.
 MOST_UNCOUNTED = {"reads": 14, "listings": 20}
 
@@ -29,9 +29,9 @@ def seen(requests):
         elif method in ("GET", "HEAD"):
             sums["reads"] += 1
             if span := re.fullmatch(r"bytes=(\d+)-(\d+)", headers.get("range", "")):
-                sums["bytes_read"] += int(span[2]) + 1 - int(span[1])
+                sums["read_bytes"] += int(span[2]) + 1 - int(span[1])
         elif method == "PUT":
-            sums["bytes_written"] += int(headers["content-length"])
+            sums["written_bytes"] += int(headers["content-length"])
             sums["writes"] += "uploadId=" not in path
         elif method == "POST":
             sums["writes"] += "uploadId=" in path
@@ -57,18 +57,18 @@ def test_the_stages_of_a_backup_sum_to_what_the_store_was_asked(proxied, simfs_u
         summary = repo.backup(source, "--jobs", jobs, "--walkers", 2)
         counted = total(summary)
         asked = seen(request for request in proxy.requests if "/history/" not in request[1])
-        for field in ("reads", "writes", "bytes_written", "listings"):
+        for field in ("reads", "writes", "written_bytes", "listings"):
             assert (asked[field] - MOST_UNCOUNTED.get(field, 0)) * least_share <= counted[field] <= asked[field], field
         # The proxy knows the size only of what is read by range.
-        assert counted["bytes_read"] >= asked["bytes_read"] * least_share > 0
+        assert counted["read_bytes"] >= asked["read_bytes"] * least_share > 0
         assert counted["removals"] > 0 and 0 < counted["seconds"] < summary["seconds"]
 
         stages = {stage["name"]: stage for stage in summary["stages"]}
         assert len(stages) == len(summary["stages"])
-        assert stages[row]["bytes_written"] > summary["bytes_read"] / 4
-        assert stages["seal/audit"]["bytes_read"] > 10 * stages["seal/audit"]["bytes_written"]
+        assert stages[row]["written_bytes"] > summary["bytes_read"] / 4
+        assert stages["seal/audit"]["read_bytes"] > 10 * stages["seal/audit"]["written_bytes"]
         twins = seen(request for request in proxy.requests if "/twin/segments/" in request[1])
-        assert stages["concluding"]["bytes_written"] > twins["bytes_written"] * least_share > 0
+        assert stages["concluding"]["written_bytes"] > twins["written_bytes"] * least_share > 0
 
 
 def test_a_resumed_run_keeps_what_its_checkpoints_had_counted(repo, simfs_up):
@@ -80,8 +80,8 @@ def test_a_resumed_run_keeps_what_its_checkpoints_had_counted(repo, simfs_up):
     stopped = first.wait(code=4).summary
     assert stopped["stages"] == []
     resumed = repo.backup(source, *width, "--max-ops", 0)
-    assert total(resumed)["bytes_written"] > resumed["bytes_stored"] + stopped["bytes_stored"] / 2
-    assert max(resumed["stages"], key=lambda stage: stage["bytes_written"])["name"] == "walk/tree"
+    assert total(resumed)["written_bytes"] > resumed["bytes_stored"] + stopped["bytes_stored"] / 2
+    assert max(resumed["stages"], key=lambda stage: stage["written_bytes"])["name"] == "walk/tree"
 
 
 def test_the_report_has_the_stages_of_the_summary(repo, simfs_up):
@@ -109,5 +109,5 @@ def test_every_kind_of_run_tells_its_stages(repo, tmp_path, width):
         names = [stage["name"] for stage in summary["stages"]]
         assert (names[0], names[-1]) == ("planning", "concluding") and len(names) > 2
         assert all(list(stage) == FIELDS for stage in summary["stages"])
-        assert total(summary)["bytes_read"] >= least_read, command
-        assert (total(summary)["bytes_written"] >= size) == writes_contents, command
+        assert total(summary)["read_bytes"] >= least_read, command
+        assert (total(summary)["written_bytes"] >= size) == writes_contents, command
