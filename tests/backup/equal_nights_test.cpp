@@ -249,11 +249,6 @@ TEST(EqualNights, GainThoughEachIsToldToRescan) {
   EXPECT_NONFATAL_FAILURE(runSeason(9407407, {}), "the night has gained nothing");
 }
 
-// A known issue, so this is expected to fail (journal/bugs/a-long-rescan-lacks-a-name.md).
-TEST(EqualNights, ALongRescanAmongGapsHasEveryNameOfItsTime) {
-  EXPECT_NONFATAL_FAILURE(runSeason(20021510, {.gaps = true}), "lacks its name");
-}
-
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.
 TEST(EqualNights, FindTheFilesThatHaveReplacedOwedOnes) {
   for (uint64_t calls = 30; calls < 70; ++calls) {
@@ -288,7 +283,8 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
   runSeason(918670, {});
-  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875})
+  for (const uint64_t seed :
+       {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875, 20021510})
     runSeason(seed, {.gaps = true});
 }
 

@@ -37,6 +37,7 @@ class Night final : public Program {
     return decode<BackupState>(last.state).result;
   }
 
+  void beginClosing() { plan_.begin = 0; }
   void closeNow() { plan_.begin = plan_.hurry = 0; }
 
   Counters counters;

@@ -133,7 +133,9 @@ void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
   putName(step, place, row);
   list(place, step);
   if (row.type == FileType::kDirectory) countLastPlace(walk_.state, step);
-  if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place.parent, place.name), {});
+  // Only the walk proves that a name was gone when the look began. For any other, the directory is listed again.
+  if (keepsPlace(walk_.state) && walk_.state.in("walk"))
+    step.put(kKeptNamesTable, nameKey(place.parent, place.name), {});
   // It may have changed before the log began, and the look may not come to it under this name.
   if (walk_.state.closing.look.marked) step.put(kUnseenTable, unseenObjectKey(row.id), {});
   // Nor has a rescan by paths, and a night from the log would take it as it is once it turns up.
