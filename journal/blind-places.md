@@ -24,6 +24,13 @@ The first version also missed the reverse: a cut night saw the closed directory 
 
 The walkers mark the blind notes while they sweep them. The lead compares those with the last snapshot, and only if something was dropped or a doubt is open.
 
+**Links.** The rule above missed a file that is linked into a closed directory on one day and loses its visible name on a later one: the first night drops nothing, and the second sees no change.
+The trace is the link count. A night that drops a file with more links than the last snapshot had names is in doubt about *every* blind place, changed or not, since the link may be old or lie in a subdirectory.
+A stage of its own looks for such files, only if the night has a blind place. It reads the night's changed records, or all of the last snapshot's where the ids have changed. Where ids go by path, another size or mtime counts as a drop.
+
+Remembering which place changed on the night that the count rose would keep less. It needs a record for each such file, and misses links that are older than the first backup.
+The count can also be stale: a link made after the walk saw the file, and before it saw the closed directory, leaves a night with one link and the new ctime. So a place whose ctime is not before the last run's start counts as changed once more.
+
 **What it costs.** A closed directory whose owner works in it daily keeps every night with a deletion. Where ids go by path, and after `--full`, every night counts as having dropped something.
 A closed directory that a cut night left pending counts as new when it is next met. All three err to the safe side.
 

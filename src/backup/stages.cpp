@@ -21,6 +21,7 @@
 #include "backup/relist/passes.h"
 #include "backup/relist/proof.h"
 #include "backup/rolling/rolling.h"
+#include "backup/seal/blind_places.h"
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
 #include "backup/seal/seal.h"
@@ -277,6 +278,7 @@ const Row kStages[] = {
                                 .jumps = {{has<kContestedTable>, "relist/settle"}, {nullptr, "seal/unproved"}}},
   {.id = "seal/reach",          .shown = "seal", .plan = planCycleCheck, .repeats = true, .finish = endCycleCheck,
                                 .jumps = {{sealFailed, "open/after the seal"}}},
+  {.id = "seal/links",          .shown = "seal", .due = hasBlindPlaces, .plan = planFindingLinkedDrops},
   {.id = "seal/packs",          .shown = "seal", .drains = {kPackUsesTable}, .plan = planPackCheck},
   {.id = "seal/older uses",     .shown = "seal", .due = mustFindOlderPacks, .reads = {kGoneTable},
                                 .plan = planListingOlderPacks},

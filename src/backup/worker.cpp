@@ -10,6 +10,7 @@
 #include "backup/night/reread.h"
 #include "backup/relist/passes.h"
 #include "backup/rolling/rolling.h"
+#include "backup/seal/blind_places.h"
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
 #include "backup/seal/seal.h"
@@ -32,6 +33,7 @@ class BackupWorker final : public Worker {
     addRollingTasks(kinds_, walk_);
     addListTasks(kinds_, walk_);
     addClosingTasks(kinds_, walk_);
+    addBlindPlaceTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
     addDatingTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);

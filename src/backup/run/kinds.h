@@ -79,6 +79,7 @@ enum class BackupTask : uint8_t {
   kListOlderPacks,
   kCheckOlderPacks,
   kDateView,
+  kFindLinkedDrops,
 
   // keep/last_copies and keep/last_entries
   kFindLastCopies = 152,

@@ -11,6 +11,52 @@ namespace {
 
 // Of one doubt, which every later manifest carries.
 constexpr size_t kMostPlaces = 256;
+constexpr std::string_view kLinkedDropsCounter = "linked_objects_dropped";
+
+// Then a moved file is not known again, and a new one may take its id.
+bool idsGoByPath(const Planner& run) {
+  return run.context.source.info().trust.ids == Trust::Ids::kByPath || counter(run.stage.counters, kByPathCounter) > 0;
+}
+
+struct LinksTask {
+  KeyRange range;
+  bool by_path = false;
+};
+
+Partitioning overLinks(bool by_path, size_t width) {
+  return {.kind = BackupTask::kFindLinkedDrops,
+          .rows = 16384,
+          .group_bytes = kIdBytes,
+          .weight = shareOf(width, 8),
+          .state = [by_path](const KeyRange& part) { return encode(LinksTask{part, by_path}); }};
+}
+
+// It has a row for each record of the last snapshot that tonight's may lack.
+Table mayBeDropped(const Tables& tables, const BackupState& state) {
+  return state.base ? newerThan(tableOf(tables, kObjectsTable), state.base_stamp)
+                    : tableOf(tables, kFormerObjectsTable);
+}
+
+void findLinkedDrops(Walk& walk, const LinksTask& task, Step& step) {
+  TableReader candidates(walk.cache, mayBeDropped(walk.tables, walk.state));
+  if (spawnPartitions(candidates, task.range, overLinks(task.by_path, walk.source.info().width), step)) return;
+  Cursor last = walk.last().objects.scan(task.range);
+  for (Cursor rows = candidates.scan(task.range, Deletions::kShow); rows.row(); rows.next()) {
+    const Row& row = *rows.row();
+    const ObjectKey key = parseObjectKey(row.key);
+    if (key.part != ObjectPart::kRecord || (walk.state.base && !task.by_path && !row.deleted)) continue;
+    last.seek(row.key);
+    if (!last.row() || last.row()->key != row.key) continue;
+    const ObjectRecord record = decodeRecord(last.row()->value);
+    const Attributes& was = record.attributes;
+    if (was.links == 1 || was.type == FileType::kDirectory || record.data == ObjectRecord::kMissing) continue;
+    const std::optional<ObjectRecord> now = walk.catalog.record(key.id);
+    if (now && (!task.by_path || (now->attributes.mtime == was.mtime && now->attributes.size == was.size))) continue;
+    // No links at all means that their number is not known.
+    if (was.links == 0 || walk.last().places(key.id, was.links).size() < was.links)
+      return step.count(kLinkedDropsCounter);
+  }
+}
 
 Snapshot lastSnapshot(Planner& run) {
   if (run.state.base) return run.context.base(run.state);
@@ -28,27 +74,29 @@ class Comparison {
       : blind_(run.cache, tableOf(run.stage.tables, kBlindTable)),
         tonight_(run.cache, run.stage.tables, run.context.source.info().root.id),
         last_(run.cache, last.tables, last.root),
-        last_notes_(run.cache, tableOf(last.tables, kNotesTable)) {}
+        last_notes_(run.cache, tableOf(last.tables, kNotesTable)),
+        last_began_(last.info.started) {}
 
   bool hasBlindPlace() { return blind_.scan({}).row() != nullptr; }
   bool isBlind(ObjectId id) { return blind_.scan(prefixRange(idKey(id))).row() != nullptr; }
 
-  // A move in or out changes a directory's ctime.
+  // A move or a link changes a directory's ctime. One made while the last run went on may have come after that run
+  // saw the file, and before it saw the directory.
   bool hasChanged(ObjectId id) {
     const std::optional<ObjectRecord> now = tonight_.record(id);
     std::optional<ObjectRecord> before;
     tolerate(Fault::kDamaged, [&] { before = last_.record(id); });
-    return !now || !before || now->attributes.ctime != before->attributes.ctime;
+    return !now || !before || now->attributes.ctime != before->attributes.ctime || now->attributes.ctime >= last_began_;
   }
 
   // Those that are new or have changed, until there are too many. A file that was never read may be a moved one too.
-  std::vector<ObjectId> stirred(bool files_too) {
+  std::vector<ObjectId> stirred(bool files_too, bool still_ones_too = false) {
     std::vector<ObjectId> places;
     for (Cursor rows = blind_.scan({}); rows.row() && places.size() <= kMostPlaces; rows.next(), yieldIfBusy()) {
       const ObjectId id = keyId(rows.row()->key);
       const auto note = decode<Note>(rows.row()->value);
       if ((!places.empty() && places.back() == id) || (note.reason == Note::kUnreadable && !files_too)) continue;
-      if (isNew(note) || (note.reason == Note::kUnlisted && hasChanged(id))) places.push_back(id);
+      if (still_ones_too || isNew(note) || (note.reason == Note::kUnlisted && hasChanged(id))) places.push_back(id);
     }
     return places;
   }
@@ -64,6 +112,7 @@ class Comparison {
   CatalogView tonight_;
   CatalogView last_;
   TableReader last_notes_;
+  Time last_began_;
 };
 
 void addPlaces(Doubt& doubt, const std::vector<ObjectId>& more) {
@@ -85,11 +134,21 @@ void markIfBlind(const Note& note, const std::optional<ObjectRecord>& record, co
     step.put(kBlindTable, idKey(place) + noteKey(note), encode(note));
 }
 
+bool hasBlindPlaces(Planner& run) { return run.has(kBlindTable); }
+
+void planFindingLinkedDrops(Planner& run) {
+  planPartitions(run.cache, mayBeDropped(run.stage.tables, run.state), overLinks(idsGoByPath(run), run.width),
+                 run.stage.tasks);
+}
+
+void addBlindPlaceTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(BackupTask::kFindLinkedDrops, walk, findLinkedDrops);
+}
+
 std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
   const Counters& counters = run.stage.counters;
-  // Then a moved file is not known again, and a new one may take its id, so that nothing counts as dropped.
-  const bool by_path = !run.state.base || run.context.source.info().trust.ids == Trust::Ids::kByPath ||
-                       counter(counters, kByPathCounter) > 0;
+  // Then nothing counts as dropped.
+  const bool by_path = !run.state.base || idsGoByPath(run);
   const bool cut = tonight.verdict == Verdict::kIncomplete;
   const Snapshot last = lastSnapshot(run);
   Comparison places(run, last);
@@ -111,10 +170,12 @@ std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
   }
 
   const bool dropped = by_path || counter(counters, kDroppedObjectsCounter) > 0;
+  // Without the last catalog nothing tells what had links.
+  const bool linked = counter(counters, kLinkedDropsCounter) > 0 || (!run.state.base && !run.state.former);
   // A night that is cut short or unproved may leave the dropping to a later one, which sees no change any more.
-  if (!last.info.id.empty() && (dropped || cut || tonight.unproved > 0)) {
+  if (!last.info.id.empty() && (dropped || linked || cut || tonight.unproved > 0)) {
     doubts.push_back({.snapshot = last.info.id, .since = tonight.nightTime(), .awaits_look = cut && dropped});
-    addPlaces(doubts.back(), places.stirred(by_path));
+    addPlaces(doubts.back(), places.stirred(by_path, /*still_ones_too=*/linked));
   }
   std::erase_if(doubts, [](const Doubt& doubt) { return !doubt.hasPlaces() && !doubt.awaits_look; });
   return doubts;

@@ -4,13 +4,23 @@
 // there looks deleted. So a night that has dropped something, and has a blind place that is new or has changed, is in
 // doubt: the night before may hold a last copy. Each manifest carries the doubts whose places have not been listed
 // since, and `forget` keeps their snapshots.
+//
+// A file with more links than the snapshot has names may have been in any blind place all along. So a night that drops
+// one is in doubt about them all.
 
 #include "backup/run/planner.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
 
 namespace sheaf {
 
 // For each note that the seal finds true. `record` is that of its object.
 void markIfBlind(const Note& note, const std::optional<ObjectRecord>& record, const Trust& trust, Step& step);
+
+// A row in the table of stages, after the audit.
+bool hasBlindPlaces(Planner& run);
+void planFindingLinkedDrops(Planner& run);
+void addBlindPlaceTasks(TaskKinds& kinds, Walk& walk);
 
 // Once the audit has passed, and `tonight` has its verdict and its times.
 std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight);

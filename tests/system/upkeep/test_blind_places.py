@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from mounts import NOBODY, Local, needs_root
+from odd_sources import Quirky, held_at
 from trees import write
 
 pytestmark = needs_root
@@ -109,6 +110,70 @@ def test_a_blind_place_that_stands_still_keeps_nothing(owned, site):
     site.night()
     assert site.forget() == []
     write(site.tree / "closed/new")
+    site.night()
+    assert site.forget() == []
+
+
+@pytest.mark.parametrize("way", ["closed", "closed/below", "with its directory", "saved over", "full", "one by one"])
+def test_a_file_that_lives_on_by_a_link_out_of_sight_keeps_its_last_night(site, way):
+    thesis = site.tree / "project/thesis"
+    hidden = write(site.tree / "closed/below/other").parent if way == "closed/below" else site.tree / "closed"
+    if way == "one by one":
+        os.link(thesis, site.tree / "files/second")
+    site.night()
+    os.link(thesis, hidden / "link")
+    if way == "one by one":
+        (site.tree / "files/second").unlink()
+    site.night()
+    last = site.night()
+    if way == "saved over":
+        write(site.tree / "project/new", b"another").rename(thesis)
+    else:
+        shutil.rmtree(thesis.parent) if way == "with its directory" else thesis.unlink()
+    site.night(*["--full"] * (way == "full"))
+    site.night()
+    assert site.forget("--prune") == [last]
+    assert site.repo("dump", last, "project/thesis").out == b"text"
+    site.open("closed")
+    site.open("other")
+    site.night(code=0)
+    assert site.forget() == []
+
+
+def test_a_link_that_is_made_behind_the_walk_counts_too(site):
+    """The night has the file with one link, and the closed directory as the new link has left it."""
+    site.move("project/thesis", "thesis")
+    (site.tree / "project/deep").mkdir()
+    site.move("closed", "project/deep/closed")
+    with held_at(site.tree / "project/deep", site.repo, site.tree, "--name", "home") as backup:
+        os.link(site.tree / "thesis", site.tree / "project/deep/closed/link")
+    backup.wait(code=3)
+    (site.tree / "thesis").unlink()
+    site.night()
+    (last,) = site.forget()
+    assert site.repo("dump", last, "thesis").out == b"text"
+
+
+def test_where_ids_go_by_path_a_linked_file_that_is_saved_over_keeps_its_last_night(owned, repo):
+    mock = owned(Quirky, "lookup-numbers")
+    site = Site(repo, mock.shown)
+    site.tree = mock.path
+    (mock.shown / "mounted").mkdir()
+    owned(Local, "tmpfs", site.tree / "mounted")
+    os.link(mock.shown / "project/thesis", mock.folder / "out of sight")
+    site.night(code=0)
+    last = site.night(code=0)
+    write(mock.shown / "project/new", b"another").rename(mock.shown / "project/thesis")
+    site.night(code=0)
+    assert site.forget() == [last]
+
+
+def test_links_that_all_were_in_sight_keep_nothing(site):
+    os.link(site.tree / "project/thesis", site.tree / "files/second")
+    site.night()
+    (site.tree / "project/thesis").unlink()
+    site.night()
+    (site.tree / "files/second").unlink()
     site.night()
     assert site.forget() == []
 
