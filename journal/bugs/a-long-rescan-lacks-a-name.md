@@ -15,4 +15,7 @@ So the snapshot claimed the names of an evening, and lacked one that went later.
 
 **Rejected.** To count every name that is given back as a change would leave a still tree unproved whenever a night is cut in its lookups. To ask for the directory's ctime when a kept name is dropped would blame the look for changes of later days.
 
-**Test.** `LongLook.IsUnprovedIfItDropsANameThatWentAfterItsListing` builds the scene with no gap, for a file and for a directory.
+**Test.** `LongLook.IsUnprovedIfItDropsANameThatWentAfterItsListing` builds the scene.
+
+**A fault of the model,** met in 5,000 further seeds (7010828, with and without the fix). A file had moved before a look, which kept its old name. The next day it was linked to that name again, behind the look. The next night, which was
+`incomplete`, had the file under its name of the snapshot's time alone. The model took the kept name for one that had always stood. It now lets a name go only if that did not exist at the snapshot's time, and the file has another.

@@ -174,10 +174,15 @@ class Season {
         if (place.parent == kRoot) return true;
       }
     };
+    // A look knows nothing of a link that is made behind it, also at a name that it had only kept.
+    const auto came_back = [&](const Place& place, ObjectId id) {
+      const auto then = evenings_.find(info.time());
+      return then != evenings_.end() && !then->second.names.contains(place) && rows.backlinks.contains(id);
+    };
     for (const auto& [place, row] : last_->names) {
       const bool had_copy = last_->contents.contains(row.id);
       if (stands(place)) {
-        EXPECT_TRUE(rows.names.contains(place) && rows.names.at(place).id == row.id)
+        EXPECT_TRUE(rows.names.contains(place) ? rows.names.at(place).id == row.id : came_back(place, row.id))
             << "object " << row.id.low << " has lost its name " << place.parent.low << '/' << place.name;
         EXPECT_TRUE(!had_copy || rows.contents.contains(row.id)) << "object " << row.id.low << " has lost its copy";
       } else if (had_copy && info.verdict != Verdict::kComplete && tree.versions.contains(row.id) &&
@@ -282,7 +287,7 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
         14824, 16285, 16618, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846, 906307})
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
-  runSeason(918670, {});
+  for (const uint64_t seed : {918670, 7010828}) runSeason(seed, {});
   for (const uint64_t seed :
        {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875, 20021510})
     runSeason(seed, {.gaps = true});

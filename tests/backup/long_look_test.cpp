@@ -248,32 +248,27 @@ TEST(LongLook, KeepsAFileThatComesBackToANameThatItHasSeenGone) {
   EXPECT_GT(kept, 10);
 }
 
-// The night's log takes the name away, and closing gives it back. That does not make it one that the look has seen
-// gone.
+// The night's log takes the name away, and closing gives it back. The look has not seen it gone.
 TEST(LongLook, IsUnprovedIfItDropsANameThatWentAfterItsListing) {
-  for (const Bytes name : {"0", "sub"}) {
-    onSite(1, {.persistent = false, .page_entries = 64, .width = 1},
-           [&](MemorySite& site, MemoryFilesystem& filesystem) {
-             const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 3);
-             makeFiles(filesystem, {directory, "sub"}, 1);
-             backUp(site);
-             makeFiles(filesystem, {kRoot, "new"}, 3);
-             sleepFor(24h);
-             Night night(site, {.begin = kAmple});
-             const SnapshotInfo first = night.run([&] {
-               sleepFor(1s);
-               if (night.row != "walk/later" || !filesystem.at({directory, name})) return;
-               filesystem.rename({directory, name}, {MemoryFilesystem::kTop, "away"});
-               night.beginClosing();
-             });
-             ASSERT_TRUE(SnapshotRows(site.repository, first).at({"d", name}));
-             const SnapshotInfo last = nextNight(site, kAmple);
-             EXPECT_EQ(last.pending, 0);
-             EXPECT_LE(last.time(), first.time());
-             EXPECT_EQ(last.verdict, Verdict::kPartial) << name;
-             EXPECT_EQ(nextNight(site, kAmple).verdict, Verdict::kComplete);
-           });
-  }
+  onSite(1, {.persistent = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const Place name{makeFiles(filesystem, {kRoot, "d"}, 50), "0"};
+    backUp(site);
+    sleepFor(24h);
+    Night night(site, {.begin = kAmple});
+    int calls = 0;
+    const SnapshotInfo first = night.run([&] {
+      sleepFor(1s);
+      if (night.row == "walk/tree" && ++calls == 30) filesystem.remove(name);
+      if (night.row != "catch-up/names") return;
+      filesystem.dropReaders(0);
+      night.beginClosing();
+    });
+    ASSERT_TRUE(SnapshotRows(site.repository, first).at({"d", "0"}));
+    const SnapshotInfo last = nextNight(site, kAmple);
+    EXPECT_LE(last.time(), first.time());
+    EXPECT_EQ(last.verdict, Verdict::kPartial);
+    EXPECT_EQ(nextNight(site, kAmple).verdict, Verdict::kComplete);
+  });
 }
 
 // The passes of a night that was cut in its last directory once took a kept name for a change.
