@@ -86,6 +86,34 @@ TEST(MovedInACutNight, ADirectoryThatAPassFindsAgainKeepsItsFiles) {
   }
 }
 
+// A rescan by ids lists the inner directory, though the outer one is newly excluded. So one stage drops both, and gives
+// the file that has left them its last place.
+TEST(MovedInACutNight, WhatLeavesANewlyExcludedTreeKeepsItsLastPlace) {
+  int kept = 0;
+  Verdict verdict = Verdict::kIncomplete;
+  for (uint64_t calls = 0; verdict == Verdict::kIncomplete; ++calls) {
+    onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId outer = makeFiles(filesystem, {kRoot, "outer"}, 0);
+      const ObjectId inner = makeFiles(filesystem, {outer, "inner"}, 2);
+      const ObjectId file = filesystem.at({inner, "0"});
+      sleepFor(1h);
+      backUp(site);
+      ObjectId deep = kRoot;
+      for (int depth = 0; depth < 8; ++depth) deep = makeFiles(filesystem, {deep, "new"}, 0);
+      filesystem.rename({inner, "0"}, {deep, "moved"});
+      site.parameters.excludes = {"outer"};
+      site.parameters.rescan = true;
+      const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
+      verdict = info.verdict;
+      const SnapshotRows rows(site.repository, info);
+      EXPECT_EQ(info.errors, 0) << calls;
+      kept += rows.at({"outer~" + formatId(outer), "inner", "0"}) == file;
+      EXPECT_EQ(backUp(site).info.files, 1) << calls;
+    });
+  }
+  EXPECT_GT(kept, 0);
+}
+
 // A file and a directory move into a new tree, and are written there. Two nights close after so many calls.
 // Returns how often what was written is open to others at an old place.
 int countOpenings(uint64_t calls, bool hurries, int& kept) {

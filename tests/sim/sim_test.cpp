@@ -58,11 +58,6 @@ TEST(Simulator, NightsKeepThePromises) {
   }
 }
 
-// A known issue, so this is expected to fail (journal/bugs/entries-of-a-gone-directory.md).
-TEST(Simulator, ACutFullRunLeavesNoEntriesInAGoneDirectory) {
-  EXPECT_EQ(simulate(nightsWorkload, 9921382).failure, "the snapshot has a blind place, though nothing was unreadable");
-}
-
 // In each, a night closes before it has looked up a name that a move has taken out of an exclude rule's reach.
 TEST(Simulator, ALookupThatIsCutShortMakesNoBlindPlace) {
   for (const uint64_t seed : {9411074, 9700234, 9701165}) EXPECT_EQ(simulate(nightsWorkload, seed).failure, "") << seed;

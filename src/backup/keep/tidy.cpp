@@ -214,6 +214,8 @@ void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
     if (!may_keep && row.type == FileType::kDirectory && row.id != catalog_.root &&
         catalog_.places(row.id, 2) == std::vector{place}) {
       step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
+      // This stage takes it for one that stays, and may give something its last place in it.
+      if (last_places_.active()) dropIfNameless(step, row.id);
     } else {
       dropIfNameless(step, row.id);
       if (last_places_.active() && !may_keep) step.put(kOrphanTable, deathKey(row.id), {});
