@@ -17,7 +17,7 @@ The staging areas still go first, so late walkers are fenced as before. The note
 
 **The price** is two stages of one task each, and that a new or empty TARGET stays closed during the last look. So a restore without `--overwrite`, which can undo nothing, finishes its root with the rest.
 
-**What is left.** From the record's removal to the exit there are a few calls and two syncs. Some such gap follows any last act: a restore that is killed there cannot be told from one that has ended.
-A small restore into a TARGET that cannot be written still has no record, and has a strict expected failure.
+**What was left.** From the record's removal to the exit there are a few calls and two syncs, and a small restore into a TARGET that cannot be written had no record at all.
+So the third option [was built too](bugs/a-beginning-that-was-lost.md).
 
 **Tests.** `test_restore_after_a_stop.py` aborts in the last look, and kills a small restore as it gives a directory its time. `meanwhile_test.cpp` lists the stages that begin without a record.

@@ -139,7 +139,7 @@ Entered enterRootAgain(Context& context, const DirectoryTask& task, const Attrib
 
 // As makeOrEnter(), for a directory that is there.
 std::optional<Entered> enterExisting(Context& context, const DirectoryTask& task, const Attributes& saved,
-                                     const TargetObject& parent, TargetObject& directory, const Attributes& found,
+                                     TargetObject& parent, TargetObject& directory, const Attributes& found,
                                      Step& step) {
   const RestoreParameters& parameters = context.parameters;
   TargetDirectory entered = task.target;
@@ -161,6 +161,10 @@ std::optional<Entered> enterExisting(Context& context, const DirectoryTask& task
   entered.unseen |= substitute == Substitute::kEarlier && directory.liesApartFrom(parent);
   // This command itself changes the directory that holds its scratch.
   const bool holds_own = std::ranges::count(parameters.places.spared, task.id, &Place::parent) > 0;
+  if (parameters.overwrite != Overwrite::kNever && !entered.came_later && !facts.on_record) {
+    entered.came_later = !holds_own && context.originals.mayHaveCome(parent, task.place.name, directory, found);
+    if (!entered.came_later) context.originals.notePlace(parent, task.place.name, directory);
+  }
   const Overwrite rule = holds_own ? ruleIn(entered, parameters) : context.ruleFor(entered, directory, found);
   const Entering entering = decideOnDirectory(rule, saved, found, facts);
   if (entering == Entering::kTakeOver) context.originals.note(directory, unfinishedDirectory({}, {}));

@@ -1,7 +1,7 @@
 #pragma once
 
-// All that earlier attempts at a restore have left: in its scratch, in its target and in the repository. What to make
-// of it is decided in resumption.h.
+// All that earlier attempts at a restore have left: in its scratch, its target, the cache and the repository. What to
+// make of it is decided in resumption.h.
 
 #include "engine/run.h"
 #include "restore/open_restores.h"
@@ -25,6 +25,7 @@ struct RestoreHistory {
   EarlierRun run;
   bool work_is_gone = false;                       // the target lacks what the open run needs of its own work
   std::optional<restoring::RestoreRecord> record;  // in the target
+  std::optional<Time> noted_beginning;             // in the cache; the caller adds it
   std::vector<OpenRestore> held;                   // all restores that have a hold
   std::vector<std::vector<Receipt>> series;        // the oldest first; none is empty
   bool holds_handed_over = false;                  // the target still has a path of the last series

@@ -67,6 +67,9 @@ Time awaitTick(Staging& staging, Time began) {
   return time;
 }
 
+// Likewise where nothing can be made to read the target's clock, which is then taken to be this machine's.
+void outwaitTick(const Attributes& root) { sleepFor(root.ctime.nanoseconds == 0 ? 1010ms : 10ms); }
+
 }  // namespace
 
 Staging stagingOf(Target& target, const RestoreParameters& parameters) {
@@ -148,6 +151,7 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
       const Time time = awaitTick(staging, *parameters.began);
       parameters.clock_ahead = std::max<int64_t>(time.seconds - wallClock().seconds, 0);
     }
+    if (!owner && parameters.overwrite != Overwrite::kNever) outwaitTick(root->status());
     parameters.root = {target.root(), *origin, /*stages_locally=*/!owner, saved.unseen};
     target.sync();
   });

@@ -151,7 +151,9 @@ class Preview {
       if (occupant && finding.below && occupant->type() == FileType::kDirectory) {
         const Substitute substitute = substituteFor(snapshot_, listed.row.id);
         if (substitute == Substitute::kEmpty) finding = {{PlannedAction::kNothing, finding.action.path, saved.type}};
-        if (substitute == Substitute::kEarlier && occupant->liesApartFrom(*directory))
+        const bool unseen = substitute == Substitute::kEarlier && occupant->liesApartFrom(*directory);
+        if (finding.below &&
+            (unseen || originals_->mayHaveCome(*directory, listed.name, *occupant, occupant->status())))
           finding.below->rule = Overwrite::kNever;
       }
       if (occupant && finding.below) judgeDirectory(*occupant, saved, parent.origin, whole, finding);

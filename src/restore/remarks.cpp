@@ -5,12 +5,13 @@
 #include <system_error>
 
 #include "restore/worker.h"
+#include "store/unserved.h"
 
 namespace sheaf {
 
 std::string_view remarkName(RestoreRemark::Kind kind) {
   constexpr std::array<std::string_view, RestoreRemark::kKinds> kNames{
-      "beside", "old", "pending", "missing", "kept", "inexact", "not_found", "damaged", "failed"};
+      "beside", "old", "pending", "missing", "kept", "inexact", "not_found", "unread", "damaged", "failed"};
   return kNames.at(kind);
 }
 
@@ -18,8 +19,8 @@ bool isComplete(const RestoreParameters& parameters, const Counters& counters) {
   const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
   return !any(RestoreRemark::kFailed) && !any(RestoreRemark::kDamaged) && !any(RestoreRemark::kNotFound) &&
          !any(RestoreRemark::kInexact) && !any(RestoreRemark::kMissing) && !any(RestoreRemark::kPending) &&
-         !any(RestoreRemark::kOld) && (!any(RestoreRemark::kKept) || parameters.may_keep) &&
-         counter(counters, kChangedSince) == 0;
+         !any(RestoreRemark::kOld) && !any(RestoreRemark::kUnread) &&
+         (!any(RestoreRemark::kKept) || parameters.may_keep) && counter(counters, kChangedSince) == 0;
 }
 
 void forEachRemark(SegmentCache& cache, ByteView result, const VisitRemark& visit) {
@@ -63,7 +64,7 @@ void remarkIfInexact(Step& step, const Place& place, const std::vector<std::stri
 
 bool isRemarkedAsLacking(TableReader& remarks, const Place& place) {
   constexpr RestoreRemark::Kind kLacking[] = {RestoreRemark::kMissing, RestoreRemark::kDamaged, RestoreRemark::kFailed,
-                                              RestoreRemark::kKept};
+                                              RestoreRemark::kKept, RestoreRemark::kUnread};
   return std::ranges::any_of(kLacking, [&](auto kind) { return remarks.get(remarkKey(kind, place)).has_value(); });
 }
 
@@ -80,6 +81,7 @@ std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<
     return RestoreRemark{RestoreRemark::kFailed, place, std::generic_category().message(failure.error),
                          failure.error == EDQUOT};
   } catch (const Error& error) {
+    if (isUnserved(error)) return RestoreRemark{RestoreRemark::kUnread, place, error.what()};
     if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
     return RestoreRemark{RestoreRemark::kDamaged, place, error.what()};
   }

@@ -21,7 +21,7 @@ struct TargetDirectory {
   restoring::Origin origin = restoring::Origin::kNew;
   bool stages_locally = false;
   bool unseen = false;      // the snapshot's run could not see what it holds, so none of that is replaced
-  bool came_later = false;  // it, or one above it, has taken another's place since the restore began; likewise
+  bool came_later = false;  // it, or one above it, may have come to its place since the restore began; likewise
 };
 
 struct RestoreParameters {
@@ -106,6 +106,7 @@ struct RestoreRemark {
     kKept,      // the target holds something else under the name
     kInexact,   // the target does not hold all of its attributes, its layout or its links
     kNotFound,  // a selected path that the snapshot does not hold
+    kUnread,    // the store does not serve it, which it may again
     kDamaged,   // in the repository
     kFailed,    // in the target
     kKinds,

@@ -91,6 +91,7 @@ class Decider {
 
   void chooseBeginning() {
     beginNoLaterThan(open_ ? open_->began : resumed_.record.since);
+    beginNoLaterThan(history_.noted_beginning);
     for (const std::vector<Receipt>& series : history_.series) {
       const Receipt& first = series.front();
       const bool counts =

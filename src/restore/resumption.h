@@ -8,7 +8,7 @@
 //    has no path left in the target.
 // 4. The restore began at the earliest time that any of these gives, even one that is not gone on with. A series that
 //    has ended gives its time to a restore of the same snapshot. So does an open restore that puts the same snapshot
-//    over the same paths, however its command was spelled.
+//    over the same paths, however its command was spelled, and so does the cache until the verdict has been told.
 
 #include "restore/history.h"
 

@@ -7,6 +7,7 @@
 #include "repository/holds.h"
 #include "restore/preview.h"
 #include "restore/receipts.h"
+#include "runner/restore_beginning.h"
 
 namespace sheaf {
 namespace {
@@ -67,6 +68,11 @@ RestoreOutcome concludeLate(Repository& repository, Target& target, const Restor
   addFailures(parameters, remarks, show, counters);
   endSeries(repository, parameters);
   return concludeRestore(repository, target, parameters, {.run = {.counters = counters}}, show);
+}
+
+void closeRestore(Caller& caller, const RestoreOutcome& outcome) {
+  if (outcome.exit == Exit::kComplete || outcome.exit == Exit::kPartial)
+    NotedBeginning(caller, outcome.parameters).remove();
 }
 
 void giveUpRestore(Repository& repository, Workspace& scratch, const Run& run, const std::function<void()>& abandon) {

@@ -33,6 +33,9 @@ RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch,
 RestoreOutcome concludeLate(Repository& repository, Target& target, const RestoreParameters& parameters,
                             const std::string& asked, Counters counters, const ShowRemarks& show);
 
+// Once the user has been told the outcome. If that is a verdict, the same command is from now on a new restore.
+void closeRestore(Caller& caller, const RestoreOutcome& outcome);
+
 // Calls `abandon`, which gives the run up or throws. The run's receipts then skip nothing, and its hold is released.
 void giveUpRestore(Repository& repository, Workspace& scratch, const Run& run, const std::function<void()>& abandon);
 

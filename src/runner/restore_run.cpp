@@ -5,6 +5,7 @@
 #include "base/warnings.h"
 #include "repository/holds.h"
 #include "restore/resumption.h"
+#include "runner/restore_beginning.h"
 #include "runner/restore_scratch.h"
 #include "runner/scratch_run.h"
 
@@ -73,12 +74,15 @@ class RestoreRun {
     }
     const bool may_have_hold = parameters_.record.since || !parameters_.record.holder.empty();
     nameHolder();
+    const NotedBeginning beginning(caller_, parameters_);
+    beginning.makeRoom();
     ScratchRun scratch(caller_, request_.runner, small_);
     if (!open(scratch, display)) {
       releaseForRun(repository_, parameters_.holder);
       return concludeLate(repository_, *target_, parameters_, request_.parameters.snapshot.id, handed_over_,
                           display.remarks);
     }
+    beginning.write(parameters_);
     const RunReport report = driveUnderHold(scratch);
     const Counters& counters = report.run.counters;
     if (scratch.isInMemory() && counter(counters, kSuperseded) > 0 && !isComplete(parameters_, counters)) {
@@ -129,8 +133,9 @@ class RestoreRun {
     if (target_) identifyTarget(*target_, parameters_);
     AskedRestore asked{parameters_, request_.any_source, lack_of_paths_.has_value()};
     asked.parameters.snapshot = request_.parameters.snapshot;
-    const Resumed resumed =
-        decideResumption(asked, gatherHistory(repository_, earlier_, target_.get(), asked.parameters));
+    RestoreHistory history = gatherHistory(repository_, earlier_, target_.get(), asked.parameters);
+    if (target_) history.noted_beginning = NotedBeginning(caller_, parameters_).read();
+    const Resumed resumed = decideResumption(asked, history);
     if (!resumed.refusal.empty()) fail(Fault::kUsage, "{}", resumed.refusal);
     if (lack_of_paths_ && resumed.snapshot.id == asked.parameters.snapshot.id) throw Error(*lack_of_paths_);
     for (const std::string& notice : resumed.notices) warnUser(notice);

@@ -21,6 +21,8 @@ std::string defaultScratchIfAny(Caller& caller) {
 
 }  // namespace
 
+std::string cacheFolder(Caller& caller) { return std::filesystem::path(defaultScratchIfAny(caller)).parent_path(); }
+
 EarlierRun lookIntoScratch(Caller& caller, RunnerOptions options, const std::string& name, bool dry_run) {
   std::string& scratch = options.scratch;
   const bool may_make = !scratch.empty() && (!dry_run || !parseLocation(scratch).isPath());
@@ -31,7 +33,7 @@ EarlierRun lookIntoScratch(Caller& caller, RunnerOptions options, const std::str
 
 std::vector<Bytes> sparedPaths(Caller& caller, const RunnerOptions& options, const std::string& target) {
   // The cache serves other repositories too. A scratch that the user has named may hold other things.
-  std::vector<std::string> scratch{std::filesystem::path(defaultScratchIfAny(caller)).parent_path()};
+  std::vector<std::string> scratch{cacheFolder(caller)};
   if (!options.scratch.empty() && parseLocation(options.scratch).isPath()) {
     scratch.push_back(options.scratch + "/ledger");
     for (const ObjectKind& kind : stored::kAll) {

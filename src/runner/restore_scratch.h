@@ -8,6 +8,9 @@
 
 namespace sheaf {
 
+// Sheaf's cache for all repositories. Empty if there is no place for it.
+std::string cacheFolder(Caller& caller);
+
 // It makes no scratch where the user has named none, and for a dry run none at all.
 EarlierRun lookIntoScratch(Caller& caller, RunnerOptions options, const std::string& name, bool dry_run);
 

@@ -134,6 +134,24 @@ TEST(RestoreMeanwhile, OldFilesInADirectoryThatIsMovedIntoPlaceAreKept) {
   }
 }
 
+TEST(RestoreMeanwhile, SoAreThoseInOneThatIsMovedThereBeforeTheRestoreComes) {
+  simulate([] {
+    Scene scene;
+    ruin(scene, /*large=*/false);
+    const ObjectId work = scene.target->add(MemoryTarget::kRoot, "work", {scene.at({"d"}).attributes});
+    const ObjectId theirs = scene.target->add(work, "plain", {{.type = FileType::kRegular}});
+    scene.before_stage = [&, done = false](Repeating&, const std::string& name) mutable {
+      if (name != "directories" || std::exchange(done, true)) return;
+      std::swap(scene.at({}).children.at("d"), scene.at({}).children.at("work"));
+      for (const ObjectId changed : {work, MemoryTarget::kRoot}) scene.target->touch(changed);
+      scene.at({}).attributes.mtime = scene.target->open(scene.target->root(), FileType::kDirectory)->status().ctime;
+    };
+    scene.restore();
+    EXPECT_EQ(scene.idOf({"d", "plain"}), theirs);
+    EXPECT_THAT(scene.remarks, testing::Contains(Pair(RestoreRemark::kKept, "plain")));
+  });
+}
+
 TEST(RestoreMeanwhile, AnUnfinishedDirectoryKeepsTheRightsThatItIsGiven) {
   const Xattr acl{"system.posix_acl_access", "closed"};
   for (const bool by_acl : {false, true}) {

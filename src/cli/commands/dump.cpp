@@ -8,6 +8,7 @@
 #include "browse/tar.h"
 #include "cli/output/browsing.h"
 #include "repository/contents.h"
+#include "store/unserved.h"
 #include "target/posix/path.h"
 #include "upkeep/check/damage_met.h"
 
@@ -103,7 +104,7 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
   try {
     stream(session, open, top, options, write);
   } catch (const Error& error) {
-    if (error.fault() != Fault::kDamaged) throw;
+    if (error.fault() != Fault::kDamaged || isUnserved(error)) throw;
     DamageMet damage;
     top.isDirectory() ? damage.addUntraced() : damage.add(open.reader, [&] { return options.path; });
     damage.tell(session.repository());

@@ -24,6 +24,7 @@ constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
     "left as the target has it, which differs in",
     "restored, but differs in",
     "not in the snapshot",
+    "not restored, since the store could not serve it",
     "damaged in the repository",
     "could not be restored",
 };
@@ -56,6 +57,10 @@ void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters
                         "is open, the same command replaces those changes too"
                       : "--overwrite covers only what was there when the restore first began. To replace those changes "
                         "too, give another list, or no --in-order");
+  }
+  if (remark.kind == RestoreRemark::kUnread) {
+    advice.insert(
+        "nothing is known to be damaged of what the store could not serve: give the command again once it can");
   }
   if (remark.kind != RestoreRemark::kInexact) return;
   if (::geteuid() != 0 && (names("owner") || names("group"))) {
@@ -125,7 +130,10 @@ void printSummary(Session& session, const RestoreOutcome& summary) {
     addCounts(line, summary.counters);
     line.update({{"files_written", summary.files_written}, {"seconds", summary.seconds}});
     line["stages"] = stagesJson(summary.costs);
-    return printJson(line);
+    // This throws if the verdict cannot be told.
+    LinePrinter out;
+    out.print(line);
+    return out.flush();
   }
   if (session.quiet) return;
   std::string text =
@@ -146,6 +154,7 @@ Exit printOutcome(Session& session, const RestoreOutcome& outcome) {
     for (const Receipt& receipt : receiptsOf(session.repository(), outcome.parameters)) printReceipt(session, receipt);
   }
   printSummary(session, outcome);
+  closeRestore(session, outcome);
   return outcome.exit;
 }
 

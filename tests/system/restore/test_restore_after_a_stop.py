@@ -121,20 +121,15 @@ def test_only_a_small_restore_goes_to_a_target_that_cannot_be_written(owned, ope
     (home / "ann/thesis").write_bytes(b"garbage")
     command = ("restore", "latest", home, "--path", "ann", "--overwrite", "if-changed")
     assert "SNAPSHOT:PATH" in sheaf(*command, *JOBS, code=2).stderr
+    assert "XDG_CACHE_HOME" in sheaf(*command, env={"XDG_CACHE_HOME": str(home)}, code=2).stderr
     assert (home / "ann/thesis").read_bytes() == b"garbage" and "being restored" not in sheaf("hold").stdout
     sheaf(*command)
     assert (home / "ann/thesis").read_bytes() == b"saved" and (home / "ann/link").samefile(home / "ann/thesis")
 
 
-class EditUndone(Exception):
-    pass
-
-
 @needs_root
 @pytest.mark.parametrize("owner, mode, paths", [
-    (NOBODY, 0o755, ()), (NOBODY, 0o555, ()), (NOBODY, 0o755, ("--path", "ann")),
-    pytest.param(0, 0o755, ("--path", "ann"), marks=pytest.mark.xfail(
-        strict=True, raises=EditUndone, reason="stated limit: no record in a target that cannot be written"))])
+    (NOBODY, 0o755, ()), (NOBODY, 0o555, ()), (NOBODY, 0o755, ("--path", "ann")), (0, 0o755, ("--path", "ann"))])
 def test_a_small_restore_that_is_killed_in_its_last_stages_keeps_its_beginning(owned, open_folder, owner, mode, paths):
     home = open_folder / "home"
     thesis = write(home / "ann/thesis", b"saved")
@@ -152,10 +147,23 @@ def test_a_small_restore_that_is_killed_in_its_last_stages_keeps_its_beginning(o
     assert thesis.read_bytes() == b"saved"
     thesis.write_bytes(b"edited")
     result = sheaf(*command, "--json", code=None)
-    if thesis.read_bytes() != b"edited":
-        raise EditUndone
+    assert thesis.read_bytes() == b"edited"
     assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("kept", "ann/thesis")]
     assert os.listdir(home) == ["ann"]
     assert (home.stat().st_mode, home.stat().st_mtime_ns) == (saved.st_mode, saved.st_mtime_ns)
     sheaf(*command)
+    assert thesis.read_bytes() == b"saved"
+
+
+@pytest.mark.parametrize("options", [(), JOBS])
+def test_a_restore_keeps_its_beginning_until_its_verdict_is_told(repo, tmp_path, options):
+    thesis = write(tmp_path / "home/thesis", b"saved")
+    repo.backup(thesis.parent)
+    thesis.write_bytes(b"garbage")
+    command = ("restore", "latest", thesis.parent, "--overwrite", "if-changed", *options)
+    assert repo.start(*command, prefix=("sh", "-c", '"$@" >/dev/full', "-")).wait(code=None).code != 0
+    assert os.listdir(thesis.parent) == ["thesis"] and thesis.read_bytes() == b"saved"
+    thesis.write_bytes(b"edited")
+    assert repo(*command, "--json", code=3).summary["kept"] == 1 and thesis.read_bytes() == b"edited"
+    repo(*command)
     assert thesis.read_bytes() == b"saved"

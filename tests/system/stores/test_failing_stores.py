@@ -54,7 +54,9 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
     proxy.spoil_path = spoil
     backups = [repo.start("backup", tree, *SMALL) for repo in full]
     check = rotten.start("check", "--read-data", *SMALL)
-    assert "keeps failing to read" in rotten.start("restore", "latest", tmp_path / "part", *SMALL).wait(3, 500).stderr
+    restore = rotten.start("restore", "latest", tmp_path / "part", "--json", *SMALL).wait(3, 500)
+    assert (restore.summary["damaged"], restore.summary["unread"]) == (0, 20) and "sheaf check" not in restore.stderr
+    assert all("keeps failing to read" in line["cause"] for line in restore.lines("remark"))
     summary = check.wait(1, 500).summary
     assert (summary["verdict"], summary["damaged_files"], summary["unread_files"]) == ("unread", 0, 20)
     for backup in backups:

@@ -1,0 +1,49 @@
+#include "runner/restore_beginning.h"
+
+#include "base/codec.h"
+#include "runner/restore_scratch.h"
+
+namespace sheaf {
+
+NotedBeginning::NotedBeginning(Caller& caller, const RestoreParameters& parameters)
+    : overwrites_(parameters.overwrite != Overwrite::kNever), folder_(cacheFolder(caller)) {
+  if (!folder_.empty()) folder_ += "/begun";
+  const OpenRestore restore = OpenRestore::of(parameters);
+  key_ = toHex(caller.repository().sealer().digest(caller.access().id + restore.name + restore.root));
+}
+
+std::optional<std::string> NotedBeginning::inCache(const std::function<void(Store&)>& call) const {
+  if (!overwrites_) return std::nullopt;
+  if (folder_.empty()) return "neither HOME nor XDG_CACHE_HOME is set";
+  try {
+    call(*openStore(folder_));
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+std::optional<Time> NotedBeginning::read() const {
+  std::optional<Time> began;
+  inCache([&](Store& cache) { began = decode<Time>(cache.get(key_)); });
+  return began;
+}
+
+void NotedBeginning::makeRoom() const {
+  inCache([&](Store& cache) { cache.put("folder", {}); });
+}
+
+void NotedBeginning::write(const RestoreParameters& prepared) const {
+  const auto failure = inCache([&](Store& cache) { cache.put(key_, encode(prepared.began.value_or(Time{}))); });
+  if (!failure || !prepared.staging.attempt.empty()) return;
+  fail(Fault::kUsage,
+       "you can write neither to {} nor to Sheaf's cache ({}), and --overwrite must note when it began. Set "
+       "XDG_CACHE_HOME to a directory of your own",
+       prepared.target.location, *failure);
+}
+
+void NotedBeginning::remove() const {
+  inCache([&](Store& cache) { cache.remove({key_}); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,34 @@
+#pragma once
+
+// When an overwriting restore began, as its user's cache has it.
+//
+// The record in the target must leave before the root gets its time, and some targets cannot take one at all. So no
+// name is replaced before the beginning is here too, and it stays until the user has been told the verdict.
+
+#include "restore/restore.h"
+#include "runner/caller.h"
+
+namespace sheaf {
+
+class NotedBeginning {
+ public:
+  // identifyTarget() has been called on `parameters`.
+  NotedBeginning(Caller& caller, const RestoreParameters& parameters);
+
+  std::optional<Time> read() const;
+  // Before the restore begins, since the cache may lie in its target.
+  void makeRoom() const;
+  // Throws Error(kUsage) if it cannot, unless the target has the beginning.
+  void write(const RestoreParameters& prepared) const;
+  void remove() const;
+
+ private:
+  // Returns why `call` has failed or could not be made, if so.
+  std::optional<std::string> inCache(const std::function<void(Store&)>& call) const;
+
+  bool overwrites_;
+  std::string folder_;  // empty if there is no cache
+  std::string key_;
+};
+
+}  // namespace sheaf
