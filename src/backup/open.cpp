@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
+#include "backup/catchup/writers.h"
 #include "backup/kinship.h"
 #include "backup/list/following.h"
 #include "backup/night/look.h"
@@ -59,8 +60,8 @@ void planNight(Planner& run) {
 
 void startFromBase(Planner& run) {
   std::erase_if(run.stage.tables, [](const auto& table) {
-    const std::initializer_list<TableId> kept{kReusableTable,    kDamagedTable,       kPackPlacesTable,
-                                              kFormerNamesTable, kFormerObjectsTable, kSharedIdsTable};
+    const std::initializer_list<TableId> kept{kReusableTable,      kDamagedTable,   kPackPlacesTable, kFormerNamesTable,
+                                              kFormerObjectsTable, kSharedIdsTable, kKnownWriters};
     return std::ranges::count(kept, table.first) == 0;
   });
   // Even a rescan needs the notes, for what lies below a directory that it cannot list.
@@ -136,6 +137,7 @@ void openBackupRun(Planner& run) {
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
 
+  openWriters(run, predecessor(context, state));
   planNight(run);
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   startFromBase(run);

@@ -5,6 +5,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
+#include "backup/catchup/writers.h"
 #include "backup/keep/kept.h"
 #include "backup/keep/last_copies.h"
 #include "backup/keep/survivors.h"
@@ -95,17 +96,22 @@ const Row kPostponedWork[] = {
   {.id = "turn",             .due = has<kTurnsTable>, .reads = {kCatalog}, .drains = {kTurnsTable}, .plan = planTurn},
 };
 
+const Row kSummingWriters[] = {
+  {.id = "sum", .due = has<kDirtyObjects>, .drains = {kKnownWriters, kDirtyObjects}, .plan = planSummingWriters},
+};
+
 const Row kStages[] = {
   {.id = "open",                .shown = "open", .plan = openBackupRun},
   {.id = "open/verify",         .shown = "open", .due = buildsFullOnBase, .plan = planVerifyingBase,
                                 .jumps = {{hasDamagedBase, "open"}}},
   {.id = "open/suspects",       .shown = "open", .due = hasDamageAndBase, .plan = planSuspectContents},
   {.id = "open/heirs",          .shown = "open", .due = has<kSuspectContentsTable>, .drains = {kSuspectContentsTable},
-                                .plan = planFindingSharers, .jumps = {{fromList, "list/carry"}, {nullptr, "walk/mark all"}}},
+                                .plan = planFindingSharers, .jumps = {{fromList, "list/carry"}, {nullptr, "writers/skipped"}}},
   {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},
   {.id = "open/merge",          .shown = "open", .reads = {kCatalog}, .plan = mergeReusable, .repeats = true},
+  {.id = "writers/skipped",     .shown = "reading logs", .plan = planCountingWriters, .chores = kSummingWriters},
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/mark all",       .shown = "walk", .due = marksAllUnseen, .reads = {kCatalog}, .plan = planMarkingAll},
@@ -261,6 +267,8 @@ const Row kStages[] = {
 
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
                                 .chores = kReadingAndTidying, .finish = endFollowingChanges},
+  {.id = "writers/copied",      .shown = "reading logs", .due = leftCopiesUnread, .plan = planCountingCopiedWriters,
+                                .chores = kSummingWriters},
 
   {.id = "seal/date view",      .shown = "seal", .due = readsViewOfUnknownAge, .reads = {kCatalog},
                                 .plan = planDatingView, .finish = endDatingView},

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
+#include "backup/catchup/writers.h"
 #include "backup/keep/last_copies.h"
 #include "backup/keep/survivors.h"
 #include "backup/keep/tidy.h"
@@ -40,7 +41,9 @@ class BackupWorker final : public Worker {
     addSurvivorTasks(kinds_, walk_);
     addRereadTasks(kinds_, walk_);
     tidier_.addTasks(kinds_);
-    if (state_.in("catch-up")) addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));
+    addWriterTasks(kinds_, walk_);
+    if (state_.in("catch-up") || state_.in("writers"))
+      addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));
     if (state_.in("seal")) sealing_.emplace(context, stage, state_, walk_.catalog).addTasks(kinds_);
   }
 

@@ -11,6 +11,7 @@ class Night final : public Program {
     uint64_t begin = UINT64_MAX;
     uint64_t hurry = UINT64_MAX;
     bool loses_source = false;  // as `abort --keep`, from the first stage after `begin`
+    bool copies_logs = false;   // beside its walk, as a lead does
   };
 
   Night(MemorySite& site, const Plan& plan) : site_(site), plan_(plan) {}
@@ -68,6 +69,9 @@ class Night final : public Program {
     row = decode<BackupState>(stage.state).cursor.row;
     tell();
     return worker;
+  }
+  void accompany(const Stage& stage) override {
+    if (plan_.copies_logs) backup(stage).accompany(stage);
   }
   void conclude(const Stage& last) override { backup(last).conclude(last); }
 

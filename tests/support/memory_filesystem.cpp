@@ -217,21 +217,22 @@ ObjectId MemoryFilesystem::currentId(ObjectId id) const {
   return migrations_.contains(id) ? ObjectId{id.high + migrations_.at(id), id.low} : id;
 }
 
-void MemoryFilesystem::closeAll() {
+void MemoryFilesystem::closeAll(size_t log) {
   for (auto& [id, object] : objects_) {
+    if (serverOf(id) != log) continue;
     object.seems_open |= object.writers > 0;
     while (object.writers > 0) close(id);
   }
 }
 
 void MemoryFilesystem::dropReaders(size_t log) {
-  closeAll();
+  closeAll(log);
   logs[log].readers.clear();
   logs[log].hashes.back() = random();
 }
 
 void MemoryFilesystem::loseTail(size_t log, size_t records) {
-  closeAll();
+  closeAll(log);
   Log& lost = logs[log];
   lost.records.resize(lost.records.size() - std::min(records, lost.records.size()));
   lost.hashes.resize(lost.records.size() + 1);

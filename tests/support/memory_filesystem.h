@@ -103,7 +103,7 @@ class MemoryFilesystem {
   ObjectId currentId(ObjectId id) const;
   static ObjectId firstId(ObjectId id) { return id && !isStandIn(id) ? ObjectId{kRoot.high, id.low} : id; }
 
-  // The two ways to a gap. They close all files, since nothing tells of a handle whose record is lost.
+  // The two ways to a gap. They close the files of that log, since nothing tells of a handle whose record is lost.
   void dropReaders(size_t log);
   void loseTail(size_t log, size_t records);
 
@@ -145,7 +145,7 @@ class MemoryFilesystem {
   void record(size_t server, const Change& change);
   void move(size_t server, Change change);
   void touch(ObjectId id, bool modified);
-  void closeAll();
+  void closeAll(size_t log);
   void noteIfTag(ObjectId id);
   bool isPublic(ObjectId id) const;
   void notePublic(ObjectId top);

@@ -1,5 +1,6 @@
 #include "backup/catchup/catch_up.h"
 
+#include "backup/catchup/writers.h"
 #include "backup/night/closing.h"
 #include "base/retry.h"
 #include "engine/partition.h"
@@ -9,27 +10,10 @@ namespace {
 
 constexpr int kMostEnrollments = 3;
 
-// From the snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
-// count of the files that are open for writing. Null if there is none of this filesystem.
-const Handover* predecessor(BackupContext& context, const BackupState& state) {
-  if (state.base) return &context.handover(state);
-  const BackupState last{.base = context.repository.head(context.parameters.name)};
-  const Handover* found = nullptr;
-  const auto load = [&] {
-    const Handover& handover = context.handover(last);
-    for (const Segment& segment : handover.tables.writers) {
-      verifySegment(context.repository.store(), context.repository.sealer(), segment);
-    }
-    if (context.source.kinship(handover.identity) == Kinship::kSame) found = &handover;
-  };
-  // A full run is the way past a damaged snapshot.
-  if (last.base) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
-  return found;
-}
-
-void carryIn(Planner& run, const Handover& last) {
+void carryIn(Planner& run) {
+  const Handover& last = run.handover();
   const auto carry = [&](const Table& from, TableId to) { addTables(run.stage.tables, {{to, from}}); };
-  carry(last.tables.writers, kDirtyObjects);
+  carry(tableOf(run.stage.tables, kKnownWriters), kDirtyObjects);
   if (run.state.mode != BackupMode::kLog) return;
   carry(last.tables.revisit, kDirtyObjects);
   if (run.context.obeys(ChurnRule::kCarryOver)) carry(last.tables.places, kDirtyPlaces);
@@ -90,6 +74,22 @@ bool foundGap(Planner& run) {
 }
 
 }  // namespace
+
+const Handover* predecessor(BackupContext& context, const BackupState& state) {
+  if (state.base) return &context.handover(state);
+  const BackupState last{.base = context.repository.head(context.parameters.name)};
+  const Handover* found = nullptr;
+  const auto load = [&] {
+    const Handover& handover = context.handover(last);
+    for (const Segment& segment : handover.tables.writers) {
+      verifySegment(context.repository.store(), context.repository.sealer(), segment);
+    }
+    if (context.source.kinship(handover.identity) == Kinship::kSame) found = &handover;
+  };
+  // A full run is the way past a damaged snapshot.
+  if (last.base) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
+  return found;
+}
 
 std::optional<std::string> openLogs(BackupContext& context, BackupState& state) {
   ChangeLog* log = context.source.changeLog();
@@ -155,8 +155,7 @@ void readToTheCuts(Planner& run) {
   reading.read(from, copied.end, copied.stretches, LogRead::kChanges | LogRead::kWriters);
   reading.read(copied.end, *first, LogRead::kChanges | LogRead::kWriters);
   reading.read(*first, *second, LogRead::kChanges);
-  if (state.retakes > 0) return;
-  if (const Handover* last = predecessor(run.context, run.state)) carryIn(run, *last);
+  if (state.retakes == 0) carryIn(run);
 }
 
 // Births come from a further cut than departures. Otherwise a job that creates files on one log and
@@ -288,9 +287,9 @@ void closeLogs(BackupContext& context, const BackupState& state) {
 }
 
 void concludeLogs(BackupContext& context, const BackupState& state) {
-  const CatchUpState& own = state.catch_up;
+  clearCounted(context, state);
+  if (state.catch_up.logs.empty()) return;
   closeLogs(context, state);
-  if (Logs logs(context, own); state.logged && own.persistent && logs.continues(own.first)) logs.clear(own.first);
   if (state.mode != BackupMode::kLog) LogCopies::removeAll(context);
 }
 

@@ -8,6 +8,9 @@
 
 namespace sheaf {
 
+// From the snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
+// count of the files that are open for writing. Null if there is none of this filesystem.
+const Handover* predecessor(BackupContext& context, const BackupState& state);
 // Opens the run, or opens it anew after a gap: registers, notes the positions, and sets `state.logged`. Returns nothing
 // if the logs continue from the last snapshot, and otherwise why not.
 std::optional<std::string> openLogs(BackupContext& context, BackupState& state);

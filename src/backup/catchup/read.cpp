@@ -18,7 +18,7 @@ struct IdHash {
 // Most records of a busy log are about an object that it has just mentioned, so they are summed here.
 using ChangesById = boost::unordered_flat_map<ObjectId, ObjectChanges, IdHash>;
 
-void noteChanges(const Change& change, bool count_writers, ChangesById& by_object, Step& step) {
+void noteChanges(const Change& change, ChangesById& by_object, Step& step) {
   for (const std::optional<Place>* place : {&change.from, &change.to}) {
     if (!*place) continue;
     step.put(kDirtyPlaces, placeKey(**place), {});
@@ -29,9 +29,12 @@ void noteChanges(const Change& change, bool count_writers, ChangesById& by_objec
   if (change.to) own.flags |= ObjectChanges::kTookName;
   if (change.kind == Change::kBorn) own.flags |= ObjectChanges::kBorn;
   if (!change.from && !change.to) own.flags |= ObjectChanges::kChanged;
-  if (count_writers && change.kind == Change::kOpenedForWriting) own.writers.then({1, 0});
-  if (count_writers && change.kind == Change::kClosedAfterWriting) own.writers.then({-1, 0});
-  if (count_writers && change.kind == Change::kStillOpen) own.writers.then({0, change.handles});
+}
+
+void noteWriters(const Change& change, ChangesById& by_object) {
+  if (change.kind == Change::kOpenedForWriting) by_object[change.id].writers.then({1, 0});
+  if (change.kind == Change::kClosedAfterWriting) by_object[change.id].writers.then({-1, 0});
+  if (change.kind == Change::kStillOpen) by_object[change.id].writers.then({0, change.handles});
 }
 
 // The departures and arrivals of one task, so that a name which comes and goes is two rows.
@@ -152,7 +155,8 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
   Time order{static_cast<int64_t>(stretch.from)};
   const bool whole = Logs(tools.context, tools.state).read(stretch, [&](const std::vector<Change>& changes) {
     for (const Change& change : changes) {
-      if (read.uses & LogRead::kChanges) noteChanges(change, read.uses & LogRead::kWriters, by_object, step);
+      if (read.uses & LogRead::kChanges) noteChanges(change, by_object, step);
+      if (read.uses & LogRead::kWriters) noteWriters(change, by_object);
       ++order.nanoseconds;
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
       if (hides_victims && (read.uses & LogRead::kWriters)) noteEarlyNames(change, order, step);
@@ -175,7 +179,7 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
     }
   });
   for (const auto& [id, sum] : by_object) {
-    markObject(step, id, sum.flags);
+    if (sum.flags != 0) markObject(step, id, sum.flags);
     if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
   }
   noteHiddenVictims(tools, {changed.begin(), changed.end()}, step);

@@ -159,14 +159,6 @@ void resumeLook(Planner& run) {
   ClosingState& closing = run.state.closing;
   closing.goes_on = true;
   closing.look = run.handover().look;
-  // Nothing will read its records, and they must not fill the servers meanwhile.
-  ChangeLog* log = run.context.source.changeLog();
-  const std::string& reader = run.context.parameters.reader;
-  for (size_t each = log != nullptr && log->persistent() ? log->logs().size() : 0; each-- > 0;) {
-    const std::optional<LogPosition> end = log->end(reader, each);
-    if (end) log->clear(reader, each, end->index);
-    closing.look.lost_reader |= !end;
-  }
 }
 
 void beginLook(Planner& run) {

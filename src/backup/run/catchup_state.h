@@ -42,4 +42,10 @@ struct LogsResume {
   bool operator==(const LogsResume&) const = default;
 };
 
+// See backup/catchup/writers.h.
+struct WritersState {
+  std::optional<LogsResume> counted;
+  std::string copies;  // the epoch whose copies of the logs begin there, if any may
+};
+
 }  // namespace sheaf

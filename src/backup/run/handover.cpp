@@ -21,6 +21,7 @@ struct tagged::Schema<Handover> {
     visit(required(10), &Handover::reread_until);
     visit(required(11), &Handover::holes_until);
     visit(required(12), &Handover::stores_again);
+    visit(required(13), &Handover::writers_counted);
   }
 };
 

@@ -17,6 +17,8 @@ struct Handover {
   Cut log_seen;             // the place in them up to which the snapshot may have changes; may be empty
   std::string list_token;   // where the next list of changes must start
   bool late_token = false;  // it may lack changes from before that, which only a rescan will find
+  // Without `logs`: the place in them at which `tables.writers` is true.
+  std::optional<LogsResume> writers_counted;
 
   // What the whole tree is owed.
   Look look;

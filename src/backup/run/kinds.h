@@ -69,6 +69,7 @@ enum class BackupTask : uint8_t {
   kGiveFirstPlaces,       // kContestedDirectories
   kCountStranded,         // kLateMarks
   kGuard,                 // kLateHistory
+  kSumWriters,            // kKnownWriters
 
   // seal/
   kSiftNotes = 128,

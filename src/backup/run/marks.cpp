@@ -57,8 +57,12 @@ void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Wr
   step.put(kDirtyObjects, key, encode(writers));
 }
 
+void putWriters(Step& step, TableId table, ObjectId id, int64_t count) {
+  step.put(table, changesKey(id, kWritersBefore), encode(Writers{count, 0}));
+}
+
 void carryWriters(Step& step, ObjectId id, int64_t count) {
-  step.put(kCarriedWriters, changesKey(id, kWritersBefore), encode(Writers{count, 0}));
+  putWriters(step, kCarriedWriters, id, count);
   markLate(step, id, {LateMark::kHeldOpen});
 }
 

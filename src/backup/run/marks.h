@@ -42,6 +42,8 @@ struct ObjectChanges {
 void markObject(Step& step, ObjectId id, uint8_t flags);
 // For the records of one log from `index` on.
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
+// As the count from which later records go on.
+void putWriters(Step& step, TableId table, ObjectId id, int64_t count);
 void carryWriters(Step& step, ObjectId id, int64_t count);
 
 // That the object took the name or lost it, by the record at `order` in the one log. Zero is before all records.

@@ -36,6 +36,7 @@ struct BackupState {
   Time catch_up_began;
   RoundsState rounds;
   CatchUpState catch_up;
+  WritersState writers;
   ListState list;
   RelistState relist;
   ClosingState closing;

@@ -55,7 +55,8 @@ enum : TableId {
   kSharedIdsTable,
   // An earlier objects table, whose contents serve for files that the catalog does not know.
   kReusableTable,
-  kFreeTable23,
+  // Rows of kDirtyObjects: the files that are open for writing, at BackupState::writers (catchup/writers.h).
+  kKnownWriters,
   // id -> (empty): files whose stored contents `sheaf check` or the seal found damaged.
   kDamagedTable,
   // The newest ctimes in a view of unknown age (seal/dating.cpp).

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/catchup/catch_up.h"
+#include "backup/catchup/writers.h"
 #include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
@@ -96,6 +97,7 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
   handOnLook(run, info, next);
   carryKeptCounts(run, next.look);
   carryTables(run.stage.tables, parameters.changes.has_value(), next);
+  handOnWriters(run, next);
   return next;
 }
 

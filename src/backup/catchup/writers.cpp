@@ -1,0 +1,115 @@
+#include "backup/catchup/writers.h"
+
+#include "backup/catchup/worker.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kLogsAtOnce = 64;
+
+Partitioning summing(size_t width) { return {BackupTask::kSumWriters, 32768, kIdBytes, shareOf(width, 8)}; }
+
+bool caughtUp(const BackupState& state) {
+  return state.logged && state.catch_up.persistent && !state.catch_up.undone && !state.closing.lost_log;
+}
+
+// Up to which the count is known once the run has ended.
+std::optional<LogsResume> countedPlace(const BackupState& state) {
+  if (!caughtUp(state)) return state.writers.counted;
+  return LogsResume{state.catch_up.logs, state.catch_up.first, state.catch_up.reader};
+}
+
+void planReading(Planner& run, const Stretch& stretch) {
+  for (Task& task : logReadTasks(run.context, {stretch, LogRead::kWriters})) run.stage.tasks.push_back(std::move(task));
+}
+
+void sumWriters(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& table = walk.table(inputOf(kKnownWriters));
+  if (spawnPartitions(table, range, summing(walk.source.info().width), step)) return;
+  for (Cursor rows = table.scan(range); rows.row();) {
+    const ObjectId id = keyId(rows.row()->key);
+    ObjectChanges sum;
+    for (; rows.row() && keyId(rows.row()->key) == id; rows.next()) sum.add(rows.row()->key, rows.row()->value);
+    if (sum.writers.open() > 0) putWriters(step, kKnownWriters, id, sum.writers.open());
+  }
+}
+
+}  // namespace
+
+void openWriters(Planner& run, const Handover* last) {
+  run.state.catch_up.reader = run.context.parameters.reader;
+  run.state.writers = {};
+  run.stage.tables.erase(kKnownWriters);
+  if (last == nullptr) return;
+  run.state.writers.counted = last->logs ? last->logs : last->writers_counted;
+  addTables(run.stage.tables, {{kKnownWriters, last->tables.writers}});
+}
+
+bool leftCopiesUnread(Planner& run) { return !caughtUp(run.state); }
+
+void planCountingCopiedWriters(Planner& run) {
+  WritersState& writers = run.state.writers;
+  if (writers.copies.empty()) return;
+  Logs logs(run.context, run.state.catch_up);
+  const LogCopies::Copied copied =
+      LogCopies(run.context, logs, std::exchange(writers.copies, {}), writers.counted->position).stop();
+  for (const Stretch& stretch : copied.stretches) planReading(run, stretch);
+  writers.counted->position = copied.end;
+}
+
+void planCountingWriters(Planner& run) {
+  BackupState& state = run.state;
+  planCountingCopiedWriters(run);
+  ChangeLog* log = run.context.source.changeLog();
+  if (log == nullptr || !log->persistent() || !(state.logged || state.closing.goes_on)) return;
+  const LogsResume from = state.writers.counted.value_or(LogsResume{});
+  LogsResume to{state.catch_up.logs, state.catch_up.opened, run.context.parameters.reader};
+  if (!state.logged) {
+    to.logs = log->logs();
+    to.position.assign(to.logs.size(), {});
+  }
+  std::vector<Stretch> stretches(to.logs.size());
+  parallelFor(to.logs.size(), kLogsAtOnce, [&](size_t each) {
+    if (!state.logged) {
+      const std::optional<LogPosition> end = log->end(to.reader, each);
+      state.closing.look.lost_reader |= !end;
+      to.position[each] = end.value_or(LogPosition{});
+    }
+    // A gap in one log costs only what that one had.
+    const auto before = static_cast<size_t>(std::ranges::find(from.logs, to.logs[each]) - from.logs.begin());
+    if (before == from.logs.size() || from.position[before].index >= to.position[each].index) return;
+    if (log->continues(to.reader, each, from.position[before]))
+      stretches[each] = {static_cast<uint32_t>(each), from.position[before].index, to.position[each].index};
+  });
+  for (const Stretch& stretch : stretches) {
+    if (stretch.from < stretch.to) planReading(run, stretch);
+  }
+  state.writers = {std::move(to), state.logged && state.mode != BackupMode::kLog ? state.catch_up.epoch : ""};
+}
+
+void planSummingWriters(Planner& run) {
+  addTables(run.stage.tables, {{inputOf(kKnownWriters), run.stage.tables[inputOf(kDirtyObjects)]}});
+  run.partition(inputOf(kKnownWriters), summing(run.width));
+}
+
+void addWriterTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kSumWriters, walk, sumWriters); }
+
+void handOnWriters(const Planner& run, Handover& next) {
+  if (next.logs) return;
+  next.writers_counted = countedPlace(run.state);
+  if (next.writers_counted)
+    next.tables.writers = tableOf(run.stage.tables, caughtUp(run.state) ? kCarriedWriters : kKnownWriters);
+}
+
+void clearCounted(BackupContext& context, const BackupState& state) {
+  ChangeLog* log = context.source.changeLog();
+  const std::optional<LogsResume> place = countedPlace(state);
+  const bool has_read = state.logged || state.closing.goes_on;
+  if (!has_read || !place || log == nullptr || log->logs() != place->logs) return;
+  parallelFor(place->logs.size(), kLogsAtOnce, [&](size_t each) {
+    if (log->continues(place->reader, each, place->position[each]))
+      log->clear(place->reader, each, place->position[each].index);
+  });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,121 @@
+// A log shows no writes, so a file that is held open must stay known through every night that does not follow the log.
+
+#include "backup/night.h"
+#include "backup/night/look.h"
+
+namespace sheaf {
+namespace {
+
+struct Scene {
+  MemorySite& site;
+  MemoryFilesystem& filesystem;
+  std::vector<ObjectId> files;  // of the last log, which has no gap
+  std::vector<ObjectId> held;
+
+  void holdOne() {
+    held.push_back(files.at(held.size()));
+    filesystem.openForWriting(held.back());
+  }
+  Handover night(const Night::Plan& plan, const std::function<void(Night&)>& between_calls = [](Night&) {}) {
+    sleepFor(24h);
+    Night night(site, plan);
+    return readHandover(site.repository.load(night.run([&] { between_calls(night); })));
+  }
+};
+
+// After `nights`, writes through the handles must be saved from the log, and closed files must be forgotten.
+void expectWritesSaved(const std::function<void(Scene&)>& nights) {
+  onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    Scene scene{site, filesystem};
+    for (int directory = 0; directory < 40; ++directory) {
+      for (const auto& [name, id] :
+           filesystem.find(makeFiles(filesystem, {kRoot, std::to_string(directory)}, 3))->children)
+        if (filesystem.serverOf(id) == filesystem.logs.size() - 1) scene.files.push_back(id);
+    }
+    backUp(site);
+    scene.holdOne();
+    backUp(site);
+    scene.holdOne();
+    nights(scene);
+    scene.holdOne();
+    scene.night({});
+    scene.night({});
+    for (const ObjectId id : scene.held) filesystem.write(id);
+    const SnapshotInfo info = Night(site, {}).run([] {});
+    EXPECT_EQ(info.mode, BackupMode::kLog);
+    const SnapshotRows rows(site.repository, info);
+    for (const ObjectId& id : scene.held)
+      EXPECT_EQ(rows.records.at(id).version, filesystem.find(id)->version) << "file " << &id - scene.held.data();
+    for (const ObjectId id : scene.held) filesystem.close(id);
+    EXPECT_TRUE(scene.night({}).tables.writers.empty());
+  });
+}
+
+TEST(OpenWriters, AreKnownAfterARescanOfSeveralNightsWithoutTheLog) {
+  expectWritesSaved([](Scene& scene) {
+    for (int night = 0; night < 3; ++night) {
+      scene.filesystem.dropReaders(0);
+      scene.night({.begin = 100});
+    }
+    int nights = 0;
+    do {
+      ASSERT_LT(++nights, 12);
+      scene.holdOne();
+      // Its opening and its close are read by two nights.
+      nights % 2 == 1 ? scene.filesystem.openForWriting(scene.held[0]) : scene.filesystem.close(scene.held[0]);
+    } while (scene.night({.begin = 50}).look.open || nights % 2 == 1);
+    EXPECT_GT(nights, 2);
+  });
+}
+
+TEST(OpenWriters, AreKnownAfterAGapInAnotherLog) {
+  expectWritesSaved([](Scene& scene) { scene.filesystem.dropReaders(0); });
+}
+
+TEST(OpenWriters, AreKnownAfterARunHasStartedOverOrLostItsLog) {
+  for (const bool closes : {false, true}) {
+    for (const char* row : {"catch-up/read", "catch-up/objects", "catch-up/names"}) {
+      SCOPED_TRACE(testing::Message() << row << (closes ? ", closing" : ""));
+      expectWritesSaved([&](Scene& scene) {
+        bool lost = false;
+        scene.filesystem.make({kRoot, "new"}, FileType::kRegular);
+        scene.night({.begin = closes ? 100'000 : UINT64_MAX}, [&](Night& night) {
+          if (night.row != row || std::exchange(lost, true)) return;
+          scene.holdOne();
+          scene.filesystem.dropReaders(0);
+          if (closes) night.closeNow();
+        });
+        EXPECT_TRUE(lost);
+      });
+    }
+  }
+}
+
+// The copies are all that is left of those records.
+TEST(OpenWriters, AreKnownFromWhatAWalkHasCopiedAndCleared) {
+  for (const bool closes : {false, true}) {
+    SCOPED_TRACE(closes);
+    expectWritesSaved([&](Scene& scene) {
+      MemoryFilesystem::Log& log = scene.filesystem.logs.back();
+      enum { kWalking, kOpened, kLost } step = kWalking;
+      scene.site.parameters.rescan = true;
+      scene.night({.begin = closes ? 100'000 : UINT64_MAX, .copies_logs = true}, [&](Night& night) {
+        if (night.row != "walk/tree" || step == kLost) return;
+        sleepFor(1s);
+        if (step == kWalking) {
+          step = kOpened;
+          scene.holdOne();
+        } else if (step == kOpened && log.readers.at(scene.site.parameters.reader) == log.records.size()) {
+          step = kLost;
+          scene.filesystem.dropReaders(0);
+          if (closes) night.closeNow();
+        }
+      });
+      EXPECT_EQ(step, kLost);
+      scene.site.parameters.rescan = false;
+    });
+  }
+}
+
+}  // namespace
+}  // namespace sheaf
