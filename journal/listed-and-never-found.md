@@ -10,7 +10,13 @@ On a mock, a saved file and a saved directory left a `complete` snapshot. On an 
 | Compare the directory's ctime with the start of the walk | It needs no call, but a server whose clock is behind would turn each honest deletion into an error. |
 | Only a directory that has not changed | One new file beside the name would cost it its copy. So rounds decide, with random pauses against a program that makes and removes the name. |
 | One round, if the directory stands still | That was built first. A client that goes by paths then gave false errors while a directory above was moved to and fro. |
-| A listing for each name, in the source | `rm` in a large directory would cost quadratic time. The names of a batch share their rounds, and in a directory of over 16,384 entries a walker's first answer goes for all of its batches. |
+| A listing for each name, or a whole one for each batch | `rm` in a large directory would cost quadratic time. |
+| In a changed directory, list only 16,384 entries, and let a walker's first answer go for all of its batches | That was built second, and lost data in two ways: a name beyond the limit counted as not listed, and one batch's honest deletions cleared the next batch's names. With 18,500 entries and one `rm`, a `complete` night dropped every such file. The other way round, it called honest deletions errors. |
+| List again only around the name, by its cookie | NFS, Storage Scale and FUSE have no cookies that can be trusted, so it would take a second rule. |
+| Keep one listing in each walker for all of its batches | A spool that loses names all night would be listed again and again by every walker. |
+
+**Large directories.** Only a whole listing clears a name, whatever the size. A batch lists at most 4,096 entries for that. If those do not tell, its names go to the deferred table, where the names of all batches meet.
+One listing then serves 16,384 of them or more. Deleting half of ten million names costs some 300 listed entries for each, which is about one request. A listing whose cookie goes stale starts again; it used to clear all names.
 
 A night from a log or a list would look the name up once more, find nothing, and forget it. So where those are used, the directory counts as not listed, and every night lists it.
 
@@ -20,7 +26,5 @@ that goes by paths gave it for a directory that was moved to and fro, so it take
 **Names that a damaged directory denies.** [listings-cut-short.md](bugs/listings-cut-short.md) held that these cannot be told from deletions once the directory has changed. That was wrong for root: all 222 lost files of a trial still
 opened by their handles, with their old ctimes, and to lose a name moves a ctime. This costs one call for each saved name that has gone. It is limited to local disks, where a rename is known to move the ctime, and to names that
 the last night is sure of. A btrfs subvolume is left out. A plain user has no such call.
-
-**Left.** In a directory of over 16,384 entries that changes during the run, such a name can pass for deleted until a pass or a night finds the directory still.
 
 **Tests:** `test_unfound_names.py` and `test_damaged_directories.py`, in `tests/system/sources`.

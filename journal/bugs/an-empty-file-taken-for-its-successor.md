@@ -27,11 +27,10 @@ That the one failure took this way is an inference, since its trace is gone.
 Some 8,000 drawn histories of six nights never dropped a name of a file whose links all stood still. They did find [another fault](a-moving-link-cost-a-still-one.md).
 To ask why the 240th file had one of the first names would have been quicker than all of these.
 
-**The oracle is unchanged**, so this false alarm can come again. `tests/mounts/test_oracle.py` has it as a strict expected failure.
+**The mend.** Root now gives every object its serial number as its group, as it did for directories, so an empty entry says which file it is. That makes the oracle stricter: an empty file can no longer stand in for another.
+`tests/mounts/test_oracle.py` has the scene, and the real loss of an empty file beside it.
 
 | Mend | Why it lost |
 |---|---|
 | Ask for no last copy where an entry could be either of two files | It would miss the loss of an empty file. |
 | Say that a file which is made with contents was never empty | A walker can meet it empty where users go by the clock, so this trades one false alarm for another. |
-
-A mark on empty files, such as the group that directories have, would tell the two apart. It has not been tried.

@@ -1,7 +1,7 @@
 """Judges a snapshot by the promises in docs/promises.md, from the record of what happened during its run.
 
-It knows no ids and no catalog: files are told by their bytes, and directories by their group. What shows
-neither is told by its name, and by what it holds.
+It knows no ids and no catalog: files are told by their bytes, and directories and empty files by their group. What
+shows neither is told by its name, and by what it holds.
 
 lost       a file that nothing touched, or a directory that lived throughout, is missing
 dropped    a file that lived throughout, or a name that always held one, is neither stored nor listed

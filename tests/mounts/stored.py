@@ -21,7 +21,7 @@ class Entry:
     kind: Kind
     mode: int
     data: bytes = b""
-    group: int = 0  # of a directory
+    group: int = 0  # of a directory or a file
 
 
 @dataclass
@@ -45,7 +45,7 @@ def read_archive(archive: bytes) -> dict[str, Entry]:
             elif member.issym():
                 entries[member.name] = Entry("symlink", member.mode, os.fsencode(member.linkname))
             elif contents := tar.extractfile(member):
-                entries[member.name] = Entry("file", member.mode, contents.read())
+                entries[member.name] = Entry("file", member.mode, contents.read(), member.gid)
             elif member.name != ".":
                 entries[member.name] = Entry("directory", member.mode, group=member.gid)
     return entries
@@ -73,6 +73,6 @@ def read_directory(root: Path) -> dict[str, Entry]:
                 entry = Entry("symlink", mode, os.fsencode(os.readlink(found)))
             else:
                 with open(found, "rb", buffering=0) as file:
-                    entry = Entry("file", mode, file.read())
+                    entry = Entry("file", mode, file.read(), status.st_gid)
             entries[above + found.name] = linked.setdefault(status.st_ino, entry) if status.st_nlink > 1 else entry
     return entries

@@ -73,7 +73,7 @@ def without(entries, *stems):
 
 @pytest.mark.parametrize("seed", range(20))
 def test_the_tree_of_any_instant_passes(tmp_path, monkeypatch, seed):
-    if seed % 2:  # directories then have no marks
+    if seed % 2:  # nothing then has a mark
         monkeypatch.setattr("os.geteuid", lambda: 1000)
     chance, tree, last = random.Random(seed), Tree(tmp_path), None
     users = Users(tree, chance)
@@ -439,8 +439,7 @@ def test_no_move_and_no_error_excuses_a_shared_id(scene, reason, kinds):
     assert scene.kinds(scene.look(), verdict="partial", listed=listed, errors=True) == kinds
 
 
-@pytest.mark.parametrize("size", [32, pytest.param(0, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/an-empty-file-taken-for-its-successor.md"))])
+@pytest.mark.parametrize("size", [32, pytest.param(0, marks=pytest.mark.skipif(os.geteuid() != 0, reason="not root"))])
 def test_a_file_that_no_snapshot_had_is_not_deleted(scene, size):
     tree, name, temporary = scene.tree, Place(scene.a, "name"), Place(scene.a, "new")
     saved = tree.make(name, size=size)
@@ -453,3 +452,12 @@ def test_a_file_that_no_snapshot_had_is_not_deleted(scene, size):
     tree.begin_night()
     listed = {"a": "pending", "a/name": "slipped"}
     assert scene.kinds(without(scene.look(), "a/name"), verdict="incomplete", listed=listed) == set()
+
+
+@pytest.mark.parametrize("size", [32, 0])
+def test_a_saved_file_whose_only_name_slips_is_deleted(scene, size):
+    scene.tree.make(Place(scene.a, "name"), size=size)
+    scene.tree.begin_night()
+    scene.next_night()
+    listed = {"a": "pending", "a/name": "slipped"}
+    assert "deleted" in scene.kinds(without(scene.look(), "a/name"), verdict="incomplete", listed=listed)

@@ -17,7 +17,7 @@ from typing import Callable, Iterator, Literal, NamedTuple
 
 RECORD_BYTES = 32
 RENAME_EXCHANGE = 2
-FIRST_GROUP = 100_000  # root gives each directory this plus its serial number as its group
+FIRST_GROUP = 100_000  # root gives each object this plus its serial number as its group
 MOST_TRACE_LINES = 200_000
 Kind = Literal["directory", "file", "symlink"]
 
@@ -208,12 +208,12 @@ class Tree:
             self.path(place)
         if kind == "directory":
             os.mkdir(path, node.mode)
-            if os.geteuid() == 0:
-                os.chown(path, -1, FIRST_GROUP + node.serial)
         elif kind == "symlink":
             os.symlink(record(node.serial, 0), path)
         else:
             os.close(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, node.mode))
+        if os.geteuid() == 0:
+            os.lchown(path, -1, FIRST_GROUP + node.serial)
         node.inode = os.lstat(path).st_ino
         self.by_inode[node.inode] = node
         self.nodes.append(node)

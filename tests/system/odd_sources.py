@@ -98,10 +98,14 @@ def fill(directory: Path, files: int = 3) -> Path:
 
 
 @contextlib.contextmanager
-def held_at(path: Path, repo: Sheaf, *arguments: object, reads: int | None = None) -> Iterator[Background]:
-    """Starts a backup, and holds it while the body runs: in its first open of `path`, or after `reads` of it."""
+def held_at(path: Path, repo: Sheaf, *arguments: object, reads: int | None = None,
+            inside: bool = False) -> Iterator[Background]:
+    """Starts a backup, and holds it while the body runs: in its first open of `path`, or after `reads` of it.
+
+    With `inside`, it is held in every open of a file in that directory.
+    """
     class_content, close_on_exec, mark_add, at_cwd, allow = 4, 1, 1, -100, 1
-    on_open, on_read, on_directory = 0x10000, 0x20000, 0x40000000
+    on_open, on_read, on_object = 0x10000, 0x20000, 0x8000000 if inside else 0x40000000
     libc = ctypes.CDLL(None)
     group = libc.fanotify_init(class_content | close_on_exec, os.O_RDONLY | os.O_CLOEXEC)
 
@@ -110,7 +114,7 @@ def held_at(path: Path, repo: Sheaf, *arguments: object, reads: int | None = Non
         assert backup.running(), backup.err.read_text()
 
     try:
-        mask = ctypes.c_uint64(on_open | on_directory if reads is None else on_read)
+        mask = ctypes.c_uint64(on_open | on_object if reads is None else on_read)
         assert libc.fanotify_mark(group, mark_add, mask, at_cwd, bytes(path)) == 0
         backup = repo.start("backup", *arguments, *FEW)
         for _ in range(reads or 0):

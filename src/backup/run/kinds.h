@@ -26,6 +26,7 @@ enum class BackupTask : uint8_t {
   kMarkRoot,
   kMarkAll,
   kTakePassed,
+  kDoubts,
 
   // relist/passes
   kPassRoot = 32,

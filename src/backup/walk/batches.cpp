@@ -13,6 +13,8 @@ namespace {
 
 // A task stops once its entries have cost twice what it expected, plus this.
 constexpr size_t kTaskSlack = 128 * kKiB;
+// Each such task lists the whole directory.
+constexpr uint64_t kDoubtsPerTask = 16384;
 
 // Sorts the entries by id, and fetches their records with a few cursors, as far as memory allows.
 void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optional<Bytes>>& stored) {
@@ -99,6 +101,27 @@ size_t takeOnFibers(Walk& walk, BatchTask& batch, EntryTaker& taker) {
   return takeSome(walk, entries.size(), [&](size_t i) { return taker.take(entries[i], {.record = stored[i]}); });
 }
 
+// Its directory could not be opened.
+void failBatch(Walk& walk, const BatchTask& batch, Outcome outcome, Step& step) {
+  if (isCutReview(batch.directory.policy, outcome)) return;
+  const ObjectId id = batch.directory.handle.id;
+  if (outcome.code == Outcome::kHidden) {
+    hideEntries(id, outcome, step);
+    return finishBatch(batch, step);
+  }
+  if (isPostponed(outcome)) leaveEntries(walk, batch, step);
+  oweListingIfCut(walk, batch.directory, outcome, step);
+  if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
+  noteDisturbed(walk, step);
+  loseListing(walk, batch.directory, outcome, step);
+  const Policy& policy = batch.directory.policy;
+  for (const Entry& entry : batch.entries) {
+    if (!entry.held || !policy.remove_missing || !policy.replace_names || policy.only_compare) continue;
+    removeName(policy, {id, entry.listed.name}, *entry.held, step);
+  }
+  finishBatch(batch, step);
+}
+
 }  // namespace
 
 void finishBatch(const BatchTask& batch, Step& step) {
@@ -160,24 +183,25 @@ void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) 
 void runBatch(Walk& walk, BatchTask batch, Step& step) {
   std::unique_ptr<Directory> directory;
   const Outcome outcome = openDirectoryById(walk, batch.directory.handle, directory);
-  if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
-  if (isCutReview(batch.directory.policy, outcome)) return;
-  const ObjectId id = batch.directory.handle.id;
-  if (outcome.code == Outcome::kHidden) {
-    hideEntries(id, outcome, step);
-    return finishBatch(batch, step);
-  }
-  if (isPostponed(outcome)) leaveEntries(walk, batch, step);
-  oweListingIfCut(walk, batch.directory, outcome, step);
-  if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
-  noteDisturbed(walk, step);
-  loseListing(walk, batch.directory, outcome, step);
-  const Policy& policy = batch.directory.policy;
-  for (const Entry& entry : batch.entries) {
-    if (!entry.held || !policy.remove_missing || !policy.replace_names || policy.only_compare) continue;
-    removeName(policy, {id, entry.listed.name}, *entry.held, step);
-  }
-  finishBatch(batch, step);
+  outcome.ok() ? takeEntries(walk, *directory, std::move(batch), step) : failBatch(walk, batch, outcome, step);
+}
+
+void runDoubts(Walk& walk, const NamesTask& task, Step& step) {
+  if (spawnNameRanges(walk, walk.table(inputOf(kDeferredTable)), BackupTask::kDoubts, task, kDoubtsPerTask, step))
+    return;
+  const Budget::Lease memory = walk.large_listings.take();
+  std::vector<UnfoundEntry> doubts = deferredDoubts(walk, task);
+  std::unique_ptr<Directory> directory;
+  const Outcome outcome = openDirectoryById(walk, task.directory.handle, directory);
+  if (outcome.ok()) return EntryTaker(walk, *directory, task.directory, step).settle(std::move(doubts));
+  BatchTask batch{task.directory};
+  for (UnfoundEntry& doubt : doubts) batch.entries.push_back(std::move(doubt.entry));
+  failBatch(walk, batch, outcome, step);
+}
+
+void salvageDoubts(Walk& walk, const NamesTask& task, Step& step) {
+  for (const UnfoundEntry& doubt : deferredDoubts(walk, task))
+    failEntry(walk, task.directory, doubt.entry, kKilledWalker, step);
 }
 
 void salvageBatch(Walk& walk, BatchTask batch, Step& step) {

@@ -1,34 +1,49 @@
 #include "backup/walk/deferred.h"
 
+#include <xxhash.h>
+
 #include "backup/walk/unseen.h"
 #include "engine/partition.h"
 
 namespace sheaf {
 namespace {
 
-// Keys are id, kind, attempt.
-enum class Deferred : uint8_t { kFile, kAttempt, kSpoiled, kGrew, kOutdated, kStream, kCompare };
+// Keys are id, kind, attempt. A doubt has the hash of its directory's Node for the attempt, and then its name.
+enum class Deferred : uint8_t { kFile, kAttempt, kSpoiled, kGrew, kOutdated, kStream, kCompare, kDoubt };
+constexpr size_t kKeyBytes = kIdBytes + 1 + sizeof(uint64_t);
+
+struct UnfoundRow {
+  Node directory;
+  UnfoundEntry doubt;
+};
 
 constexpr uint64_t kRowsPerTask = 512;
 
 Partitioning partitioning(uint32_t weight) { return {BackupTask::kDeferred, kRowsPerTask, kIdBytes, weight}; }
 
 template <typename Value>
-void defer(ObjectId id, Deferred kind, uint64_t attempt, const Value& value, Step& step) {
+void defer(ObjectId id, Deferred kind, uint64_t attempt, const Value& value, Step& step, ByteView name = {}) {
   Bytes key = idKey(id);
   Encoder out(key);
   out.byte(static_cast<uint8_t>(kind));
   out.fixed64(attempt);
+  out.raw(name);
   step.put(kDeferredTable, key, encode(value));
 }
 
 void takeUpObject(Walk& walk, Cursor& rows, Step& step) {
   const ObjectId id = keyId(rows.row()->key);
   DeferredFile open;
-  for (; rows.row() && keyId(rows.row()->key) == id; rows.next()) {
+  while (rows.row() && keyId(rows.row()->key) == id) {
     Decoder key(rows.row()->key.substr(kIdBytes));
     const auto kind = static_cast<Deferred>(key.byte());
     const ByteView value = rows.row()->value;
+    if (kind == Deferred::kDoubt) {
+      const NamesTask all{decode<UnfoundRow>(value).directory, prefixRange(rows.row()->key.substr(0, kKeyBytes))};
+      step.spawn(makeTask(BackupTask::kDoubts, all));
+      rows.seek(all.range.to);
+      continue;
+    }
     if (kind == Deferred::kFile) {
       open.file = decode<FileTask>(value);
     } else if (kind == Deferred::kAttempt) {
@@ -46,6 +61,7 @@ void takeUpObject(Walk& walk, Cursor& rows, Step& step) {
       if (all.complete) forgetUnseen(walk, id, all.directory.policy, step);
       step.spawn(makeTask(BackupTask::kCompare, all));
     }
+    rows.next();
   }
   takeUpFile(walk, id, open, step);
 }
@@ -76,6 +92,26 @@ void deferStream(const Node& directory, Step& step) {
 
 void deferCompare(const Node& directory, Step& step) {
   defer(directory.handle.id, Deferred::kCompare, 0, directory, step);
+}
+
+void deferDoubt(const Node& directory, const UnfoundEntry& doubt, Step& step) {
+  const Bytes node = encode(directory);
+  defer(directory.handle.id, Deferred::kDoubt, XXH3_64bits(node.data(), node.size()), UnfoundRow{directory, doubt},
+        step, doubt.entry.listed.name);
+}
+
+std::vector<UnfoundEntry> deferredDoubts(Walk& walk, const NamesTask& task) {
+  const ObjectId id = task.directory.handle.id;
+  std::vector<UnfoundEntry> doubts;
+  Cursor names = walk.catalog.names.scan(prefixRange(idKey(id)));
+  for (Cursor rows = walk.table(inputOf(kDeferredTable)).scan(task.range); rows.row(); rows.next()) {
+    Entry& entry = doubts.emplace_back(decode<UnfoundRow>(rows.row()->value).doubt).entry;
+    if (task.directory.policy.catalog_empty) continue;
+    const Bytes key = nameKey(id, entry.listed.name);
+    names.seek(key);
+    entry.held = names.row() && names.row()->key == key ? std::optional(decodeName(names.row()->value)) : std::nullopt;
+  }
+  return doubts;
 }
 
 void planDeferred(Planner& run) { run.partition(inputOf(kDeferredTable), partitioning(shareOf(run.width, 8))); }

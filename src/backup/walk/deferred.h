@@ -19,6 +19,16 @@ void deferStream(const Node& directory, Step& step);
 // Takes the directory's entries from kSeenTable.
 void deferCompare(const Node& directory, Step& step);
 
+// An entry that a lookup has not found. It is not written until that is confirmed (backup/walk/unfound.h).
+struct UnfoundEntry {
+  Entry entry;
+  Outcome outcome;
+};
+// All batches of a large directory share the listings for that.
+void deferDoubt(const Node& directory, const UnfoundEntry& doubt, Step& step);
+// Those of a task of the kind kDoubts, by name, each with what the catalog holds by now.
+std::vector<UnfoundEntry> deferredDoubts(Walk& walk, const NamesTask& task);
+
 void planDeferred(Planner& run);
 void runDeferred(Walk& walk, const KeyRange& range, Step& step);
 

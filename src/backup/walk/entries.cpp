@@ -11,7 +11,8 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kRetriesAtOnce = 16;
+// What one batch lists for its doubts. It costs about as much as the batch itself.
+constexpr size_t kMostListedForBatch = 4096;
 constexpr int kChases = 16;
 constexpr size_t kChasePage = 256;
 // In a larger directory the next pass finds it sooner.
@@ -57,25 +58,40 @@ size_t EntryTaker::take(const Entry& entry, const Prefetched& prefetched) {
 }
 
 void EntryTaker::finish() {
-  settleDoubts();
+  settleDoubts(kMostListedForBatch);
   chase();
 }
 
-void EntryTaker::settleDoubts() {
+void EntryTaker::settle(std::vector<UnfoundEntry> doubts) {
+  for (UnfoundEntry& doubt : doubts) doubts_.emplace(Bytes(doubt.entry.listed.name), std::move(doubt));
+  settleDoubts(SIZE_MAX);
+  chase();
+}
+
+void EntryTaker::retry(Names& names) {
+  const std::vector each(names.begin(), names.end());
+  const auto extract = [&](size_t i) { return std::move(doubts_.extract(each[i]).mapped().entry); };
+  std::vector<Entry> left;
+  for (size_t i = takeSome(walk_, each.size(), [&](size_t i) { return take(extract(i)); }); i < each.size(); ++i)
+    left.push_back(extract(i));
+  spawnBatches(walk_, parent_, std::move(left), nullptr, step_);
+  std::erase_if(names, [&](const Bytes& name) { return !doubts_.contains(name); });
+}
+
+void EntryTaker::settleDoubts(size_t most) {
   if (doubts_.empty()) return;
-  const auto retry = [&](Names& names) {
-    const std::vector each(names.begin(), names.end());
-    parallelFor(each.size(), kRetriesAtOnce, [&](size_t i) { take(doubts_.extract(each[i]).mapped().entry); });
-    std::erase_if(names, [&](const Bytes& name) { return !doubts_.contains(name); });
-  };
   const auto names = std::views::keys(doubts_);
-  const Unfound unfound = confirmUnfound(walk_, parent_.handle, directory_, {names.begin(), names.end()}, retry);
+  const std::optional<Unfound> unfound = confirmUnfound(walk_, parent_.handle, directory_, {names.begin(), names.end()},
+                                                        most, [&](Names& shown) { retry(shown); });
   for (const auto& [name, doubt] : std::exchange(doubts_, {})) {
-    if (unfound.names.contains(name)) {
-      failListedEntry(walk_, parent_, doubt.entry, unfound.outcome, step_);
+    if (!unfound) {
+      deferDoubt(parent_, doubt, step_);
+    } else if (unfound->names.contains(name)) {
+      failListedEntry(walk_, parent_, doubt.entry, unfound->outcome, step_);
     } else {
-      EntryCapture gone{.outcome = doubt.outcome};
-      takeAsCaptured(doubt.entry, gone);
+      Facts facts = listedFacts(walk_.source, walk_.filter, parent_, doubt.entry);
+      learnFromCapture(walk_.filter, parent_, doubt.outcome, facts);
+      carryOut(facts, decideOn(facts, {}));
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "backup/walk/deferred.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/unfound.h"
 
@@ -19,18 +20,16 @@ class EntryTaker {
   size_t take(const Entry& entry, const Prefetched& prefetched = {});
   // After the last entry.
   void finish();
+  // Instead of both, for the entries that the batches of a large directory have not found.
+  void settle(std::vector<UnfoundEntry> doubts);
 
  private:
-  // An entry that was not found, and is not written until that is confirmed.
-  struct Doubt {
-    Entry entry;
-    Outcome outcome;
-  };
-
   Decision decideOn(Facts& facts, const Prefetched& prefetched);
   size_t carryOut(Facts& facts, const Decision& decision);
   bool isDoubtful(const Facts& facts) const;
-  void settleDoubts();
+  // Defers them if listings of `most` entries do not tell.
+  void settleDoubts(size_t most);
+  void retry(Names& names);
   void takeAsCaptured(const Entry& entry, EntryCapture& capture);
   // Where there is no log, looks for the subdirectories that had left their names.
   void chase();
@@ -40,7 +39,7 @@ class EntryTaker {
   Directory& directory_;
   const Node& parent_;
   Step& step_;
-  std::map<Bytes, Doubt> doubts_;
+  std::map<Bytes, UnfoundEntry> doubts_;
   std::set<uint64_t> missed_;  // DirectoryEntry::number
 };
 

@@ -32,6 +32,7 @@ void addWalkTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kRoot, walk, runRoot);
   kinds.add(BackupTask::kList, walk, runListing, salvageListing);
   kinds.add(BackupTask::kBatch, walk, runBatch, salvageBatch);
+  kinds.add(BackupTask::kDoubts, walk, runDoubts, salvageDoubts);
   kinds.add(BackupTask::kFile, walk, runFile, salvageFile);
   kinds.add(BackupTask::kRange, walk, runRange, salvageRange);
   kinds.add(BackupTask::kInstant, walk, runInstant, salvageInstant);

@@ -37,9 +37,8 @@ class Witness {
   // A client may go on finding a name that has gone.
   bool isListed() {
     Names names{name_};
-    size_t listed = 0;
-    return keepListed(*directory_, names, kMostEntriesListed, listed).ok() &&
-           (!names.empty() || listed >= kMostEntriesListed);
+    const std::optional<Outcome> outcome = keepListed(*directory_, names, kMostEntriesListed);
+    return outcome.value_or(Outcome{}).ok() && !names.empty();
   }
 
  private:

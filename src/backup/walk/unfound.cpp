@@ -10,32 +10,30 @@ constexpr size_t kPage = 1024;
 // makes and removes it, or that moves a directory above it to and fro under a client that goes by paths.
 constexpr int kRounds = 32;
 constexpr uint64_t kLongestPauseMicroseconds = 2000;
-// A directory with more entries has many batches. A walker lists it for the first, and that answer goes for the rest.
-constexpr size_t kLargeDirectory = 16384;
+constexpr int kRestarts = 3;
 
 bool isStill(const Capture& before, const Capture& after) {
   return before.settled && before.attributes.ctime == after.attributes.ctime &&
          before.attributes.mtime == after.attributes.mtime;
 }
 
-Outcome askInRounds(Walk& walk, const Handle& handle, Directory& directory, Names& names,
-                    const std::function<void(Names&)>& retry, size_t& listed) {
+std::optional<Outcome> askInRounds(Walk& walk, const Handle& handle, Directory& directory, Names& names, size_t most,
+                                   const std::function<void(Names&)>& retry) {
   const auto status = [&](Capture& capture) {
     return captureById(walk, handle, FileType::kDirectory, {.status_only = true}, capture = {});
   };
   Capture before;
-  Outcome outcome = status(before);
+  std::optional<Outcome> outcome = status(before);
   if (before.stale_for > 0s) {
     sleepFor(before.stale_for);
     outcome = status(before);
   }
-  // A change since the walk began is explanation enough to spare a large directory the whole listing.
-  const size_t most = before.attributes.ctime < walk.state.walk_began ? SIZE_MAX : kLargeDirectory;
   bool still = false;
-  for (int round = 0; round < kRounds && outcome.ok(); ++round) {
-    if (!still) outcome = keepListed(directory, names, most, listed);
-    if (outcome.ok()) retry(names);
-    if (!outcome.ok() || names.empty()) break;
+  for (int round = 0; round < kRounds && outcome->ok(); ++round) {
+    if (!still) outcome = keepListed(directory, names, most);
+    if (!outcome) return {};
+    if (outcome->ok()) retry(names);
+    if (!outcome->ok() || names.empty()) break;
     Capture after;
     outcome = status(after);
     still = isStill(before, after);
@@ -43,17 +41,25 @@ Outcome askInRounds(Walk& walk, const Handle& handle, Directory& directory, Name
     sleepFor(randomNumber() % kLongestPauseMicroseconds * 1us);
   }
   // The directory itself has moved or gone, which explains the names.
-  return outcome.error == ENOENT || outcome.error == ESTALE ? Outcome{Outcome::kAbsent} : outcome;
+  return outcome->error == ENOENT || outcome->error == ESTALE ? Outcome{Outcome::kAbsent} : outcome;
 }
 
 }  // namespace
 
-Outcome keepListed(Directory& directory, Names& names, size_t most, size_t& listed) {
+std::optional<Outcome> keepListed(Directory& directory, Names& names, size_t most) {
   Names shown;
-  listed = 0;
-  for (std::optional<uint64_t> cookie = 0; cookie && listed < most && shown.size() < names.size();) {
+  size_t listed = 0;
+  int restarts = 0;
+  for (std::optional<uint64_t> cookie = 0; cookie && shown.size() < names.size();) {
+    if (listed >= most) return {};
     DirectoryPage page;
-    if (const Outcome outcome = directory.list(*cookie, kPage, page); !outcome.ok()) return outcome;
+    const Outcome outcome = directory.list(*cookie, kPage, page);
+    if (outcome.code == Outcome::kStaleCookie) {
+      if (++restarts > kRestarts) return Outcome{Outcome::kFailed, EAGAIN};
+      cookie = 0;
+      continue;
+    }
+    if (!outcome.ok()) return outcome;
     cookie = page.resume;
     listed += page.entries.size();
     for (DirectoryEntry& entry : page.entries) {
@@ -61,19 +67,15 @@ Outcome keepListed(Directory& directory, Names& names, size_t most, size_t& list
     }
   }
   names = std::move(shown);
-  return {};
+  return Outcome{};
 }
 
-Unfound confirmUnfound(Walk& walk, const Handle& handle, Directory& directory, Names names,
-                       const std::function<void(Names&)>& retry) {
-  if (const auto known = walk.lists_unfound.find(handle.id); known != walk.lists_unfound.end())
-    return known->second ? Unfound{std::move(names)} : Unfound{};
-  size_t listed = 0;
-  const Outcome outcome = askInRounds(walk, handle, directory, names, retry, listed);
-  if (outcome.code == Outcome::kFailed) return {std::move(names), outcome};
-  if (!outcome.ok()) return {};
-  if (listed >= kLargeDirectory) walk.lists_unfound[handle.id] |= !names.empty();
-  return {std::move(names)};
+std::optional<Unfound> confirmUnfound(Walk& walk, const Handle& handle, Directory& directory, Names names, size_t most,
+                                      const std::function<void(Names&)>& retry) {
+  const std::optional<Outcome> outcome = askInRounds(walk, handle, directory, names, most, retry);
+  if (!outcome) return {};
+  if (outcome->gone()) return Unfound{};
+  return outcome->ok() ? Unfound{std::move(names)} : Unfound{std::move(names), *outcome};
 }
 
 }  // namespace sheaf

@@ -1,7 +1,8 @@
 #pragma once
 
 // A name that a lookup does not find has usually just gone. But a wrong character set, a damaged index or a lost inode
-// leave names that are listed and never found, and those are errors (journal/listed-and-never-found.md).
+// leave names that are listed and never found, and those are errors. So a name counts as deleted only once a whole
+// listing lacks it (journal/listed-and-never-found.md).
 
 #include <set>
 
@@ -11,8 +12,9 @@ namespace sheaf {
 
 using Names = std::set<Bytes, std::less<>>;
 
-// Lists the directory anew, and leaves in `names` those that it shows. It stops after about `most` entries.
-Outcome keepListed(Directory& directory, Names& names, size_t most, size_t& listed);
+// Lists the directory anew, and takes out of `names` those that it lacks. Nothing, and `names` stay, if about `most`
+// entries do not tell.
+std::optional<Outcome> keepListed(Directory& directory, Names& names, size_t most);
 
 struct Unfound {
   Names names;
@@ -20,8 +22,8 @@ struct Unfound {
 };
 
 // Those of `names`, which a lookup has just not found, that must not count as deleted. `retry` tries the names once
-// more, and leaves those that are still not found.
-Unfound confirmUnfound(Walk& walk, const Handle& handle, Directory& directory, Names names,
-                       const std::function<void(Names&)>& retry);
+// more, and leaves those that are still not found. Nothing if listings of `most` entries do not tell.
+std::optional<Unfound> confirmUnfound(Walk& walk, const Handle& handle, Directory& directory, Names names, size_t most,
+                                      const std::function<void(Names&)>& retry);
 
 }  // namespace sheaf

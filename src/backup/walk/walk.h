@@ -92,7 +92,6 @@ class Walk {
   CatalogView catalog;
   ContentWriter contents;
   FoundDirectories found_directories;
-  std::map<ObjectId, bool> lists_unfound;  // of large directories (backup/walk/unfound.h)
 
   Budget requests;
   // For the rows and contents of the entries that tasks have under way, by `entry_bytes`.
@@ -137,6 +136,9 @@ size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& t
 // Captures what it can of the batch now, and spawns the rest.
 void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step);
 void salvageBatch(Walk& walk, BatchTask batch, Step& step);
+// The task's range has the rows of deferDoubt().
+void runDoubts(Walk& walk, const NamesTask& task, Step& step);
+void salvageDoubts(Walk& walk, const NamesTask& task, Step& step);
 
 // rescan.cpp
 // Sorts a directory's entries that lie in `task.range`, without repeats, and finds what the catalog

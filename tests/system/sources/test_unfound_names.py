@@ -77,3 +77,25 @@ def test_a_name_that_a_still_directory_fails_to_find_for_a_while_is_saved(repo, 
     os.utime(write(mock.shown / "top/odd file", b"text").parent, (1e9, 1e9))
     repo.backup(mock.path, *FEW)
     assert saved(repo, "top/odd file") == b"text"
+
+
+def test_a_large_directory_that_changes_keeps_such_names_and_loses_only_the_deleted(repo, owned):
+    mock = owned(Quirky, "stable-ids")
+    top = fill(mock.shown / "top", 300)
+    files, filler = list(top.iterdir()), write(top / "x")
+    for number in range(18500):
+        os.link(filler, top / f"x{number}")
+    for number in range(200):
+        write(top / f"odd {number}", b"text")
+    for name in os.listdir(top)[:-1000]:  # only a whole listing shows those that stay
+        if name.startswith("odd"):
+            (top / name).unlink()
+    odd = {b"top/" + path.name.encode() for path in top.glob("odd*")}
+    repo.backup(mock.path, *FEW, "--exclude", "x*")
+    remount(mock, "stable-ids", "unfound")
+    with held_at(fill(top, len(files)), repo, mock.path, "--exclude", "x*", inside=True) as backup:
+        for file in files:
+            file.unlink()
+    assert backup.wait(code=3).summary["errors"] == len(odd) > 0
+    paths = set(repo.paths())
+    assert odd <= paths & listed(repo) and len(paths - odd) < len(files) / 2
