@@ -114,7 +114,11 @@ class Trial:
         self.tree.trace.append(text)
 
     def sheaf(self, *arguments: object, as_owner: bool = True, codes: tuple[int, ...] = (0,)) -> bytes:
-        done = subprocess.run([self.programs / "sheaf", *map(str, arguments)], env=self.environment, cwd=self.home,
+        environment = dict(self.environment)
+        if arguments[0] == "abort" and self.days:  # it may date a snapshot, so it needs the backup's clock
+            environment |= {"LD_PRELOAD": str(self.programs / "lockstep.so"),
+                            "LOCKSTEP_DAYS": " ".join(map(str, self.days))}
+        done = subprocess.run([self.programs / "sheaf", *map(str, arguments)], env=environment, cwd=self.home,
                               capture_output=True, timeout=self.plan.patience_seconds,
                               **self.account if as_owner else {})
         if done.returncode not in codes:
