@@ -7,15 +7,28 @@ The name was listed as `slipped`, and the bytes stayed under the other names. Bu
 The search for [another failure](an-empty-file-taken-for-its-successor.md) found it. It drew 8,000 histories of six nights on a tree of five directories or fewer, with links, renames, saves and removals by day and by night, and cut most nights at a drawn call.
 It counted the saved names that led to the same file all night, and that the snapshot lacked. In a cut night, the oracle of `./dev mounts` asks for such a name only if none of the file's links has changed.
 
-**The rule.** If a file with several links has too many names, only those that a lookup has confirmed count as seen. A closing night that has seen too few already keeps all the names and calls the file pending, so nothing new is put back.
+**The first rule.** If a file with several links has too many names, only those that a lookup has confirmed count as seen. A closing night that has seen too few already keeps all the names and calls the file pending, so nothing new is put back.
 The price is that more linked files are pending after such a night, with a name that they may have left.
 
 | Rule | Names lacking |
 |---|---|
 | Before | 28 |
 | Distrust the listings only if they show more names than links | 18: one moving link can make up the exact count, while the still one lies unseen |
-| Distrust them whenever the file has too many names (chosen) | 11 |
+| Distrust them whenever the file has too many names | 11 |
 | Also rank a name that is only kept above one that a pass has seen gone | 10, which did not seem worth one more term in the ranking |
 
-**What is left.** In all 11 the night is `incomplete`, and has the file under another name. One is the case of the last row. In three others that were traced, a link came or went just as the count was read, so the night saw a new name and a count of one, as after a move.
-To doubt that too would leave every file that moves in a cut night pending under two names. `tests/backup/short_night_names_test.cpp` has it as an expected failure.
+In all 11 the night was `incomplete`, and had the file under another name. In those that were traced, a link came or went just as the count was read, so the night saw a new name and a count of one, as after a move.
+
+**The rule now.** No refinement of the count can close that, since a count never says which name has gone. So a night that is cut short uses no count at all: a name goes only if a listing or a lookup has shown it gone.
+A file that is left with more names than links keeps them all, and is pending. That is less code than the first rule. The price is that a file which moves in or before a cut night can be pending under two names.
+
+**What the price broke.** A pending file is asked for again by the next night of the same look. If the look had already passed the name that is gone, that night found the same two names, and so did each one after it.
+
+| Way out | Result |
+|---|---|
+| Have the look come to each of the names again | One season of 2,400 never ended: the name lay in a directory that had left its path, so no listing ever showed it gone |
+| In a disturbed look, list the file as unproved, and not as pending | One seed of 1,800 had an untouched file twice in the night that ended the look, where one more night would have settled it |
+| The same, but only after one more night has asked (chosen) | Both pass |
+
+A look that is not disturbed has not passed the name, so it comes to it. A disturbed one is unproved anyway, and the next look lists every directory.
+`ShortNightNames.ALinkThatGoesAsItIsReadCostsNoNameThatStays` lost the name in 10 of its 200 scenes before, and loses it in none. 3,000 new seasons of `EqualNights` pass.

@@ -1,7 +1,5 @@
 // The names that a night keeps, at whatever moment it is told to close.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/night.h"
 #include "support/dropped_names.h"
 
@@ -34,8 +32,8 @@ TEST(ShortNightNames, NoneThatWasSavedAndIsStillThereIsDropped) {
 }
 
 // An editor keeps the saved file under another name, and renames a new one over it. A night that sees only the other
-// name takes that for a move. It may supersede the last snapshot, so it must have the saved bytes.
-Verdict expectSavedOverFileIsKept(const Night::Plan& plan, int& slipped) {
+// name must not take that for a move.
+Verdict expectSavedOverFileIsKept(const Night::Plan& plan) {
   Verdict verdict = Verdict::kComplete;
   onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Trust::Ids::kStable);
@@ -52,13 +50,7 @@ Verdict expectSavedOverFileIsKept(const Night::Plan& plan, int& slipped) {
     verdict = info.verdict;
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(rows.contents.at(saved), before.contents.at(saved));
-    if (!rows.at({"home", "project", "0"})) {
-      EXPECT_EQ(verdict, Verdict::kIncomplete);
-      EXPECT_EQ(rows.at({"old"}), saved);
-      const auto tells = [&](const Note& note) { return note.reason == Note::kSlipped && note.place == name; };
-      EXPECT_TRUE(std::ranges::any_of(rows.notes, tells));
-      slipped += info.supersedes;
-    }
+    EXPECT_TRUE(rows.at({"home", "project", "0"}));
     const SnapshotRows next(site.repository, Night(site, {}).run([] {}));
     EXPECT_EQ(next.at({"home", "project", "0"}), fresh);
     EXPECT_EQ(next.at({"old"}), saved);
@@ -67,15 +59,13 @@ Verdict expectSavedOverFileIsKept(const Night::Plan& plan, int& slipped) {
 }
 
 TEST(ShortNightNames, AFileThatIsLinkedAndSavedOverKeepsItsCopyWhereverTheNightCloses) {
-  int slipped = 0;
   for (const bool loses_source : {false, true}) {
     Verdict verdict = Verdict::kIncomplete;
     for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
       SCOPED_TRACE(testing::Message() << calls << " calls, loses its source: " << loses_source);
-      verdict = expectSavedOverFileIsKept({calls, calls, loses_source}, slipped);
+      verdict = expectSavedOverFileIsKept({calls, calls, loses_source});
     }
   }
-  EXPECT_GT(slipped, 0);
 }
 
 // The walk sees three names of a file with two links. Only a lookup would tell which of them it has left.
@@ -107,7 +97,6 @@ TEST(ShortNightNames, ALinkThatMovesDuringTheNightCostsNoNameThatStays) {
 }
 
 // The link goes between its lookup and the reading of the count, so the night sees what a move would show.
-// A stated limit, so this is expected to fail.
 TEST(ShortNightNames, ALinkThatGoesAsItIsReadCostsNoNameThatStays) {
   int dropped = 0;
   for (uint64_t goes_at = 0; goes_at < 20; ++goes_at) {
@@ -130,7 +119,7 @@ TEST(ShortNightNames, ALinkThatGoesAsItIsReadCostsNoNameThatStays) {
       });
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped, 0), "dropped");
+  EXPECT_EQ(dropped, 0);
 }
 
 }  // namespace

@@ -93,20 +93,24 @@ std::set<Place> NameJudge::unseen(ObjectId id) {
   return places;
 }
 
-bool keepsAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t seen, size_t all, Step& step) {
-  if (walk.source.allows(ClosingSource::Calls::kAll) && !walk.state.closing.lost_log) return false;
-  // An earlier night's count proves nothing.
-  const bool skipped = record.old || record.data == ObjectRecord::kMissing;
-  const bool stale =
-      skipped && walk.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp <= walk.state.base_stamp;
-  const uint32_t links = stale ? 0 : record.attributes.links;
-  if (seen == all || (links > 0 && (seen >= links || all <= links))) return false;
+bool isCutShort(const Walk& walk) {
+  return !walk.source.allows(ClosingSource::Calls::kAll) || walk.state.closing.lost_log;
+}
+
+void keepAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t names, Step& step) {
+  // Such a look may have passed the name that is gone. After one more try, it leaves the file to the next look.
+  const std::optional<ObjectRecord> last = walk.base().record(id);
+  if (walk.state.closing.goes_on && walk.state.closing.look.disturbed && last && last->attributes.links == 0) {
+    record.attributes.links = names;
+    record.settled = false;
+    step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+    return putNote(step, {.reason = Note::kUnproved, .id = id});
+  }
   // A count of zero stands for none.
   record.attributes.links = 0;
   record.old = record.data != ObjectRecord::kMissing;
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   putNote(step, {.reason = Note::kUnreadable, .id = id, .error = kPostponed.error});
-  return true;
 }
 
 }  // namespace sheaf

@@ -49,8 +49,10 @@ class NameJudge {
   const uint64_t base_stamp_;
 };
 
-// A night that closes cannot tell which link a file has lost, if it has seen fewer than the file has left. The file
-// then keeps all its names, and is pending. True if that is so. `seen` and `all` count its names.
-bool keepsAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t seen, size_t all, Step& step);
+// A count of links does not say which name has gone, and a link that comes or goes as it is read makes it look like a
+// move. So a night that is cut short takes a name from a file only if a listing or a lookup has shown it gone.
+bool isCutShort(const Walk& walk);
+// For a file that is then left with more names than links. It is listed until a later night has seen which are true.
+void keepAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t names, Step& step);
 
 }  // namespace sheaf

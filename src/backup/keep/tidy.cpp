@@ -275,12 +275,12 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   for (auto& [cost, place] : judge_.rank(id)) {
     if (!unseen.contains(place)) places.push_back(std::move(place));
   }
-  if (file && keepsAllNames(walk_, id, *record, places.size(), places.size() + unseen.size(), step)) return;
   size_t keeps = id == catalog_.root ? 0 : 1;
   // Such a count may be older than some of the names that were seen.
   if (file && (record->attributes.links > 1 || record->old || record->data == ObjectRecord::kMissing))
     keeps = std::max<size_t>({1, record->attributes.links, places.size()});
   places.insert(places.end(), unseen.begin(), unseen.end());
+  if (file && places.size() > keeps && isCutShort(walk_)) return keepAllNames(walk_, id, *record, places.size(), step);
   for (const Place& place : places | std::views::drop(keeps)) {
     takeName(id, place, step);
     if (file) putNote(step, {.reason = Note::kSlipped, .place = place});

@@ -136,7 +136,7 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
-  if (links > 1 && sightings.size() > 1) giveUpLostNames(walk, id, sightings, step);
+  if (sightings.size() > 1 && (links > 1 || isCutShort(walk))) giveUpLostNames(walk, id, sightings, step);
   // No listing tells which of its names has moved, and the others must not suffer for it.
   const size_t current = std::ranges::count(sightings, true, &Sighting::current);
   if (current > links) links = confirm(walk, id, links, sightings);
@@ -146,13 +146,14 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
     const bool tonight = !walk.state.closing.goes_on || each.stamp > walk.state.base_stamp;
     return each.confirmed || (each.current && each.listed && tonight);
   };
-  size_t seen = std::ranges::count_if(sightings, is_seen);
-  // A link that moves between two listings is seen twice. A file with one link has its latest name.
-  if (links > 1 && current > links) seen = std::ranges::count(sightings, true, &Sighting::confirmed);
-  const bool keeps_all = keepsAllNames(walk, id, record, seen, current, step);
-  if (keeps_all) links = current;
+  const bool cut_short = isCutShort(walk);
+  const bool keeps_all = cut_short && current > links;
+  if (keeps_all) {
+    keepAllNames(walk, id, record, current, step);
+    links = current;
+  }
   std::ranges::sort(sightings, std::greater(), [&](const Sighting& each) {
-    return std::tuple(each.confirmed, keeps_all ? each.current : is_seen(each), each.listed, each.current,
+    return std::tuple(each.confirmed, cut_short ? each.current : is_seen(each), each.listed, each.current,
                       each.confirmed ? ~each.stamp : each.stamp);
   });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
