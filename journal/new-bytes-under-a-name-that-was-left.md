@@ -56,6 +56,20 @@ still lacked 100 of 100 files that were merely closed, and 27 of 3,000 seeds fai
 **A handle that is older than the log.** That mark shifted the schedule of `Churn.KeepsThemAmongHazards`, whose seed 974 then leaked, with the old guard too. A log that lasts for one run knows no handle from before, and the file
 was written through one with no record. So the time counts there as it does on Lustre.
 
+**What the oracle had been told to overlook.** It skipped every seed with a lagging clock, and every Lustre seed in which files are held open. Without the second exemption 7 of 800 seeds leaked. All were runs
+that reached their cut within their first second, where a time in whole seconds cannot tell a write before the run from one after the cut.
+
+| Option | Lustre seeds that fail, of 800 |
+|---|---|
+| The first second counts as before the run | 7 leak |
+| It counts as within the run | 30 hold back a file that nobody touched |
+| Where no open is logged, wait for the next second before the cut (chosen; at most 1 s of a night) | 0, and 0 of 2,000 |
+
+The first exemption is now only for a write that the slow clock dates before the run. To take the run's start from the log's own times was considered and not built: on Lustre a file's time comes from the clock of the client that
+writes, which no call shows, so the metadata server's clock proves nothing about it.
+
+A hidden directory could also show its own new xattrs, since the guard looked only at what has contents. It now keeps its last ones, with its present ACL.
+
 **What it costs.** On 20,000 files with 1,500 changes a second, where hot directories move all the time, nights listed 30 to 1,100 files as skipped, by how long they took. It was 50 to 360. On 3,000 files with 5,000 changes a second, 280 to 890 are `busy`.
 
 **Wrong guesses.** To allow for clocks, any mtime within 10 s before the cut counted as a write for a while. `Closing.Each*` failed at its 26th seed: a file that nobody had touched during the run was held back, which breaks

@@ -112,6 +112,41 @@ TEST(Guard, AWriteThatNoRecordTellsOfShowsByItsTime) {
   });
 }
 
+TEST(Guard, AlsoInARunThatReachesItsCutsAtOnce) {
+  for (const bool is_written : {false, true}) {
+    play([&](Scene& scene, MemoryFilesystem& filesystem) {
+      MemoryLustre lustre(filesystem);
+      for (int record = 0; record < 2; ++record) lustre.mark();
+      scene.parameters.reader = MemoryLustre::kUser;
+      Project project(scene, false);
+      sleepFor(1100ms - Duration(wallClock().nanoseconds));
+      filesystem.write(project.file);
+      filesystem.openForWriting(project.file);
+      sleepFor(100ms);
+      scene.during("refreshing", [&] {
+        project.moveTo(project.closed);
+        if (is_written) filesystem.write(project.file);
+      });
+      EXPECT_EQ(scene.rows(BackupMode::kLog).contents.at(project.file) == project.saved, is_written);
+    });
+  }
+}
+
+TEST(Guard, AHiddenDirectoryShowsNoNewXattrs) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    const std::vector<Xattr> secret{{"user.title", "secret"}};
+    scene.create(project.sub, "new");
+    const SnapshotRows rows = project.night([&](Project& p) {
+      p.moveTo(p.closed);
+      filesystem.setXattrs(p.sub, secret);
+    });
+    EXPECT_THAT(rows.records.at(project.sub).attributes.xattrs, testing::IsEmpty());
+    EXPECT_THAT(rows.notes, testing::Contains(testing::Field(&Note::reason, Note::kLacksAttributes)));
+    EXPECT_EQ(scene.rows(BackupMode::kLog).records.at(project.sub).attributes.xattrs, secret);
+  });
+}
+
 TEST(Guard, AFileThatIsOpenAtTheCutMayBeWritten) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);

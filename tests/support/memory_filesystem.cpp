@@ -145,6 +145,11 @@ void MemoryFilesystem::chgrp(ObjectId id) {
   watch({Change::kOther, id});
 }
 
+void MemoryFilesystem::setXattrs(ObjectId id, std::vector<Xattr> xattrs) {
+  objects_.at(id).attributes.xattrs = std::move(xattrs);
+  chgrp(id);
+}
+
 void MemoryFilesystem::chmod(ObjectId id, uint32_t mode) {
   objects_.at(id).attributes.mode = mode;
   notePublic(id);

@@ -94,6 +94,7 @@ class MemoryFilesystem {
   void write(ObjectId id, bool resize = false);
   void chgrp(ObjectId id);
   void chmod(ObjectId id, uint32_t mode);
+  void setXattrs(ObjectId id, std::vector<Xattr> xattrs);
   void openForWriting(ObjectId id);
   void close(ObjectId id);
   void logOpenFiles();

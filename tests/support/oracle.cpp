@@ -389,12 +389,11 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
 
 // What was written after the cuts, where others could never read it, is not open to them in the snapshot.
 std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
-  // Only its time tells of a write through a held handle. Where no open is logged, these times are too coarse for that.
-  if (filesystem_.options.clock_lag > 0) return {};
-  if (filesystem_.log_elsewhere && filesystem_.options.all_recent) return {};
   for (const auto& [id, contents] : rows.contents) {
     const uint64_t version = versionOf(contents);
-    const bool is_new = filesystem_.isAfterCuts(id, version);
+    // Only its time tells of a write through a held handle, so one that a slow clock dates before the run passes.
+    const bool is_dated = rows.records.at(id).attributes.mtime.seconds >= began_.seconds;
+    const bool is_new = filesystem_.isAfterCuts(id, version) && is_dated;
     if (is_new && !rows.records.at(id).old && !isStandIn(id) && !filesystem_.wasPublic(id, version) &&
         isPublic(rows, id))
       return about(id, "shows others what was written behind a closed directory");

@@ -73,6 +73,14 @@ bool foundGap(Planner& run) {
        state.records_due);
 }
 
+// Where no open is logged, only a file's time tells a write after the first cut from one before the run. Lustre's times
+// are whole seconds, so the two must not share one.
+void leaveFirstSecond(const Planner& run) {
+  const Time now = run.context.services.clock();
+  if (!run.state.catch_up.traits.logs_opens && now.seconds == run.state.walk_began.seconds)
+    sleepFor(1s - Duration(now.nanoseconds));
+}
+
 }  // namespace
 
 const Handover* predecessor(BackupContext& context, const BackupState& state) {
@@ -138,6 +146,7 @@ void copyLogs(BackupContext& context, const BackupState& state) {
 
 void readToTheCuts(Planner& run) {
   CatchUpState& state = run.state.catch_up;
+  leaveFirstSecond(run);
   run.state.catch_up_began = run.context.services.clock();
   Reading reading(run);
   const Cut from = state.retakes == 0 ? state.opened : state.first;

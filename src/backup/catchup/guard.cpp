@@ -131,16 +131,36 @@ bool mayBeWrittenLate(const CatchUpTools& tools, const History& history, const A
   return history.has(LateMark::kChanged) && !tools.state.persistent;
 }
 
-// Whether the catch-up has stored something of the file that may be from after the first cut.
+// The xattrs that it had in the base, but with the rights that it has now.
+std::vector<Xattr> lastXattrs(CatchUpTools& tools, ObjectId id, const ObjectRecord& record) {
+  std::vector<Xattr> xattrs = tools.walk.base().record(id).value_or(ObjectRecord{}).attributes.xattrs;
+  std::erase_if(xattrs, isAccessAcl);
+  std::ranges::copy(aclsOf(record.attributes), std::back_inserter(xattrs));
+  std::ranges::sort(xattrs, {}, &Xattr::name);
+  return xattrs;
+}
+
+// Whether the catch-up has stored something of the object that may be from after the first cut.
 bool holdsLateBytes(CatchUpTools& tools, ObjectId id, const History& history, const ObjectRecord& record) {
-  if (record.data == ObjectRecord::kNone || record.data == ObjectRecord::kMissing) return false;
+  if (record.data == ObjectRecord::kMissing) return false;
+  if (record.data == ObjectRecord::kNone && !history.has(LateMark::kChanged)) return false;
   const uint64_t stamp = tools.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp;
   // A successor has come to its name late, whenever it was read.
   if (stamp <= tools.walk.state.closing.walk_stamp && !history.has(LateMark::kSuccessor)) return false;
+  if (record.data == ObjectRecord::kNone) return record.attributes.xattrs != lastXattrs(tools, id, record);
   const std::optional<ObjectRecord> last = tools.walk.base().record(id);
   const bool differs = !last || last->version != record.version || last->content != record.content;
   if (differs && mayBeWrittenLate(tools, history, record.attributes)) return true;
   return history.has(LateMark::kChanged) && record.attributes.xattrs != last.value_or(ObjectRecord{}).attributes.xattrs;
+}
+
+// For what has no contents, such as a directory.
+void keepLastXattrs(CatchUpTools& tools, ObjectId id, ObjectRecord record, Step& step) {
+  record.attributes.xattrs = lastXattrs(tools, id, record);
+  record.settled = false;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = EBUSY});
+  oweVisit(step, id, record.attributes.type);
 }
 
 void keepLastVersion(CatchUpTools& tools, ObjectId id, const ObjectRecord& record, Step& step) {
@@ -189,12 +209,13 @@ void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
     has_left |= history.at(LateMark::kLeft).contains(place);
     names_seen += !history.at(LateMark::kDoubted).contains(place);
   }
-  if (exposed) return keepLastVersion(tools, id, *record, step);
+  if (exposed && record->data != ObjectRecord::kNone) return keepLastVersion(tools, id, *record, step);
   // The seal takes the old name from a file whose links have all been seen.
   const bool has_all = record->data != ObjectRecord::kNone && !record->old && names_seen == record->attributes.links;
   // Without the late records it may have gone anywhere. The run may have acknowledged it, so it stays.
   const bool may_have_left = tools.walk.state.closing.lost_log && history.has(LateMark::kDatedLate);
-  if ((has_left && !has_all) || may_have_left) closeIfItMayHoldNews(tools.walk, id, *record, step);
+  if ((has_left && !has_all) || may_have_left) return closeIfItMayHoldNews(tools.walk, id, *record, step);
+  if (exposed) keepLastXattrs(tools, id, *record, step);
 }
 
 }  // namespace
