@@ -1,7 +1,7 @@
 """A site on MinIO with a calendar of its own, whose commands tell what they asked of the store. It needs faketime."""
 
 import contextlib
-import time
+import subprocess
 from collections import Counter
 from pathlib import Path
 from typing import Iterator
@@ -10,12 +10,11 @@ from xml.etree import ElementTree
 
 from harness import MOST_SECONDS, Bench, Figures, Sheaf, Simfs, Site, run, simfs
 
-from faulty_proxy import FaultyProxy
 from programs import Line
 from servers import Minio
 
 DAY = 86400
-DELAY_SECONDS = 0.02
+DELAY_MILLISECONDS = 20
 
 
 def costs(summary: Line) -> Figures:
@@ -35,6 +34,8 @@ class DatedSite(Site):
         self.day = 0
         self.true_time = repo.folder / "true_time.so"
         run("clang++-19", "-shared", "-fPIC", "-o", self.true_time, Path(__file__).with_name("true_time.cpp"))
+        self.slow_link = repo.folder / "slow_link"
+        run("clang++-19", "-O2", "-o", self.slow_link, Path(__file__).with_name("slow_link.cpp"))
 
     def command(self, *arguments: object) -> Line:
         return self.repo(*arguments, "--json", timeout=MOST_SECONDS).summary
@@ -55,13 +56,16 @@ class DatedSite(Site):
     @contextlib.contextmanager
     def delayed(self) -> Iterator[None]:
         """Meanwhile each request waits 20 ms."""
-        proxy = FaultyProxy(self.repo.folder, self.store.address, lambda number, method: time.sleep(DELAY_SECONDS))
-        self.repo.env["SHEAF_REPOSITORY"] = self.repo.location.replace(self.store.address, proxy.address)
-        try:
-            yield
-        finally:
-            self.repo.env["SHEAF_REPOSITORY"] = self.repo.location
-            proxy.stop()
+        host, port = self.store.address.split(":")
+        with subprocess.Popen([self.slow_link, port, str(DELAY_MILLISECONDS)], stdout=subprocess.PIPE) as link:
+            assert link.stdout
+            address = f"{host}:{int(link.stdout.readline())}"
+            self.repo.env["SHEAF_REPOSITORY"] = self.repo.location.replace(self.store.address, address)
+            try:
+                yield
+            finally:
+                self.repo.env["SHEAF_REPOSITORY"] = self.repo.location
+                link.kill()
 
     def sizes(self, folder: str) -> list[int]:
         """Of the repository's objects in that folder."""
