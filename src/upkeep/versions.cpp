@@ -34,15 +34,8 @@ VersionRange narrowed(const VersionRange& versions, const KeyRange& range) {
   return part;
 }
 
-Chunk pieceOf(const Row& row) {
-  const ObjectPart part = parseObjectKey(row.key).part;
-  if (part != ObjectPart::kRecord) return part == ObjectPart::kChunk ? decode<Chunk>(row.value) : Chunk{};
-  ObjectRecord record = decodeRecord(row.value);
-  return {record.attributes.size, record.content, std::move(record.spans), std::move(record.digest)};
-}
-
 // The rows of one key come best first, and each wins in its snapshots that no better one has taken.
-void visitWinners(std::vector<ShareCursor>& shares, const VersionVisitor& visit) {
+void visitWinners(std::vector<ShareCursor>& shares, const RowVisitor& visit) {
   const auto comesLater = [](const ShareCursor* a, const ShareCursor* b) {
     const Row& first = *a->cursor->row();
     const Row& second = *b->cursor->row();
@@ -69,9 +62,7 @@ void visitWinners(std::vector<ShareCursor>& shares, const VersionVisitor& visit)
     won = share.snapshots;
     won.remove(taken);
     taken.add(share.snapshots);
-    if (!row.deleted && !won.empty()) {
-      if (const Chunk piece = pieceOf(row); piece.content.size > 0) visit(row.key, piece, won);
-    }
+    if (!row.deleted && !won.empty()) visit(row, won);
     share.cursor->next();
     if (share.cursor->row() == nullptr) {
       heap.pop_back();
@@ -97,6 +88,25 @@ void SnapshotSet::remove(const SnapshotSet& less) {
   for (size_t i = 0; i < std::min(words_.size(), less.words_.size()); ++i) words_[i] &= ~less.words_[i];
 }
 
+void SnapshotSet::keep(const SnapshotSet& only) {
+  words_.resize(std::min(words_.size(), only.words_.size()));
+  for (size_t i = 0; i < words_.size(); ++i) words_[i] &= only.words_[i];
+}
+
+bool SnapshotSet::meets(const SnapshotSet& other) const {
+  for (size_t i = 0; i < std::min(words_.size(), other.words_.size()); ++i) {
+    if ((words_[i] & other.words_[i]) != 0) return true;
+  }
+  return false;
+}
+
+bool SnapshotSet::holds(const SnapshotSet& other) const {
+  for (size_t i = 0; i < other.words_.size(); ++i) {
+    if ((other.words_[i] & ~(i < words_.size() ? words_[i] : 0)) != 0) return false;
+  }
+  return true;
+}
+
 bool SnapshotSet::empty() const {
   return std::ranges::all_of(words_, [](uint64_t word) { return word == 0; });
 }
@@ -109,10 +119,8 @@ std::vector<size_t> SnapshotSet::places() const {
   return places;
 }
 
-void VersionPlanner::add(size_t place, const Snapshot& snapshot) {
-  const auto objects = snapshot.tables.find(kObjectsTable);
-  if (objects == snapshot.tables.end()) return;
-  for (const Segment& segment : objects->second) {
+void VersionPlanner::add(size_t place, const Snapshot& snapshot, TableId table) {
+  for (const Segment& segment : tableOf(snapshot.tables, table)) {
     Held& held = by_source_[snapshot.info.source][segment.object + '\0' + segment.inlined];
     held.segment = segment;
     held.snapshots.add(place);
@@ -130,22 +138,43 @@ std::vector<VersionRange> VersionPlanner::finish() const {
   return ranges;
 }
 
-void scanVersions(SegmentCache& cache, const Task& task, Step& step, const VersionVisitor& visit) {
+void scanVersionRows(SegmentCache& cache, const Task& task, size_t group_bytes, Step& step, const RowVisitor& visit) {
   auto versions = decode<VersionRange>(task.state);
   if (versions.piece == 0) versions.piece = pieceWork(cache, allSegments(versions));
-  const Partitioning how{
-      task.kind, versions.piece, 0, task.weight, kFanOut, Partitioning::kMergeWork, [&](const KeyRange& part) {
-        return encode(narrowed(versions, part));
-      }};
-  if (TableReader all(cache, allSegments(versions)); spawnPartitions(all, versions.range, how, step)) return;
+  const Partitioning how{task.kind,
+                         versions.piece,
+                         group_bytes,
+                         task.weight,
+                         kFanOut,
+                         Partitioning::kMergeWork,
+                         [&](const KeyRange& part) { return encode(narrowed(versions, part)); }};
+  TableReader all(cache, allSegments(versions));
+  if (spawnPartitions(all, versions.range, how, step)) return;
+  // One group may be too large to hold.
+  const bool fits = group_bytes == 0 || all.divideWork(versions.range, 2 * versions.piece, 2).size() == 1;
   const Budget::Lease room = cache.holdPiece(allSegments(versions), versions.piece);
   std::vector<ShareCursor> shares(versions.shares.size());
   parallelFor(shares.size(), kSharesOpenedAtOnce, [&](size_t i) {
     shares[i].snapshots = SnapshotSet(versions.shares[i].snapshots);
     shares[i].reader = std::make_unique<TableReader>(cache, versions.shares[i].segments);
-    shares[i].cursor = shares[i].reader->scanWhole(versions.range, Deletions::kShow);
+    TableReader& reader = *shares[i].reader;
+    shares[i].cursor =
+        fits ? reader.scanWhole(versions.range, Deletions::kShow) : reader.scan(versions.range, Deletions::kShow);
   });
   visitWinners(shares, visit);
+}
+
+Chunk pieceOf(const Row& row) {
+  const ObjectPart part = parseObjectKey(row.key).part;
+  if (part != ObjectPart::kRecord) return part == ObjectPart::kChunk ? decode<Chunk>(row.value) : Chunk{};
+  ObjectRecord record = decodeRecord(row.value);
+  return {record.attributes.size, record.content, std::move(record.spans), std::move(record.digest)};
+}
+
+void scanVersions(SegmentCache& cache, const Task& task, Step& step, const VersionVisitor& visit) {
+  scanVersionRows(cache, task, 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
+    if (const Chunk piece = pieceOf(row); piece.content.size > 0) visit(row.key, piece, snapshots);
+  });
 }
 
 }  // namespace sheaf

@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads the contents that many snapshots refer to, visiting each segment once however many share it.
+// Reads the rows of many snapshots, visiting each segment once however many share it.
 
 #include "engine/program.h"
 #include "format/catalog.h"
@@ -17,6 +17,9 @@ class SnapshotSet {
   void add(size_t place);
   void add(const SnapshotSet& more);
   void remove(const SnapshotSet& less);
+  void keep(const SnapshotSet& only);
+  bool meets(const SnapshotSet& other) const;
+  bool holds(const SnapshotSet& other) const;
   void clear() { words_.clear(); }
   bool empty() const;
   std::vector<size_t> places() const;
@@ -26,7 +29,7 @@ class SnapshotSet {
   std::vector<uint64_t> words_;
 };
 
-// A key range of the objects tables of one source's snapshots: the state of a task.
+// A key range of one table of a source's snapshots: the state of a task.
 struct VersionRange {
   // Segments that the same snapshots hold.
   struct Share {
@@ -42,7 +45,7 @@ struct VersionRange {
 // Collects snapshots, each with its place in the caller's list.
 class VersionPlanner {
  public:
-  void add(size_t place, const Snapshot& snapshot);
+  void add(size_t place, const Snapshot& snapshot, TableId table = kObjectsTable);
   // One for each source.
   std::vector<VersionRange> finish() const;
 
@@ -55,10 +58,20 @@ class VersionPlanner {
   std::map<std::string, std::map<Bytes, Held>> by_source_;
 };
 
+// A row, and the snapshots in which it wins.
+using RowVisitor = std::function<void(const Row& row, const SnapshotSet& snapshots)>;
+
+// Runs a task whose state is a VersionRange: spawns its pieces, or visits its rows in key order. Keys that share their
+// first `group_bytes` stay in one piece.
+void scanVersionRows(SegmentCache& cache, const Task& task, size_t group_bytes, Step& step, const RowVisitor& visit);
+
+// What a row of the objects table says of contents. Its `content` may be empty.
+Chunk pieceOf(const Row& row);
+
 // The key of a row that refers to contents, what it says of them, and the snapshots in which that row wins.
 using VersionVisitor = std::function<void(ByteView key, const Chunk& piece, const SnapshotSet& snapshots)>;
 
-// Runs a task whose state is a VersionRange: spawns its pieces, or visits its rows in key order.
+// The same scan, of such rows alone.
 void scanVersions(SegmentCache& cache, const Task& task, Step& step, const VersionVisitor& visit);
 
 }  // namespace sheaf
