@@ -31,7 +31,7 @@ class Untouched {
     for (const auto& [id, file] : files_) {
       if (!logged && file.ways.size() != file.first_ways) continue;
       const auto covers = [&](const Note& note) {
-        if (!lackOf(note).isPending()) return file.was.seems_open && note.id == id && note.reason == Note::kBusy;
+        if (!lackOf(note).isPending()) return false;
         return note.id == id || std::ranges::any_of(file.ways, [&](const Place& place) {
                  return place.parent == note.id || place == note.place;
                });

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Stands in for `sheaf` before the judge, and edits its answers as $LIE says."""
 
+import errno
 import json
 import os
 import subprocess
@@ -86,6 +87,12 @@ def claim_an_unreadable(directory: str) -> str:
     return json.dumps(excuse) + "\n"
 
 
+def claim_a_guard(reason: str, guarded: str) -> str:
+    number = errno.EBUSY if reason == "lacks_attributes" else 0
+    excuse = {"type": "skipped", "reason": reason, "error": False, "errno": number, "id": guarded, "parent": "0" * 32}
+    return json.dumps(excuse) + "\n"
+
+
 def flip_a_byte(target: Path) -> None:
     file = next(path for path in target.rglob("*") if path.is_file() and not path.is_symlink() and path.stat().st_size)
     contents = file.read_bytes()
@@ -109,6 +116,8 @@ def main() -> None:
         printed = claim_an_unreadable(ask("ls", sys.argv[2], "--by-id").split("\t")[1])
     elif (command, lie) == ("skipped", "unlisted"):
         printed += claim_an_unreadable(os.environ["LIE_ABOUT"])
+    elif command == "skipped" and lie in ("busy", "lacks_attributes"):
+        printed += claim_a_guard(lie, os.environ["LIE_ABOUT"])
     elif (command, lie) == ("skipped", "pending"):
         printed = printed.replace('"reason":"lookup_failed"', '"reason":"pending"')
     elif (command, lie) == ("skipped", "silence"):

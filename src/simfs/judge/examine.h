@@ -15,7 +15,8 @@ struct Claim {
   bool any_servers = false;
   bool prefix = false;  // the file may have been longer
   bool any_version = false;
-  bool may_be_closed = false;  // to all but its owner
+  bool may_be_closed = false;   // to all but its owner
+  bool earlier_xattrs = false;  // or none
 };
 
 struct Objection {

@@ -6,6 +6,23 @@
 #include "simfs/survey/threads.h"
 
 namespace sheaf::simfs {
+namespace {
+
+Bytes aclOf(const Attributes& attributes) {
+  const auto acl = std::ranges::find(attributes.xattrs, kAccessAcl, &Xattr::name);
+  return acl == attributes.xattrs.end() ? Bytes{} : acl->value;
+}
+
+auto rightsOf(const Attributes& state) { return std::tuple(state.mode, state.uid, state.gid, aclOf(state)); }
+
+bool isOpenToAll(const Attributes& directory) { return (directory.mode & 055) == 055 && aclOf(directory).empty(); }
+
+bool hadXattrs(const History& history, Id id, Window window) {
+  return std::ranges::any_of(statesOf(history, id, {0, window.to}),
+                             [](const Attributes& state) { return !state.xattrs.empty(); });
+}
+
+}  // namespace
 
 Trial::Trial(const History& history, const Circumstances& circumstances, const std::vector<Skip>& skips,
              Findings& findings)
@@ -31,6 +48,10 @@ void Trial::weigh(const Skip& skip) {
     return object(subject, {"stray", "it is listed as skipped, and never existed"});
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
+  if (skip.reason == "lacks_attributes") {
+    guarded_.insert(subject);
+    return;
+  }
   if (skip.reason == "pending") pending_.insert(subject);
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
   if (skip.reason == "hidden" && skip.id != 0 && unseen(skip.id)) {
@@ -54,6 +75,8 @@ bool Trial::wasTrue(const Skip& skip) const {
     return skip.reason == "unlisted" && history.wasFailing(skip.id, lately) &&
            !history.tenures(skip.id, lately).empty() && history.tenures(skip.id, {window.to, window.to}).empty();
   }
+  if (skip.reason == "lacks_attributes")
+    return skip.error_number == EBUSY && (cameLate(skip.id) || mayHideXattrs(skip.id));
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" && mayBeHeldBack(skip.id)) return true;
@@ -87,23 +110,66 @@ bool Trial::unseen(Id id) const {
          history.anyAbove(id, root, {0, window.to}, [this](Id above) { return failed_.contains(above); });
 }
 
-// A move or new rights may have hidden it, and its records may have stood for a write: it has changed in some other
-// way, or a writer had yet to close it.
-bool Trial::mayBeHeldBack(Id file) const {
-  constexpr Stamp kLongestIdleWriter = 13'000'000'000;  // Sheaf's slack, and what these clocks can add
-  const auto has_changed = [this](Id id) { return statesOf(history, id, window).size() > 1; };
-  const auto has_new_rights = [&](Id above) {
-    const States states = statesOf(history, above, window);
-    return above != file && std::ranges::any_of(states, [&](const Attributes& state) {
-             return std::tie(state.mode, state.uid, state.gid) !=
-                    std::tie(states[0].mode, states[0].uid, states[0].gid);
-           });
+// Whether people may have lost their way to it during the run: a directory on that way was closed, or something on it
+// went below a closed directory, or below one that the snapshot need not know.
+bool Trial::mayBeHidden(Id id) const {
+  const auto may_be_closed = [this](Id directory) {
+    return !owed(directory) || unseen(directory) ||
+           !std::ranges::all_of(statesOf(history, directory, window), isOpenToAll);
   };
+  const auto went_behind = [&](const Tenure& tenure) {
+    return tenure.from > window.from && history.anyAbove(tenure.parent, root, window, may_be_closed);
+  };
+  return history.anyAbove(id, root, window, [&](Id above) {
+    const States states = statesOf(history, above, window);
+    const auto differs = [&](const Attributes& state) { return rightsOf(state) != rightsOf(states[0]); };
+    const bool was_closed = std::ranges::any_of(states, differs) && states[0].type == FileType::kDirectory &&
+                            !std::ranges::all_of(states, isOpenToAll);
+    return was_closed || std::ranges::any_of(history.tenures(above, window), went_behind);
+  });
+}
+
+// It is hidden, and the run's copy may have been newer than the name: it has new xattrs, has taken another file's name,
+// or has had a writer and a ctime from the run's first second on, by its servers' own clocks.
+bool Trial::mayBeHeldBack(Id file) const {
   const Trail* trail = history.trail(file);
-  if (trail == nullptr || (!stirred(file) && !history.anyAbove(file, root, window, has_new_rights))) return false;
-  const Window lately{window.from - std::min(window.from, kLongestIdleWriter), window.to};
-  const auto is_recent = [&](const Trail::Write& write) { return lately.meets(write.stamp, write.stamp); };
-  return has_changed(file) || !unmoved(history.tenures(file, window)) || std::ranges::any_of(trail->writes, is_recent);
+  if (trail == nullptr) return false;
+  const Tenures tenures = history.tenures(file, window);
+  // A link that is lost leaves the file to its others, which may be anywhere.
+  const bool lost_link = tenures.size() > 1 && std::ranges::any_of(tenures, [this](const Tenure& tenure) {
+                           return tenure.until <= window.to;
+                         });
+  const States states = statesOf(history, file, window);
+  const auto has_links = [](const Attributes& state) { return state.links > 1; };
+  if (!mayBeHidden(file) && !(lost_link && std::ranges::any_of(states, has_links))) return false;
+
+  if (states.size() > 1 && hadXattrs(history, file, window)) return true;
+  const auto was_another_s = [this](const Tenure& tenure) {
+    return tenure.from > window.from && history.holders(tenure.parent, tenure.name).size() > 1;
+  };
+  if (std::ranges::any_of(tenures, was_another_s)) return true;
+
+  const auto first_second = static_cast<int64_t>(window.from / 1'000'000'000);
+  const auto is_recent = [&](const Attributes& state) { return state.ctime.seconds >= first_second; };
+  const auto was_recent = [&](const Trail::Write& write) {
+    return write.stamp <= window.to && write.event.time >= first_second;
+  };
+  if (trail->writes.empty() && !wasCreated(file)) return false;
+  return states.size() > 1 || std::ranges::any_of(states, is_recent) || std::ranges::any_of(trail->writes, was_recent);
+}
+
+bool Trial::mayHideXattrs(Id id) const {
+  return statesOf(history, id, window).size() > 1 && mayBeHidden(id) && hadXattrs(history, id, window);
+}
+
+// Whether the directory was made during the run, or came from where the snapshot need not have it, in a hidden place.
+bool Trial::cameLate(Id directory) const {
+  const Tenures tenures = history.tenures(directory, window);
+  const auto is_late = [this](const Tenure& tenure) { return tenure.from > window.from && mayBeHidden(tenure.parent); };
+  const auto was_known = [this](const Tenure& tenure) { return owed(tenure.parent); };
+  const auto was_there = [this](const Tenure& tenure) { return tenure.from <= window.from; };
+  return std::ranges::any_of(tenures, is_late) &&
+         !(std::ranges::any_of(tenures, was_there) && std::ranges::all_of(tenures, was_known));
 }
 
 bool Trial::mayHaveStandIn(Id id) const {
@@ -112,10 +178,20 @@ bool Trial::mayHaveStandIn(Id id) const {
 }
 
 bool Trial::mayBeClosed(Id id) const {
-  const auto has_ended = [this](const Tenure& tenure) { return tenure.until <= window.to; };
-  // The last copy of a skipped file may be such a night's.
-  return skipped(id) ||
-         (unseen(id) && (!pending_.empty() || std::ranges::any_of(history.tenures(id, {0, window.to}), has_ended)));
+  if (guarded_.contains(id) && cameLate(id)) return true;
+  // The last copy of a skipped file may be an earlier night's, which had closed it.
+  const bool after_short_night = skipped(id) && predecessor_began != 0;
+  if (!after_short_night && !unseen(id)) return false;
+  const auto has_left = [this](Id object) {
+    const auto has_ended = [this](const Tenure& tenure) { return tenure.until <= window.to; };
+    return std::ranges::any_of(history.tenures(object, {0, window.to}), has_ended);
+  };
+  if (has_left(id)) return true;
+  if (!after_short_night && pending_.empty()) return false;
+  // A night that loses its log cannot know where a file was as it was written.
+  const Trail* trail = history.trail(id);
+  const bool was_written = trail != nullptr && (!trail->writes.empty() || wasCreated(id));
+  return was_written || history.anyAbove(id, root, {0, window.to}, has_left);
 }
 
 bool Trial::unmoved(const Tenures& tenures) const {
@@ -133,6 +209,7 @@ bool Trial::standIn(Id id, const Attributes& claimed) const {
 std::optional<Objection> Trial::examine(const Listed& listed, Window when, Claim claim) const {
   const Id id = listed.id.low;
   claim.may_be_closed = mayBeClosed(id);
+  claim.earlier_xattrs = mayHaveEarlierXattrs(id);
   return listed.isHeir() ? examineAsHeir(id, when, claim) : simfs::examine(history, id, when, claim);
 }
 

@@ -71,8 +71,11 @@ class Trial : public Circumstances {
   bool unseen(Id id) const;
   // Whether it is a removed directory that once held what is hidden behind an error now, and so may be kept.
   bool guards(Id id) const { return guards_.contains(id); }
-  // Whether a short night or an error may have kept it at a place that it had left, where only its owner may read it.
+  // Whether only its owner may read it, by right: a short night or an error may have kept it at a place that it had
+  // left, or it is a directory that came late to a hidden one, and is listed so.
   bool mayBeClosed(Id id) const;
+  // Whether it was hidden as it changed, and is listed so.
+  bool mayHaveEarlierXattrs(Id id) const { return guarded_.contains(id) && mayHideXattrs(id); }
   // Whether the run lists it, or a name in it, as pending.
   bool pending(Id id) const { return pending_.contains(id); }
   bool sawAll() const { return failed_.empty(); }
@@ -91,7 +94,10 @@ class Trial : public Circumstances {
  private:
   void weigh(const Skip& skip);
   bool wasTrue(const Skip& skip) const;
+  bool mayBeHidden(Id id) const;
   bool mayBeHeldBack(Id file) const;
+  bool mayHideXattrs(Id id) const;
+  bool cameLate(Id directory) const;
   bool stirred(Id directory) const;
 
   absl::flat_hash_set<Id> skipped_;
@@ -102,6 +108,7 @@ class Trial : public Circumstances {
   absl::flat_hash_set<Id> failed_;
   absl::flat_hash_set<Id> pending_;
   absl::flat_hash_set<Id> guards_;
+  absl::flat_hash_set<Id> guarded_;  // listed as lacking attributes
 };
 
 struct Counts {

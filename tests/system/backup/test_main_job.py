@@ -54,12 +54,10 @@ def test_large_sparse_files_of_several_extents(repo, simfs_up):
     assert_restores_identically(repo, filesystem, simfs_up)
 
 
-def closed_directories(repo, snapshot):
-    """Those that came late from outside, behind a closed one: they are for their owners alone, and listed so."""
-    listed = {line["path"] for line in repo.json("skipped", snapshot)
-              if (line["reason"], line["errno"]) == ("lacks_attributes", errno.EBUSY)}
-    return {line["path"] for line in repo.json("ls", "-R", snapshot)
-            if line["path"] in listed and line["kind"] == "directory" and line["mode"] & 0o077 == 0}
+def guarded(repo, snapshot):
+    """What is listed as closed, or as having earlier xattrs, since it was hidden. The judge checks that it was."""
+    return {line["path"] for line in repo.json("skipped", snapshot)
+            if (line["reason"], line["errno"]) == ("lacks_attributes", errno.EBUSY)}
 
 
 @pytest.mark.parametrize("path", ["", "/big"])
@@ -75,8 +73,8 @@ def test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was(path, repo, si
         result = repo("restore", run["snapshot"], f"{target}/{run['snapshot']}", "--jobs", 1, "--walkers", 2, "--json",
                       code=None)
         remarks = [line for line in result.lines("remark") if line["cause"] != "name"]
-        closed = closed_directories(repo, run["snapshot"])
-        kinds = {line["kind"] for line in remarks if line["path"] not in closed or line["cause"] != NOT_SAVED}
+        listed = guarded(repo, run["snapshot"])
+        kinds = {line["kind"] for line in remarks if line["path"] not in listed or line["cause"] != NOT_SAVED}
         assert kinds <= {"old", "missing"} and result.code == (3 if result.lines("remark") else 0)
         judge(repo, source, run["snapshot"], "--restored", f"{target}/{run['snapshot']}")
 

@@ -144,6 +144,32 @@ def test_an_old_snapshot_does_not_pass_for_a_later_run(kind, change, repo, simfs
     assert kind in findings(judge(repo, source, "--from", mark(filesystem), "--to", mark(filesystem), code=1))
 
 
+def test_only_what_may_be_private_and_new_may_be_held_back_or_closed(repo, simfs_up, tmp_path):
+    """With the servers' clocks behind, all that is written before the first mark is dated before the run."""
+    filesystem = simfs_up("--preset", "empty", "--clock-skew", -5)
+    with mounted(filesystem, tmp_path / "mnt") as root:
+        (root / "closed").mkdir(0o700)
+        for name in ("hidden", "shown"):
+            (root / name).mkdir(0o755)
+            (root / name / "idle").write_text("old")
+        start = mark(filesystem)
+        (root / "hidden").rename(root / "closed" / "hidden")
+        (root / "shown").rename(root / "renamed")
+        for name in ("closed/hidden", "renamed"):
+            (root / name / "new").mkdir()
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
+    ids = {line["path"]: line["id"] for line in repo.json("ls", "-R", "latest")}
+
+    def caught(lie, path):
+        env = {**repo.env, "LIE": lie, "LIE_ABOUT": ids[path]}
+        return findings(simfs("judge", filesystem, "--from", start, "--sheaf", LIAR, env=env, code=None).summary)
+
+    assert caught("busy", "closed/hidden/idle") == {"excuse"}
+    assert caught("lacks_attributes", "closed/hidden") == {"excuse"}
+    assert caught("lacks_attributes", "renamed/new") == {"excuse"}
+    assert caught("lacks_attributes", "closed/hidden/new") == set()
+
+
 def write_striped(path, contents, layout):
     """Makes the file anew, and leaves its own times and its directory's as they were."""
     times = {item: item.stat().st_mtime for item in (path, path.parent) if item.exists()}
