@@ -4,12 +4,21 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include "base/buffer_pool.h"
 #include "base/error.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kAllBytes = kSharedSlots * kSharedSlotBytes;
+
+// A file in memory gets huge pages only on this demand, by default. Kernels before 6.1 refuse it.
+void makeHuge(std::span<char> room) {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE
+  // It passes over a range that is all hole.
+  for (size_t at = 0; at < room.size(); at += kHugePageBytes) room[at] = 0;
+  madvise(room.data(), room.size(), kCollapse);
+}
 
 }  // namespace
 
@@ -27,19 +36,18 @@ Buffer mapSharedSlot(const Descriptor& memory, uint64_t slot, uint64_t size, std
   if (!memory || slot >= kSharedSlots || size == 0 || size > kSharedSlotBytes) {
     fail(Fault::kDamaged, "there are no {} bytes in slot {} of the shared memory", size, slot);
   }
-  void* start = mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, memory.get(),
-                     static_cast<off_t>(slot * kSharedSlotBytes));
-  if (start == MAP_FAILED) failSystem("cannot map shared memory");
-  return {{static_cast<char*>(start), size}, size, [start, size, release = std::move(release)] {
-            munmap(start, size);
+  const size_t mapped = (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+  const std::span<char> room = mapAtHugePage(mapped, PROT_READ, MAP_SHARED, memory.get(), slot * kSharedSlotBytes);
+  if (room.empty()) failSystem("cannot map shared memory");
+  return {room.first(size), size, [room, release = std::move(release)] {
+            munmap(room.data(), room.size());
             release();
           }};
 }
 
 SharedBufferPool::SharedBufferPool(const Descriptor& memory) {
-  void* start = memory ? mmap(nullptr, kAllBytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0) : MAP_FAILED;
-  if (start == MAP_FAILED) return;
-  memory_ = {static_cast<char*>(start), kAllBytes};
+  if (memory) memory_ = mapAtHugePage(kAllBytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get());
+  if (memory_.empty()) return;
   for (size_t slot = kSharedSlots; slot-- > 0;) free_.push_back(slot);
 }
 
@@ -55,7 +63,12 @@ Buffer SharedBufferPool::take(size_t bytes) {
   }
   const size_t slot = free_.back();
   free_.pop_back();
-  return {memory_.subspan(slot * kSharedSlotBytes, kSharedSlotBytes), 0, [this, slot] { free_.push_back(slot); }};
+  const std::span<char> room = memory_.subspan(slot * kSharedSlotBytes, kSharedSlotBytes);
+  // A walker that stores little should not pay for zeroing all of a slot.
+  streaming_ |= free_.size() + 1 < kSharedSlots;
+  if (streaming_ && !huge_[slot]) makeHuge(room.first(bytes / kHugePageBytes * kHugePageBytes));
+  huge_[slot] = streaming_;
+  return {room, 0, [this, slot] { free_.push_back(slot); }};
 }
 
 std::optional<uint64_t> SharedBufferPool::slotOf(ByteView buffer) const {

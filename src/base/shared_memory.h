@@ -3,6 +3,7 @@
 // Memory in which a child process fills buffers, and its parent reads them with no copy. It is a file in memory, cut
 // into slots. Who may use which slot is for the two to agree.
 
+#include <bitset>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -14,7 +15,7 @@ namespace sheaf {
 
 constexpr size_t kSharedSlotBytes = 18 * kMiB;
 // Only those that have been used take memory.
-constexpr size_t kSharedSlots = 6;
+constexpr size_t kSharedSlots = 8;
 
 // The parent's side. An empty descriptor if the machine gives none.
 Descriptor makeSharedMemory();
@@ -37,6 +38,8 @@ class SharedBufferPool {
  private:
   std::span<char> memory_;
   std::vector<size_t> free_;
+  bool streaming_ = false;  // two slots have been in use at once
+  std::bitset<kSharedSlots> huge_;
 };
 
 }  // namespace sheaf

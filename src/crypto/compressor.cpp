@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/buffer.h"
 #include "base/codec.h"
 #include "crypto/owned.h"
 
@@ -92,16 +91,13 @@ std::optional<size_t> Compressor::compress(ByteView plain, char* out, bool hurri
   return size < plain.size() ? std::optional(size) : std::nullopt;
 }
 
-Bytes Compressor::decompress(ByteView packed, size_t most_bytes) {
+void Compressor::decompress(ByteView packed, size_t most_bytes, const std::function<char*(size_t)>& room) {
   const uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size > most_bytes) Decoder::malformed();
   if (!state_->decompressor) state_->decompressor.reset(ZSTD_createDCtx());
-  Bytes plain;
-  resizeUninitialized(plain, size);
-  if (ZSTD_decompressDCtx(state_->decompressor.get(), plain.data(), size, packed.data(), packed.size()) != size) {
+  if (ZSTD_decompressDCtx(state_->decompressor.get(), room(size), size, packed.data(), packed.size()) != size) {
     Decoder::malformed();
   }
-  return plain;
 }
 
 }  // namespace sheaf

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -18,7 +19,8 @@ class Compressor {
   // a small saving is not worth any effort.
   std::optional<size_t> compress(ByteView plain, char* out, bool hurried);
   // Throws Error(kDamaged).
-  Bytes decompress(ByteView packed, size_t most_bytes);
+  // `room` is asked for so many bytes.
+  void decompress(ByteView packed, size_t most_bytes, const std::function<char*(size_t)>& room);
 
  private:
   struct State;

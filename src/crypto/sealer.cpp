@@ -47,6 +47,17 @@ Bytes associatedData(Bytes header, bool encrypt, ByteView context) {
   return header;
 }
 
+// New bytes hold anything.
+char* resize(Bytes& bytes, size_t size) {
+  resizeUninitialized(bytes, size);
+  return bytes.data();
+}
+
+char* resize(Buffer& buffer, size_t size) {
+  buffer.resize(size);
+  return buffer.data();
+}
+
 [[noreturn]] void failAuthentication() { fail(Fault::kDamaged, "a block is damaged: it fails authentication"); }
 
 }  // namespace
@@ -55,8 +66,8 @@ struct Sealer::State {
   explicit State(const MasterKey& key) : encrypt(key.encrypt), mac(key.secret) {}
 
   // `out` is Bytes or a Buffer. The block is compressed straight into it, and encrypted there.
-  template <typename Out, typename Resize>
-  void seal(ByteView context, ByteView plain, Out& out, const Resize& resize, bool hurried) {
+  template <typename Out>
+  void seal(ByteView context, ByteView plain, Out& out, bool hurried) {
     if (plain.size() > kMostPlainBytes) {
       fail(Fault::kFailed, "a block of {} bytes is over the limit of 1 GiB", plain.size());
     }
@@ -69,7 +80,7 @@ struct Sealer::State {
     Encoder(header).varint(counter);
 
     const size_t start = out.size();
-    resize(start + header.size() + Compressor::bound(plain.size()) + kTagBytes);
+    resize(out, start + header.size() + Compressor::bound(plain.size()) + kTagBytes);
     char* body = out.data() + start + header.size();
     const std::optional<size_t> packed = compressor.compress(plain, body, hurried);
     const ByteView payload = packed ? ByteView(body, *packed) : plain;
@@ -81,8 +92,42 @@ struct Sealer::State {
     const Cipher::Tag tag =
         sealing.cipher->encrypt({nonceOf(counter++), associated, payload, encrypt ? body : nullptr});
     std::ranges::copy(tag, body + payload.size());
-    resize(start + header.size() + payload.size() + kTagBytes);
+    resize(out, start + header.size() + payload.size() + kTagBytes);
     bytes_under_salt += payload.size() + kTagBytes;
+  }
+
+  template <typename Out>
+  Out open(ByteView context, ByteView sealed) {
+    Decoder in(sealed);
+    const uint8_t version = in.byte();
+    const uint8_t flags = in.byte();
+    const ByteView salt = in.raw(kSaltBytes);
+    const uint64_t number = in.varint();
+    const ByteView header = sealed.substr(0, sealed.size() - in.rest().size());
+    if (in.rest().size() < kTagBytes || in.rest().size() > kMostPlainBytes + kTagBytes) failAuthentication();
+    const ByteView payload = in.raw(in.rest().size() - kTagBytes);
+    Cipher::Tag tag{};
+    in.rest().copy(tag.data(), tag.size());
+
+    Out plain;
+    char* decrypted = nullptr;
+    if (encrypt) decrypted = flags == kCompressed ? resize(scratch, payload.size()) : resize(plain, payload.size());
+    if (salt != opening.salt) opening.rekey(mac, salt);
+    const Bytes associated = associatedData(Bytes(header), encrypt, context);
+    const Cipher::Message message{nonceOf(number), associated, payload, decrypted};
+    if (!opening.cipher->decrypt(message, tag)) failAuthentication();
+
+    // Only now, so that a flipped bit counts as damage. Later versions keep this envelope.
+    if (version != kVersion || flags > kCompressed) {
+      fail(Fault::kNewer, "a block has format version {}, which needs a newer Sheaf", version);
+    }
+    if (flags == kCompressed) {
+      compressor.decompress(encrypt ? scratch.view() : payload, kMostPlainBytes,
+                            [&](size_t size) { return resize(plain, size); });
+    } else if (!encrypt) {
+      payload.copy(resize(plain, payload.size()), payload.size());
+    }
+    return plain;
   }
 
   bool encrypt;
@@ -93,14 +138,14 @@ struct Sealer::State {
   uint64_t counter = 0;
   uint64_t bytes_under_salt = kMostBytesPerSalt;
   Bytes contents_key;
-  Bytes scratch;
+  Buffer scratch;
 };
 
 Sealer::Sealer(const MasterKey& key) : state_(std::make_unique<State>(key)) {}
 Sealer::~Sealer() = default;
 
 void Sealer::seal(ByteView context, ByteView plain, Bytes& out) {
-  state_->seal(context, plain, out, [&](size_t size) { resizeUninitialized(out, size); }, /*hurried=*/false);
+  state_->seal(context, plain, out, /*hurried=*/false);
 }
 
 Bytes Sealer::seal(ByteView context, ByteView plain) {
@@ -110,38 +155,12 @@ Bytes Sealer::seal(ByteView context, ByteView plain) {
 }
 
 void Sealer::sealContents(ByteView context, ByteView plain, Buffer& out) {
-  state_->seal(context, plain, out, [&](size_t size) { out.resize(size); }, isCpuBound());
+  state_->seal(context, plain, out, isCpuBound());
 }
 
-Bytes Sealer::open(ByteView context, ByteView sealed) {
-  State& state = *state_;
-  Decoder in(sealed);
-  const uint8_t version = in.byte();
-  const uint8_t flags = in.byte();
-  const ByteView salt = in.raw(kSaltBytes);
-  const uint64_t counter = in.varint();
-  const ByteView header = sealed.substr(0, sealed.size() - in.rest().size());
-  if (in.rest().size() < kTagBytes || in.rest().size() > kMostPlainBytes + kTagBytes) failAuthentication();
-  const ByteView payload = in.raw(in.rest().size() - kTagBytes);
-  Cipher::Tag tag{};
-  in.rest().copy(tag.data(), tag.size());
+Bytes Sealer::open(ByteView context, ByteView sealed) { return state_->open<Bytes>(context, sealed); }
 
-  Bytes plain;
-  Bytes& decrypted = flags == kCompressed ? state.scratch : plain;
-  if (state.encrypt) resizeUninitialized(decrypted, payload.size());
-  if (salt != state.opening.salt) state.opening.rekey(state.mac, salt);
-  const Bytes associated = associatedData(Bytes(header), state.encrypt, context);
-  const Cipher::Message message{nonceOf(counter), associated, payload, state.encrypt ? decrypted.data() : nullptr};
-  if (!state.opening.cipher->decrypt(message, tag)) failAuthentication();
-
-  // Only now, so that a flipped bit counts as damage. Later versions keep this envelope.
-  if (version != kVersion || flags > kCompressed) {
-    fail(Fault::kNewer, "a block has format version {}, which needs a newer Sheaf", version);
-  }
-  if (flags == kCompressed) return state.compressor.decompress(state.encrypt ? decrypted : payload, kMostPlainBytes);
-  if (!state.encrypt) plain = payload;
-  return plain;
-}
+Buffer Sealer::openContents(ByteView context, ByteView sealed) { return state_->open<Buffer>(context, sealed); }
 
 Bytes Sealer::digest(ByteView bytes) { return state_->mac.of(Hmac::kDigest, bytes); }
 

@@ -28,6 +28,7 @@ class Sealer {
   void sealContents(ByteView context, ByteView plain, Buffer& out);
   // Throws Error(kDamaged), or kNewer for a newer format.
   Bytes open(ByteView context, ByteView sealed);
+  Buffer openContents(ByteView context, ByteView sealed);
 
   // Keyed cryptographic hashes: HMAC-SHA-256, and for bulk data BLAKE3 of the parts, end to end.
   Bytes digest(ByteView bytes);

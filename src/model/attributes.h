@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/buffer.h"
 #include "base/time.h"
 
 namespace sheaf {
@@ -77,7 +77,7 @@ struct Span {
 // Part of a file. `bytes` is the spans' bytes one after another; the rest is holes.
 struct Contents {
   std::vector<Span> spans;
-  Bytes bytes;
+  Buffer bytes;
   bool operator==(const Contents&) const = default;
 };
 

@@ -7,6 +7,10 @@
 
 namespace sheaf::posix {
 
+// A call that moves megabytes may go past the page cache, and then always waits.
+enum class Load : uint8_t { kLight, kBulk };
+inline Load loadOf(uint64_t bytes) { return bytes > kMiB ? Load::kBulk : Load::kLight; }
+
 // Decides where blocking calls run. While a local filesystem answers from memory they run in place,
 // which costs no thread switch. Once they wait for a disk or a server, many run at once on the pool.
 class Dispatcher {
@@ -21,7 +25,8 @@ class Dispatcher {
 
   // Returns what `call` refuses with, if it does.
   template <typename Call>
-  Outcome run(Call&& call) {
+  Outcome run(Call&& call, Load load = Load::kLight) {
+    if (load == Load::kBulk) return runOnPool(call);
     if (local_ && ++calls_ % kCallsPerLook == 0) look();
     if (pooled_) return runOnPool(call);
     yieldIfBusy();

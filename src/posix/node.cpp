@@ -194,13 +194,16 @@ bool Node::readAt(uint64_t offset, char* out, size_t size) const {
   return true;
 }
 
+void Node::writeAt(uint64_t offset, ByteView bytes) const {
+  for (size_t done = 0; done < bytes.size();)
+    done += checked(::pwrite(fd(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done)));
+}
+
 void Node::write(const Contents& contents) const {
-  const char* bytes = contents.bytes.data();
+  ByteView rest = contents.bytes;
   for (const Span& span : contents.spans) {
-    for (size_t done = 0; done < span.size;) {
-      done += checked(::pwrite(fd(), bytes + done, span.size - done, static_cast<off_t>(span.offset + done)));
-    }
-    bytes += span.size;
+    writeAt(span.offset, rest.substr(0, span.size));
+    rest.remove_prefix(span.size);
   }
 }
 

@@ -81,6 +81,7 @@ class Node {
   uint32_t project() const;
   // False if the file ends too soon.
   bool readAt(uint64_t offset, char* out, size_t size) const;
+  void writeAt(uint64_t offset, ByteView bytes) const;
   void write(const Contents& contents) const;
 
  private:

@@ -27,6 +27,7 @@ struct Traits {
   bool data_versions = false;  // by Lustre's ioctl, if a probe agrees
   bool coherent = false;       // its page cache is never behind the server
   bool projects = false;
+  bool direct_io = false;  // large reads and writes are known to gain by it
   bool shows_dirty_pages = true;
   bool in_memory = false;  // a store through a mapping may move no time
   bool image = false;      // it is built as a whole, and its inode numbers and times come again in the next build

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kBlockBytes = kMiB;
 constexpr size_t kPackBytes = 16 * kMiB;
+// Four chunks that do not shrink still make one pack.
+constexpr size_t kSlackBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -53,7 +55,8 @@ ContentRef ContentWriter::add(ByteView bytes) {
   State& state = *state_;
   if (state.block.size() + bytes.size() > kBlockBytes) state.closeBlock();
   // A chunk must not make the pack outgrow its buffer.
-  if (state.pack && state.block.empty() && state.pack->size() + bytes.size() > kPackBytes) state.closePack();
+  if (state.pack && state.block.empty() && state.pack->size() + bytes.size() > kPackBytes + kSlackBytes)
+    state.closePack();
   const PackBuilder& pack = state.openPack();
   const ContentRef ref{pack.pack(), pack.blocks(), static_cast<uint32_t>(state.block.size()),
                        static_cast<uint32_t>(bytes.size())};
@@ -77,8 +80,10 @@ struct ContentReader::State {
     std::shared_ptr<ContentBlock> block;
     packs.reading(pack, [&](const PackCopy& copy) {
       const BlockSlot& slot = copy.header.slot(number);
-      block = std::make_shared<ContentBlock>(sealer, pack, number, slot,
-                                             store.getRange(copy.key, copy.offset + slot.offset, slot.stored_size));
+      const uint64_t offset = copy.offset + slot.offset;
+      const Buffer sealed = ref.size > kBlockBytes ? store.getBulk(copy.key, offset, slot.stored_size)
+                                                   : store.getRange(copy.key, offset, slot.stored_size);
+      block = std::make_shared<ContentBlock>(sealer, pack, number, slot, sealed);
       if (!block->find({ref.offset, ref.size}))
         fail(Fault::kDamaged, "block {} lacks the bytes at {}", number, ref.offset);
     });
@@ -99,7 +104,7 @@ ContentReader::~ContentReader() = default;
 
 Sealer& ContentReader::sealer() const { return state_->sealer; }
 
-Bytes ContentReader::read(const ContentRef& ref) {
+Buffer ContentReader::read(const ContentRef& ref) {
   if (ref.size == 0) return {};
   State& state = *state_;
   const auto load = [&] { return state.loadBlock(ref); };

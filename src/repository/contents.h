@@ -44,7 +44,7 @@ class ContentReader {
   ContentReader(Store& store, Sealer& sealer, size_t cache_bytes = 48 * kMiB);
   ~ContentReader();
   // Throws Error(kDamaged) if the bytes are missing or do not authenticate.
-  Bytes read(const ContentRef& ref);
+  Buffer read(const ContentRef& ref);
   // Lets it find the packs of a run that is open, by the rows of its kPackPlacesTable.
   void useOpenRun(const std::string& run, const Table& places);
   // Whether the store has a pack that is long enough, and whose header names the block. It reads no block, and

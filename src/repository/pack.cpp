@@ -110,7 +110,7 @@ const BlockSlot& PackHeader::slot(uint32_t number) const {
 }
 
 ContentBlock::ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView sealed)
-    : plain_(sealer.open(contextOf(pack, number, slot.forwarded), sealed)) {
+    : plain_(sealer.openContents(contextOf(pack, number, slot.forwarded), sealed)) {
   if (!slot.forwarded) {
     extents_ = {{0, static_cast<uint32_t>(plain_.size())}};
     starts_ = {0};
@@ -135,10 +135,10 @@ std::optional<ByteView> ContentBlock::find(Extent extent) const {
   return ByteView(plain_).substr(starts_[*place] + extent.offset - extents_[*place].offset, extent.size);
 }
 
-std::optional<Bytes> ContentBlock::take(Extent extent) && {
+std::optional<Buffer> ContentBlock::take(Extent extent) && {
   const std::optional<ByteView> bytes = find(extent);
   if (!bytes) return std::nullopt;
-  return bytes->size() == plain_.size() ? std::move(plain_) : Bytes(*bytes);
+  return bytes->size() == plain_.size() ? std::move(plain_) : Buffer(Bytes(*bytes));
 }
 
 PackBuilder::PackBuilder(Sealer& sealer, const PackId& pack, Buffer room)

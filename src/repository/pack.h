@@ -59,12 +59,12 @@ class ContentBlock {
   // Nothing if the block does not hold all of it.
   std::optional<ByteView> find(Extent extent) const;
   // Like find(), but gives its bytes away if they are all that is wanted.
-  std::optional<Bytes> take(Extent extent) &&;
+  std::optional<Buffer> take(Extent extent) &&;
   const std::vector<Extent>& extents() const { return extents_; }
   size_t memoryBytes() const { return plain_.size() + extents_.size() * (sizeof(Extent) + sizeof(uint32_t)); }
 
  private:
-  Bytes plain_;
+  Buffer plain_;
   std::vector<Extent> extents_;
   std::vector<uint32_t> starts_;  // of each, in `plain_`
 };

@@ -67,14 +67,30 @@ std::optional<std::vector<FilePiece>> takePieces(Context& context, TaskKind kind
   return std::nullopt;
 }
 
+void changeStaged(Context& context, const PartTask& task, absl::FunctionRef<void(TargetObject&)> change) {
+  const std::unique_ptr<TargetObject> file = openObject(context.target, task.file, FileType::kRegular);
+  change(*file);
+  // If it has been published meanwhile, this change has come late, and has moved its time.
+  if (!context.target.open(task.file, FileType::kRegular)) file->adjust({.mtime = task.mtime});
+  file->close();
+}
+
 void writePiece(Context& context, const PartTask& task, const FilePiece& piece, Step& step) {
   const Budget::Lease lease = context.admit(piece.chunk.content.size, step);
   const Contents contents = readPiece(context.contents, piece);
-  const std::unique_ptr<TargetObject> file = openObject(context.target, task.file, FileType::kRegular);
-  file->write(contents, 0);
-  // If it has been published meanwhile, this write has come late, and has moved its time.
-  if (!context.target.open(task.file, FileType::kRegular)) file->adjust({.mtime = task.mtime});
-  file->close();
+  changeStaged(context, task, [&](TargetObject& file) { file.write(contents, 0); });
+}
+
+// The pieces without holes. It is for the task that hands a range out to those that write it.
+void allotRange(Context& context, const PartTask& task) {
+  std::vector<Span> dense;
+  forEachPiece(context.snapshot, task.id, task.record(), task.range, [&](const FilePiece& piece) {
+    if (!piece.chunk.spans.empty()) return true;
+    if (dense.empty() || dense.back().offset + dense.back().size != piece.offset) dense.push_back({piece.offset, 0});
+    dense.back().size += piece.chunk.size;
+    return true;
+  });
+  if (!dense.empty()) changeStaged(context, task, [&](TargetObject& file) { file.allot(dense); });
 }
 
 // A name that is not selected gets no remark.
@@ -201,9 +217,10 @@ void takeTurns(Context& context, const TurnTask& task, Step& step) {
 
 void fillPart(Context& context, const PartTask& task, Step& step) {
   spoilOnTrouble(context, task.id, step, [&] {
-    const auto pieces = takePieces(context, TaskKind::kFill, task, step).value_or(std::vector<FilePiece>());
-    parallelFor(pieces.size(), kFanOut, [&](size_t i) {
-      spoilOnTrouble(context, task.id, step, [&] { writePiece(context, task, pieces[i], step); });
+    const std::optional<std::vector<FilePiece>> pieces = takePieces(context, TaskKind::kFill, task, step);
+    if (!pieces && task.range.size <= kFanOut * kContentBytesPerTask) allotRange(context, task);
+    parallelFor(pieces ? pieces->size() : 0, kFanOut, [&](size_t i) {
+      spoilOnTrouble(context, task.id, step, [&] { writePiece(context, task, (*pieces)[i], step); });
     });
   });
 }

@@ -5,7 +5,7 @@
 namespace sheaf {
 
 // Passes every call on. A wrapper derives from it and overrides what it changes, so that it cannot answer with a
-// default where the store behind it knows better.
+// default where the store behind it knows better. Only getBulk() goes through the wrapper's own getRange().
 class ForwardingStore : public Store {
  public:
   explicit ForwardingStore(Store& inner) : inner_(inner) {}

@@ -66,6 +66,12 @@ class CountingStore final : public ForwardingStore {
     ++untaken.reads;
     return received(inner_.getRange(key, offset, size));
   }
+  Buffer getBulk(const std::string& key, uint64_t offset, uint64_t size) override {
+    ++untaken.reads;
+    Buffer bytes = inner_.getBulk(key, offset, size);
+    untaken.bytes_read += bytes.size();
+    return bytes;
+  }
   uint64_t size(const std::string& key) override {
     ++untaken.reads;
     return inner_.size(key);

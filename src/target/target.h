@@ -83,6 +83,8 @@ class TargetObject {
   virtual uint64_t nextData(uint64_t offset) = 0;
   // Writes the contents, and makes the file at least `size` long.
   virtual void write(const Contents& contents, uint64_t size) = 0;
+  // A hint that many walkers are about to write all of these spans.
+  virtual void allot(const std::vector<Span>& /*spans*/) {}
   // Ends all changes to a file. Only then are they sure to have worked, and to be covered by Target::sync().
   virtual void close() = 0;
   // Whether close() has made its contents durable already.

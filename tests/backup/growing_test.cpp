@@ -110,7 +110,9 @@ class OneFileSource final : public Source {
       if (cell >= file_.cells.size() || (version && version != file_.version)) return {Outcome::kBusy};
       if (file_.cells[cell] == 0) continue;
       contents.spans.push_back({(cell + 1) * kCellBytes - 8, 8});
-      Encoder(contents.bytes).fixed64(file_.cells[cell]);
+      Bytes word;
+      Encoder(word).fixed64(file_.cells[cell]);
+      contents.bytes += word;
     }
     for (const Span& span : contents.spans) ++file_.readings[span.offset / kCellBytes];
     while (cell < file_.cells.size() && file_.cells[cell] == 0) ++cell;

@@ -19,7 +19,7 @@ inline std::map<Bytes, ObjectId> pathsOf(const MemoryFilesystem& filesystem) {
 }
 
 inline Bytes describe(const Attributes& attributes, const Contents& contents) {
-  return fmt::format("{} {} {}", contents.bytes, attributes.gid, attributes.mtime.nanoseconds);
+  return fmt::format("{} {} {}", contents.bytes.view(), attributes.gid, attributes.mtime.nanoseconds);
 }
 
 inline PathTree liveTree(const MemoryFilesystem& filesystem) {

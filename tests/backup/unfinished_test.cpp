@@ -60,7 +60,7 @@ class Doubtful final : public Source {
                uint64_t& next_data) override {
     if (version) *version >>= 32;
     const Outcome outcome = inner_->read(handle, version, range, contents, next_data);
-    if (outcome.ok() && doubts_.other_at == range.offset) contents.bytes[0] ^= 1;
+    if (outcome.ok() && doubts_.other_at == range.offset) contents.bytes.data()[0] ^= 1;
     return outcome;
   }
   // A night's length is counted in calls of the filesystem, and this makes none.
@@ -68,7 +68,7 @@ class Doubtful final : public Source {
                        uint64_t& /*next_data*/) override {
     contents = MemoryFilesystem::contents(handle.id, filesystem_.find(handle.id)->version, kChunkBytes);
     contents.spans[0].offset = range.offset;
-    if (doubts_.other_at == range.offset) contents.bytes[0] ^= 1;
+    if (doubts_.other_at == range.offset) contents.bytes.data()[0] ^= 1;
     return range.offset < doubts_.compares_up_to ? Outcome{} : Outcome{Outcome::kFailed, EIO};
   }
 

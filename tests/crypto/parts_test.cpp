@@ -58,7 +58,10 @@ class CompressorTest : public testing::Test {
       full += ZSTD_compress(out.data(), out.size(), plain.data(), plain.size(), 1);
       const std::optional<size_t> size = compressor_.compress(plain, out.data(), hurried);
       ours += size.value_or(plain.size());
-      EXPECT_TRUE(!size || compressor_.decompress(ByteView(out).substr(0, *size), kMiB) == plain);
+      Bytes again(plain.size(), '?');
+      if (size)
+        compressor_.decompress(ByteView(out).substr(0, *size), again.size(), [&](size_t) { return again.data(); });
+      EXPECT_TRUE(!size || again == plain);
     }
     return static_cast<double>(ours) / static_cast<double>(full);
   }

@@ -65,7 +65,7 @@ class Writers : public InDirectory {
       EXPECT_TRUE(code == Outcome::kOk || code == Outcome::kBusy) << int{code};
       if (code != Outcome::kOk) return code == Outcome::kBusy;
       ++accepted;
-      torn += found.contents->bytes != Bytes(kFileBytes, found.contents->bytes[0]) ? 1 : 0;
+      torn += found.contents->bytes != Bytes(kFileBytes, found.contents->bytes.view()[0]) ? 1 : 0;
       return false;
     };
     parallelFor(captures, kWidth, [&](size_t i) {
@@ -182,7 +182,7 @@ POSIX_TEST(Writers, MappedFileIsSavedButLookedAtAgain) {
   open();
   Capture found;
   ASSERT_EQ(capture("file", found), Outcome::kOk);
-  EXPECT_EQ(found.contents->bytes[0], 'b');
+  EXPECT_EQ(found.contents->bytes.view()[0], 'b');
   // The next store will move no timestamp.
   EXPECT_FALSE(found.settled);
   ::munmap(bytes, kFileBytes);

@@ -174,7 +174,7 @@ void forgeContents(Scene& scene, const std::vector<ObjectId>& files) {
   for (const ObjectId id : files) {
     ObjectRecord record = snapshot.requireRecord(id);
     FilePiece piece = nextPiece(snapshot, id, record, 0).value();
-    const Bytes saved = ContentReader(repository.store(), repository.sealer()).read(piece.chunk.content);
+    const Buffer saved = ContentReader(repository.store(), repository.sealer()).read(piece.chunk.content);
     piece.chunk.content = contents.add(Bytes(saved.size(), '?'));
     if (record.data == ObjectRecord::kChunked) {
       rows.add({chunkKey(id, record.attempt, piece.offset), encode(piece.chunk), forged.stamp});

@@ -101,7 +101,7 @@ TEST(Changing, WritesAndTruncationsMatchAModelAndGroundTruth) {
     Client& client = *cluster.client;
     File file;
     ASSERT_EQ(client.open(cluster.generator.entry(1).id, Access::kWrite, file), 0);
-    Bytes model = cluster.generator.contents(file.id, {0, UINT64_MAX}).bytes;
+    Bytes model(cluster.generator.contents(file.id, {0, UINT64_MAX}).bytes);
     DataState state;
     Contents contents;
     for (int round = 0; round < 60; ++round) {
@@ -122,7 +122,8 @@ TEST(Changing, WritesAndTruncationsMatchAModelAndGroundTruth) {
       ASSERT_EQ(client.read(file, {0, 16 * kMiB}, contents), 0);
       Bytes flat(state.size, '\0');
       size_t used = 0;
-      for (const Span& span : contents.spans) used += contents.bytes.copy(&flat.at(span.offset), span.size, used);
+      for (const Span& span : contents.spans)
+        used += contents.bytes.view().copy(&flat.at(span.offset), span.size, used);
       ASSERT_TRUE(flat == model) << round;
     }
     Truth truth(client);

@@ -115,7 +115,7 @@ TEST(Generator, ContentsAreUniqueAndCompressByHalf) {
   std::set<Bytes> starts;
   for (uint64_t number = generator.directories(); number < generator.directories() + 300; ++number) {
     const Id id = generator.entry(number).id;
-    const Bytes bytes = generator.contents(id, {0, UINT64_MAX}).bytes;
+    const Bytes bytes(generator.contents(id, {0, UINT64_MAX}).bytes);
     ASSERT_EQ(bytes.size(), generator.size(id));
     if (bytes.size() < 200) continue;
     ASSERT_EQ(generator.contents(id, {37, 131}).bytes, bytes.substr(37, 131));

@@ -46,7 +46,7 @@ TEST_P(Writers, NeverGetAMixedCopyAccepted) {
       ++outcomes[outcome.code];
       EXPECT_FALSE(capture.settled);
       ASSERT_EQ(outcome.ok(), capture.contents.has_value());
-      if (outcome.ok()) ASSERT_TRUE(capture.contents->bytes == Bytes(size, capture.contents->bytes[0]));
+      if (outcome.ok()) ASSERT_TRUE(capture.contents->bytes == Bytes(size, capture.contents->bytes.view()[0]));
     }
     EXPECT_GT(outcomes[Outcome::kOk], 20);
     EXPECT_EQ(outcomes[Outcome::kOk] + outcomes[Outcome::kBusy], 400);

@@ -129,7 +129,7 @@ class MemorySource : public Source {
       const uint64_t to = std::min(span.offset + span.size, next_data);
       if (from < to) {
         contents.spans.push_back({from, to - from});
-        contents.bytes += whole.bytes.substr(at + from - span.offset, to - from);
+        contents.bytes += whole.bytes.view().substr(at + from - span.offset, to - from);
       }
       at += span.size;
     }

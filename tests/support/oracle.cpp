@@ -60,7 +60,9 @@ bool isInherited(ObjectId id, const ObjectRecord& record) {
   return (record.old || isStandIn(id)) && record.version == UINT64_MAX;
 }
 
-uint64_t versionOf(const Contents& contents) { return std::stoull(contents.bytes.substr(contents.bytes.size() - 8)); }
+uint64_t versionOf(const Contents& contents) {
+  return std::stoull(Bytes(contents.bytes).substr(contents.bytes.size() - 8));
+}
 
 bool isPublic(const SnapshotRows& rows, ObjectId id) {
   if ((rows.records.at(id).attributes.mode & 07) == 0) return false;
@@ -370,7 +372,7 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   uint64_t version = 0;
   if (record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked) {
     if (!rows.contents.contains(id) || rows.contents.at(id).bytes.size() < 16) return about(id, "has no contents");
-    const Bytes& bytes = rows.contents.at(id).bytes;
+    const Bytes bytes(rows.contents.at(id).bytes);
     version = versionOf(rows.contents.at(id));
     // A file that could not be read may have the copy of one that had its name.
     const ObjectId owner =

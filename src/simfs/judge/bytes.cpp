@@ -38,7 +38,7 @@ std::optional<Digest> digestOf(const Descriptor& file, uint64_t size) {
     const Span chunk{offset, std::min(Digest::kChunkBytes, size - offset)};
     Contents contents{{chunk}, Bytes(chunk.size, '\0')};
     if (std::cmp_not_equal(::read(file.get(), contents.bytes.data(), chunk.size), chunk.size)) return std::nullopt;
-    digest.add(chunk, std::move(contents));
+    digest.add(chunk, contents);
   }
   return digest;
 }

@@ -64,7 +64,7 @@ void Mount::read(fuse_req_t request, Node, size_t size, off_t offset, fuse_file_
   // What is not data is a hole, up to the end of the file.
   uint64_t end = std::clamp(data.size, start, start + size);
   if (!contents.spans.empty()) end = std::max(end, contents.spans.back().offset + contents.spans.back().size);
-  const Bytes bytes = flatten(std::move(contents), {start, end - start});
+  const Bytes bytes = flatten(contents, {start, end - start});
   fuse_reply_buf(request, bytes.data(), bytes.size());
 }
 

@@ -24,7 +24,7 @@ Errno digestRest(Client& client, const File& file, Digest& digest) {
       batch.read(file, chunk, contents);
       if (const Errno failed = batch.wait()) error = failed;
       const bool hole = contents.spans.empty();
-      digest.add(chunk, std::move(contents));
+      digest.add(chunk, contents);
       if (!hole || next >= size) continue;
       uint64_t data = 0;
       batch.seekData(file, chunk.offset, data);
@@ -37,8 +37,8 @@ Errno digestRest(Client& client, const File& file, Digest& digest) {
 
 }  // namespace
 
-Bytes flatten(Contents contents, Span range) {
-  if (contents.bytes.size() == range.size) return std::move(contents.bytes);
+Bytes flatten(const Contents& contents, Span range) {
+  if (contents.bytes.size() == range.size) return Bytes(contents.bytes);
   Bytes bytes(range.size, '\0');
   size_t taken = 0;
   for (const Span& span : contents.spans) {
@@ -48,10 +48,10 @@ Bytes flatten(Contents contents, Span range) {
   return bytes;
 }
 
-void Digest::add(Span chunk, Contents contents) {
+void Digest::add(Span chunk, const Contents& contents) {
   data_bytes += contents.bytes.size();
-  if (contents.bytes.find_first_not_of('\0') == Bytes::npos) return;
-  const Bytes bytes = flatten(std::move(contents), chunk);
+  if (contents.bytes.view().find_first_not_of('\0') == Bytes::npos) return;
+  const Bytes bytes = flatten(contents, chunk);
   hash += XXH3_64bits_withSeed(bytes.data(), bytes.size(), chunk.offset);
 }
 

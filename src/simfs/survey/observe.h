@@ -9,13 +9,13 @@
 namespace sheaf::simfs {
 
 // The bytes of `range`, which holds all of the spans, with zeros for its holes.
-Bytes flatten(Contents contents, Span range);
+Bytes flatten(const Contents& contents, Span range);
 
 // Of a file's bytes, where a hole counts as zeros. It is added up from aligned chunks, in any order.
 struct Digest {
   static constexpr uint64_t kChunkBytes = kMiB;
 
-  void add(Span chunk, Contents contents);
+  void add(Span chunk, const Contents& contents);
 
   uint64_t hash = 0;
   uint64_t data_bytes = 0;  // not in holes

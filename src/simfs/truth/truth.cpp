@@ -92,7 +92,7 @@ Contents FileReplay::read(Span range) const {
     if (piece.location == DataObject::Piece::kComputed) {
       contents.bytes += generator_.contents(id_, {piece.offset, piece.size}).bytes;
     } else {
-      contents.bytes.append(written_, piece.location, piece.size);
+      contents.bytes += ByteView(written_).substr(piece.location, piece.size);
     }
   }
   return contents;

@@ -29,9 +29,9 @@ class Connection {
   // Runs a blocking call on `tree`, and returns what it refuses with. That is the object's doing only if the mount
   // then shows itself well; if not, this throws Error(kUnavailable). The call may be repeated.
   template <typename Call>
-  Outcome run(const Tree& tree, Call&& call) {
+  Outcome run(const Tree& tree, Call&& call, Load load = Load::kLight) {
     for (int tries = 1;; ++tries) {
-      const Outcome outcome = dispatcher_.run(call);
+      const Outcome outcome = dispatcher_.run(call, load);
       if (outcome.code != Outcome::kFailed && !outcome.gone()) return outcome;
       if (!requireWell(tree, outcome)) continue;
       // A server's disk may have come back just after the call.

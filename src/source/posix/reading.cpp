@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/buffer.h"
+#include "posix/bulk.h"
 #include "source/posix/holes.h"
 
 namespace sheaf::posix {
@@ -22,7 +22,7 @@ bool allZero(ByteView bytes) { return bytes[0] == 0 && bytes.substr(1) == bytes.
 // The bytes from `start` on are the file's from `at` on, and have no spans yet. Those of a dense file stay where they
 // are.
 void dropZeroBlocks(Contents& contents, size_t start, uint64_t at) {
-  Bytes& bytes = contents.bytes;
+  Buffer& bytes = contents.bytes;
   size_t kept = start;
   for (size_t next = start; next < bytes.size();) {
     const ByteView block = ByteView(bytes).substr(next, kBlock - at % kBlock);
@@ -50,14 +50,20 @@ Contents withoutZeroBlocks(const Contents& dense) {
   return sparse;
 }
 
-Contents readSpans(const Node& file, std::vector<Span> spans) {
+void read(const Found& file, Span span, char* out) {
+  const bool whole = file.status.stx_size > kMiB ? readBulk(file.node, file.parts->traits(), span, out)
+                                                 : file.node.readAt(span.offset, out, span.size);
+  if (!whole) refuse(Outcome::kBusy);
+}
+
+Contents readSpans(const Found& file, std::vector<Span> spans) {
   uint64_t total = 0;
   for (const Span& span : spans) total += span.size;
   Contents contents{.spans = std::move(spans)};
-  resizeUninitialized(contents.bytes, total);
+  contents.bytes.resize(total);
   char* out = contents.bytes.data();
   for (const Span& span : contents.spans) {
-    if (!file.readAt(span.offset, out, span.size)) refuse(Outcome::kBusy);
+    read(file, span, out);
     out += span.size;
   }
   return contents;
@@ -76,8 +82,8 @@ uint64_t readUpToHoles(const Found& file, uint64_t at, uint64_t end, size_t firs
   for (size_t step = first_step; at < end;) {
     const size_t start = contents.bytes.size();
     const size_t size = std::min(step, end - at);
-    resizeUninitialized(contents.bytes, start + size);
-    if (!file.node.readAt(at, contents.bytes.data() + start, size)) refuse(Outcome::kBusy);
+    contents.bytes.resize(start + size);
+    read(file, {at, size}, contents.bytes.data() + start);
     dropZeroBlocks(contents, start, at);
     at += size;
     const uint64_t next = endOf(contents) == at || at == end ? at : pastHole(file, at);
@@ -134,21 +140,22 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
   if (traits.local && range.size == size && holes == Holes::kSought) {
     std::vector<Span> spans = dataSpans(file.node, range);
     const bool has_holes = spans.size() != 1 || spans[0] != range;
-    if (!has_holes || maySkipHoles(file.node, file.status, traits)) return readSpans(file.node, std::move(spans));
+    if (!has_holes || maySkipHoles(file.node, file.status, traits)) return readSpans(file, std::move(spans));
   }
   if (!traits.local && !traits.coherent) bypassCache(file.node, range, size);
   // Seeking would go by the size that is shown.
-  if (size != file.status.stx_size || holes == Holes::kRead) return withoutZeroBlocks(readSpans(file.node, {range}));
+  if (size != file.status.stx_size || holes == Holes::kRead) return withoutZeroBlocks(readSpans(file, {range}));
 
   const bool looks_dense = file.status.stx_blocks * 512 >= size;
   const bool sparse = size > kBlock && (traits.hides_holes || !looks_dense);
   // On a server, seeking costs a request. Here it is also what waits for a write.
   const bool in_hole =
       (traits.local || (!looks_dense && range.size < size)) && nextData(file.node, range.offset) > range.offset;
-  if (!sparse && !in_hole) return readSpans(file.node, {range});
+  if (!sparse && !in_hole) return readSpans(file, {range});
   // A server may count no blocks at all. So even a hole that is believed must begin with zeros.
   const size_t first_step = in_hole ? kBlock : looks_dense ? std::min(range.size, kLongestRead) : kFirstStep;
   Contents contents;
+  if (!in_hole) contents.bytes.reserve(range.size);
   const uint64_t next = readUpToHoles(file, range.offset, range.offset + range.size, first_step, contents);
   next_data = std::max(next_data, std::min(next, size));
   return contents;

@@ -73,11 +73,11 @@ class PosixSource : public Source {
 
   // One operation: a capture, a lookup, a page or a range.
   template <typename Call>
-  Outcome run(const Tree& tree, Pace pace, Call&& call, Meter window = meterOfServer(0)) {
+  Outcome run(const Tree& tree, Pace pace, Call&& call, Meter window = meterOfServer(0), Load load = Load::kLight) {
     pace == Pace::kUrgent ? throttle_.settle(meterOfServer(0), 0, 1) : throttle_.take(meterOfServer(0));
     ++operations_;
     uint64_t proofs = 0;
-    const auto perform = [&] { return runCounting(tree, call, proofs); };
+    const auto perform = [&] { return runCounting(tree, call, proofs, load); };
     const Outcome outcome =
         pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
     pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.takeAhead(kByteMeter, proofs);
@@ -98,12 +98,15 @@ class PosixSource : public Source {
  private:
   // Adds bytesOfProofs(), which are not known until they have been read.
   template <typename Call>
-  Outcome runCounting(const Tree& tree, Call&& call, uint64_t& proofs) {
-    return connection_.run(tree, [&] {
-      bytesOfProofs() = 0;
-      const absl::Cleanup count = [&] { proofs += bytesOfProofs(); };
-      call();
-    });
+  Outcome runCounting(const Tree& tree, Call&& call, uint64_t& proofs, Load load = Load::kLight) {
+    return connection_.run(
+        tree,
+        [&] {
+          bytesOfProofs() = 0;
+          const absl::Cleanup count = [&] { proofs += bytesOfProofs(); };
+          call();
+        },
+        load);
   }
   template <typename Find>
   uint64_t payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request);
@@ -375,7 +378,7 @@ Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> 
           Found found = tree->find(handle, FileType::kRegular);
           contents = readVersion(found, version, range, next_data, holes_);
         },
-        kByteMeter);
+        kByteMeter, loadOf(range.size));
   });
   return ofListed(outcome);
 }

@@ -7,6 +7,7 @@
 
 #include "base/process.h"
 #include "model/native_layout.h"
+#include "posix/bulk.h"
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/lustre_directories.h"
@@ -173,12 +174,23 @@ class PosixObject final : public TargetObject {
 
   void write(const Contents& contents, uint64_t size) override {
     if (size == 0 && contents.spans.empty()) return;
-    mounts_.run(1, [&] {
-      if (!writable_) node_ = checked(regular().reopen(O_WRONLY));
-      writable_ = changed_ = true;
-      node_.write(contents);
+    const Load load = loadOf(contents.bytes.size());
+    const auto write = [&] {
+      beginWriting();
+      load == Load::kBulk ? writeBulk(node_, volume_.traits(), contents) : node_.write(contents);
       if (endOf(contents) < size) checked(::ftruncate(node_.fd(), static_cast<off_t>(size)));
-    });
+    };
+    mounts_.run(1, write, load);
+    if (load == Load::kBulk) bulk_ = {contents.spans.front().offset, endOf(contents) - contents.spans.front().offset};
+  }
+
+  void allot(const std::vector<Span>& spans) override {
+    if (!volume_.traits().direct_io) return;
+    const auto allot = [&] {
+      beginWriting();
+      allotBlocks(node_, spans);
+    };
+    mounts_.run(1, allot, Load::kBulk);
   }
 
   void close() override {
@@ -187,6 +199,7 @@ class PosixObject final : public TargetObject {
       mounted_.durability->file(node_);
       // Network filesystems report failed writes at each close. The object stays in use.
       if (!volume_.traits().local) Node(checked(::fcntl(node_.fd(), F_DUPFD_CLOEXEC, 0)), O_RDONLY).close();
+      if (bulk_) dropCached(node_, *std::exchange(bulk_, std::nullopt));
     });
     changed_ = false;
   }
@@ -273,6 +286,11 @@ class PosixObject final : public TargetObject {
   }
 
  private:
+  void beginWriting() {
+    if (!writable_) node_ = checked(regular().reopen(O_WRONLY));
+    writable_ = changed_ = true;
+  }
+
   std::unique_ptr<PosixObject> child(Node node, ByteView name) const {
     Bytes path = joinPath(handle_.hint, name);
     mounts_.requireMounted(node, path);
@@ -420,6 +438,7 @@ class PosixObject final : public TargetObject {
   const TargetMounts::Mounted& mounted_;
   const Volume& volume_;
   Handle handle_;
+  std::optional<Span> bulk_;  // of the last write
   bool writable_ = false;
   bool changed_ = false;
   bool offline_ = false;

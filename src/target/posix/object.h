@@ -35,9 +35,9 @@ class TargetMounts {
 
   // Runs blocking calls that cost about so many requests. A Refusal becomes a TargetError.
   template <typename Call>
-  void run(uint64_t requests, Call&& call) {
+  void run(uint64_t requests, Call&& call, Load load = Load::kLight) {
     throttle.take(meterOfServer(0), requests);
-    const auto perform = [&] { return dispatcher_.run(call); };
+    const auto perform = [&] { return dispatcher_.run(call, load); };
     const Outcome outcome = dispatcher_.local() ? perform() : throttle.window(meterOfServer(0)).run(perform);
     if (!outcome.ok()) throw TargetError{outcome.error};
   }

@@ -1,0 +1,53 @@
+#include "posix/bulk.h"
+
+#include "base/direct_io.h"
+
+namespace sheaf::posix {
+namespace {
+
+// For less, waiting for the disk costs more than the copy.
+constexpr size_t kLeastDirectBytes = 128 * kKiB;
+
+}  // namespace
+
+bool readBulk(const Node& file, const Traits& traits, Span range, char* out) {
+  if (traits.in_memory || range.size == 0) return file.readAt(range.offset, out, range.size);
+  if (!traits.local) {
+    const bool whole = file.readAt(range.offset, out, range.size);
+    dropCached(file, range);
+    return whole;
+  }
+  const CachedPages before(file.fd(), range.offset, range.size);
+  // A direct read would have dirty pages written, which are the sign of a writer.
+  const size_t done = traits.direct_io && before.none() ? readDirectly(file.fd(), range.offset, {out, range.size}) : 0;
+  // What is read ahead would pass for somebody else's.
+  if (done < range.size) ::posix_fadvise(file.fd(), 0, 0, POSIX_FADV_RANDOM);
+  const bool whole = file.readAt(range.offset + done, out + done, range.size - done);
+  before.dropOthers();
+  return whole;
+}
+
+void writeBulk(const Node& file, const Traits& traits, const Contents& contents) {
+  ByteView rest = contents.bytes;
+  for (const Span& span : contents.spans) {
+    const ByteView bytes = rest.substr(0, span.size);
+    const bool direct = traits.direct_io && span.size >= kLeastDirectBytes;
+    const size_t done = direct ? checked(writeDirectly(file.fd(), span.offset, bytes)) : 0;
+    file.writeAt(span.offset + done, bytes.substr(done));
+    rest.remove_prefix(span.size);
+  }
+}
+
+void dropCached(const Node& file, Span range) {
+  ::posix_fadvise(file.fd(), static_cast<off_t>(range.offset), static_cast<off_t>(range.size), POSIX_FADV_DONTNEED);
+}
+
+void allotBlocks(const Node& file, const std::vector<Span>& spans) {
+  for (const Span& span : spans) {
+    if (::fallocate(file.fd(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(span.offset), static_cast<off_t>(span.size)) !=
+        0)
+      return;
+  }
+}
+
+}  // namespace sheaf::posix
