@@ -26,6 +26,7 @@
 namespace {
 
 constexpr int kCannotRun = 125;
+constexpr uint32_t kCollapse = 25;  // MADV_COLLAPSE
 
 using Rules = std::vector<sock_filter>;
 
@@ -58,6 +59,7 @@ bool filterCalls() {
   for (const Rules& rule : {
            when(BPF_JGT, SYS_faccessat2, error(ENOSYS)),
            when(BPF_JEQ, SYS_clone3, error(ENOSYS)),
+           when(BPF_JEQ, SYS_madvise, argument(2) + when(BPF_JEQ, kCollapse, error(EINVAL))),
            when(BPF_JEQ, SYS_io_uring_setup, error(ENOSYS)),
            when(BPF_JEQ, SYS_fanotify_init, argument(0) + when(BPF_JGE, FAN_REPORT_FID, error(EINVAL))),
            when(BPF_JEQ, SYS_ioctl, ioctls),

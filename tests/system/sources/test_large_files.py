@@ -4,8 +4,9 @@ import os
 
 import pytest
 
+from kernel import AS_RHEL8
 from mounts import Local, needs_root
-from programs import BIN, run
+from programs import run
 from trees import MIB, allocated, assert_identical, write, write_sparse
 
 
@@ -22,7 +23,7 @@ def evict(path, keep=0):
 
 
 @needs_root
-@pytest.mark.parametrize("kind, kernel", [("ext4", ()), ("xfs", ()), ("ext4", (BIN / "as_rhel8",)), ("btrfs", ())])
+@pytest.mark.parametrize("kind, kernel", [("ext4", ()), ("xfs", ()), ("ext4", AS_RHEL8), ("btrfs", ())])
 def test_the_cache_is_left_as_it_was(repo, owned, kind, kernel):
     disk = owned(Local, kind).path
     source, out = disk / "source", disk / "out"
