@@ -84,7 +84,7 @@ void prepareNewWalk(Planner& run, const std::string& reason) {
   state.list = {};
   state.relist = {};
   beginLook(run);
-  state.rolling.due = state.rolling.reviewing = {};
+  state.rolling.dropShare();
   state.rolling.is_late = false;
   state.repairs = 0;
   state.gave_up_contents = false;

@@ -36,7 +36,9 @@ bool isPartOfProof(const Task& task) {
 }
 
 // A run that is closing leaves the share of the rolling rescan to the next.
-bool isPartOfShare(const Task& task) { return isOneOf(task, {BackupTask::kFindShare, BackupTask::kReview}); }
+bool isPartOfShare(const Task& task) {
+  return isOneOf(task, {BackupTask::kSweepShare, BackupTask::kCheckShare, BackupTask::kReview});
+}
 
 bool isPartOfAPass(const Task& task) {
   if (isPartOfProof(task)) return true;

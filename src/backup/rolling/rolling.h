@@ -1,8 +1,8 @@
 #pragma once
 
 // The rolling rescan. Logs and lists leave things out, so each run that follows one also looks at a share of the tree
-// (rota.h). It is the walk under kRollingReview: changed objects are stored, and names are only compared, since the
-// other end of a rename may lie outside the share. A name that differs with no record to explain it is a gap.
+// (rota.h, sweep.h). Changed objects are stored, and names are only compared, since the other end of a rename may lie
+// outside the share. A name that differs with no record to explain it is a gap.
 
 #include "backup/walk/plan.h"
 

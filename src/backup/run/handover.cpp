@@ -32,13 +32,25 @@ constexpr uint64_t kNamesRevision = 1;
 // Up to release 0.4.0, a hole was stored on the word of seeking alone.
 constexpr uint64_t kHolesRevision = 2;
 
+// Up to release 0.4.0 a directory's turn was a hash of its id.
+struct OlderRota {
+  struct Review {
+    uint64_t length = 0;
+    Time time;
+  };
+  uint64_t cursor = 0;
+  std::vector<Review> reviews;  // the oldest first
+  Time moved;
+  Time counted_from;
+};
+
 // Snapshot::resume. Up to release 0.4.0 it held the handover, with RunFacts. Now only its first two fields are set.
 struct BackupResume {
   Bytes identity;
   Bytes rules;
   Bytes logs;
   std::optional<ByteSum> bytes;
-  std::optional<Rota> rota;
+  std::optional<OlderRota> rota;
   bool rescan_cut_short = false;
   bool full_goes_on = false;
 };
@@ -65,11 +77,12 @@ constexpr CarriedTable kCarriedTables[] = {
     {kNeededTable, &Handover::Carried::needed, CarriedTable::kAll},
 };
 
-// Release 0.2.0 kept none.
-Rota unknownRota(const SnapshotInfo& info) {
-  Rota rota = Rota::allAt(info.started);
-  if (info.mode != BackupMode::kFull && info.mode != BackupMode::kRescan) rota.reviews[0].time = {};
-  return rota;
+// Any id may have had the oldest look. Release 0.2.0 kept none.
+Rota rotaOf(const std::optional<OlderRota>& older, const SnapshotInfo& info) {
+  if (older)
+    return {{{{}, older->reviews.empty() ? Time{} : older->reviews[0].time}}, older->moved, older->counted_from};
+  const bool looked = info.mode == BackupMode::kFull || info.mode == BackupMode::kRescan;
+  return {{{{}, looked ? info.started : Time{}}}, info.started};
 }
 
 Handover olderHandover(const Snapshot& snapshot) {
@@ -85,7 +98,7 @@ Handover olderHandover(const Snapshot& snapshot) {
           .look = facts.look.empty() ? Look{} : decode<Look>(facts.look),
           .rescan_cut_short = resume.rescan_cut_short,
           .full_goes_on = resume.full_goes_on,
-          .rota = resume.rota.value_or(unknownRota(snapshot.info)),
+          .rota = rotaOf(resume.rota, snapshot.info),
           .reread_until = facts.reread_until,
 
           .stores_again = facts.stores_again,

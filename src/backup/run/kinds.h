@@ -90,9 +90,10 @@ enum class BackupTask : uint8_t {
   kInherit,
 
   // rolling/
-  kFindShare = 160,
+  kSweepShare = 160,
   kReview,
   kJudgeShare,
+  kCheckShare,
 
   // list/
   kCarryHints = 176,

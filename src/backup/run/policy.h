@@ -43,5 +43,8 @@ constexpr Policy kHintedEntry{.visit_known = true, .remove_missing = true, .resc
 constexpr Policy kListAgain{.visit_known = true, .remove_missing = true, .skip_held = true, .rescan_moved = true};
 // The rolling rescan. Without `remove_missing` it ignores names.
 constexpr Policy kRollingReview{.visit_known = true, .remove_missing = true, .only_compare = true};
+// The same, where other tasks ask for the objects by their ids.
+constexpr Policy kRollingNames{
+    .visit_known = true, .remove_missing = true, .skip_held = true, .only_compare = true, .by_numbers = true};
 
 }  // namespace sheaf

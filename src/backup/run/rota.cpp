@@ -1,11 +1,9 @@
 #include "backup/run/rota.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cmath>
-
-#include "format/catalog.h"
+#include <numeric>
+#include <set>
 
 namespace sheaf {
 namespace {
@@ -15,55 +13,96 @@ constexpr double kNight = 24 * 3600;
 constexpr double kLateness = 1.25;
 // A long run or a long pause must not leave the next run owing the whole tree, unless that is late.
 constexpr double kMostNights = 3;
+// A stretch with so many cuts inside has at least twice the usual size.
+constexpr ptrdiff_t kCutsToDivide = 3;
+// Multiples of the golden ratio: those that are least, modulo 2^32, are spread evenly.
+constexpr uint32_t kSpread = 0x9e3779b9;
 
 double secondsBetween(Time from, Time to) {
   return static_cast<double>(to.seconds - from.seconds) +
          (static_cast<double>(to.nanoseconds) - from.nanoseconds) / 1e9;
 }
 
+struct Pace {
+  double lap = 0;   // the seconds in which all must be looked at
+  double owed = 0;  // those that tonight's share stands for
+
+  double partFor(double seconds) const { return seconds >= lap ? 1 : seconds / lap; }
+};
+
+Pace paceOf(const Rota& rota, Duration period, Time now) {
+  // After a clock that was ahead, a night's share is as good a guess as any.
+  const double elapsed = now < rota.moved ? kNight : secondsBetween(rota.moved, now);
+  std::set<Time> runs;
+  for (const Rota::Stretch& stretch : rota.stretches) runs.insert(stretch.looked);
+  double longest = elapsed;
+  for (auto run = runs.begin(); run != runs.end() && std::next(run) != runs.end(); ++run)
+    longest = std::max(longest, secondsBetween(*run, *std::next(run)));
+  return {toSeconds(period) - kLateness * std::min(longest, kNight), std::min(elapsed, kMostNights * kNight)};
+}
+
 }  // namespace
 
-bool Arc::holds(ObjectId directory) const {
-  const Bytes key = idKey(directory);
-  return (XXH3_64bits(key.data(), key.size()) - start) % kCircle < length;
+std::optional<Time> Rota::oldestReview() const {
+  const Time oldest = stretches.empty() ? Time{} : std::ranges::min(stretches, {}, &Stretch::looked).looked;
+  return oldest == Time{} ? std::nullopt : std::optional(oldest);
 }
 
-Arc Rota::due(Duration period, Time now) const {
-  if (period <= 0s) return {cursor};
-  // After a clock that was ahead, a night's share is as good a guess as any.
-  const double elapsed = now < moved ? kNight : secondsBetween(moved, now);
-  double longest = elapsed;
-  for (size_t i = 1; i < reviews.size(); ++i)
-    longest = std::max(longest, secondsBetween(reviews[i - 1].time, reviews[i].time));
-  const double lap = std::chrono::duration<double>(period).count() - kLateness * std::min(longest, kNight);
-  const double owed = std::min(elapsed, kMostNights * kNight);
-  if (owed >= lap) return {cursor, kCircle};
-  const auto length = static_cast<uint64_t>(std::ceil(owed / lap * kCircle));
-  return {cursor, std::max(late(period, now), length < kShortestArc ? 0 : length)};
+bool Rota::owesShare(Duration period, Time now) const {
+  if (period <= 0s) return false;
+  const Pace pace = paceOf(*this, period, now);
+  return pace.partFor(pace.owed) * kSmallestShare >= 1 || late(period, now) > 0;
 }
 
-uint64_t Rota::late(Duration period, Time now) const {
+void Rota::recut(const std::vector<ObjectId>& cuts) {
+  std::vector<Stretch> next;
+  bool follows_small = false;
+  for (size_t i = 0; i < stretches.size(); ++i) {
+    const Stretch& stretch = stretches[i];
+    const auto first = std::ranges::upper_bound(cuts, stretch.from);
+    const auto end = i + 1 < stretches.size() ? std::ranges::lower_bound(cuts, stretches[i + 1].from) : cuts.end();
+    const bool is_small = i > 0 && std::ranges::lower_bound(cuts, stretch.from) == end;
+    if (is_small && follows_small) {
+      next.back().looked = std::min(next.back().looked, stretch.looked);
+    } else {
+      next.push_back(stretch);
+    }
+    follows_small = is_small;
+    if (end - first < kCutsToDivide) continue;
+    for (auto cut = first; cut != end; ++cut) next.push_back({*cut, stretch.looked});
+  }
+  stretches = std::move(next);
+}
+
+Rota::Share Rota::due(Duration period, Time now) const {
+  const Pace pace = paceOf(*this, period, now);
+  const auto countFor = [&](double seconds) {
+    return static_cast<size_t>(std::ceil(pace.partFor(seconds) * static_cast<double>(stretches.size())));
+  };
+  // Stretches that were divided may have pushed others back in the queue.
+  const size_t overdue = std::ranges::count_if(
+      stretches, [&](const Stretch& stretch) { return secondsBetween(stretch.looked, now) > pace.lap; });
+  Share share(stretches.size());
+  std::iota(share.begin(), share.end(), 0);
+  // Neighbours lie on one metadata server. A look that is dated after now, by a clock that was ahead, is of no known
+  // age.
+  std::ranges::sort(share, {}, [&](uint32_t place) {
+    const Time looked = stretches[place].looked;
+    return std::pair(looked > now ? Time{} : looked, place * kSpread);
+  });
+  share.resize(std::max({countFor(pace.owed), std::min(overdue, countFor(kMostNights * kNight)), late(period, now)}));
+  return share;
+}
+
+size_t Rota::late(Duration period, Time now) const {
   if (period <= 0s || counted_from == Time{}) return 0;
-  uint64_t length = 0;
-  for (const Review& review : reviews) {
-    if (secondsBetween(std::max(review.time, counted_from), now) <= 2 * std::chrono::duration<double>(period).count())
-      break;
-    length += review.length;
-  }
-  return length;
+  return std::ranges::count_if(stretches, [&](const Stretch& stretch) {
+    return secondsBetween(std::max(stretch.looked, counted_from), now) > 2 * toSeconds(period);
+  });
 }
 
-void Rota::advance(const Arc& arc, Time now) {
-  if (arc.length == 0) return;
-  for (uint64_t left = arc.length; left > 0 && !reviews.empty();) {
-    const uint64_t taken = std::min(left, reviews.front().length);
-    left -= taken;
-    reviews.front().length -= taken;
-    if (reviews.front().length == 0) reviews.erase(reviews.begin());
-  }
-  reviews.push_back({arc.length, now});
-  cursor = (arc.start + arc.length) % kCircle;
-  moved = now;
+void Rota::advance(const Share& share, Time now) {
+  for (const uint32_t place : share) stretches.at(place).looked = moved = now;
 }
 
 }  // namespace sheaf

@@ -15,7 +15,7 @@ void runRoot(Walk& walk, const RootTask& task, Step& step) {
   Capture capture;
   const Outcome outcome = walk.source.capture(root.handle, FileType::kDirectory, {}, capture);
   if (outcome.gone()) fail(Fault::kNotFound, "the source's root is gone");
-  if (isPostponed(outcome) && walk.state.rolling.reviewing.length > 0) return;
+  if (isPostponed(outcome) && !walk.state.rolling.reviewing.empty()) return;
   const std::optional<Previous> previous = walk.previous(root.handle.id);
   takeObject(walk, {root, FileType::kDirectory}, outcome, capture, previous, step);
 }

@@ -1,0 +1,17 @@
+#pragma once
+
+// The rolling rescan's way through a range of ids, in the order of the catalog, which it so reads once. Each object is
+// asked for by its id, and each directory is listed for its names alone. That only finds out what differs. It stores
+// nothing, since an id says nothing of where its object is now: what differs is reviewed by its name (review.h).
+//
+// A source that cannot open ids has each directory of the range reviewed, with all its entries.
+
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+Task makeSweepTask(const KeyRange& ids, size_t width);
+void addSweepTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

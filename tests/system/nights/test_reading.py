@@ -1,0 +1,31 @@
+"""How much of its catalog a night reads, in bytes as the summary's `stages` count them."""
+
+import pytest
+
+from programs import simfs
+
+# Each has a cache of its own, so whatever is read at random places is read by all.
+WALKERS = ("--jobs", 1, "--walkers", 6)
+
+
+def read_by(summary, *stages):
+    return sum(stage["read_bytes"] for stage in summary["stages"] if stage["name"].startswith(stages or ""))
+
+
+def catalog_bytes(repo):
+    return sum(path.stat().st_size for path in (repo.path / "segments").rglob("*") if path.is_file())
+
+
+@pytest.fixture
+def source(repo, simfs_up):
+    source = simfs_up("--files", 120_000, "--sizes", "tiny")
+    repo.backup(source, *WALKERS)
+    return source
+
+
+def test_the_rolling_rescan_reads_its_share_once(repo, source):
+    catalog = catalog_bytes(repo)
+    simfs("churn", source, "--files", 500)
+    night = repo.backup(source, *WALKERS, "--rescan-every", "1s")
+    assert (night["mode"], night["missed_changes"]) == ("log", 0)
+    assert 0.8 * catalog < read_by(night, "catch-up/share") < 2.5 * catalog
