@@ -4,28 +4,31 @@
 // and no gap in its listing; each file has whole contents or a note; no file with one link has two
 // names; every name has its object and its directory; and the root reaches every directory.
 
-#include "catalog/byte_sum.h"
+#include "catalog/object_rows.h"
 #include "catalog/reach.h"
 #include "catalog/view.h"
 #include "engine/partition.h"
 
 namespace sheaf {
 
-struct Defect {
+// An object on one side of a change. It has no record where it does not exist.
+struct AuditedObject {
   ObjectId id;
-  std::string_view what;  // as in "object ... has no name"
-  bool surplus_names = false;
+  const std::optional<ObjectRecord>& record;
+  std::span<const ObjectId> parents;  // of each of its names, in the order of its backlinks
 };
 
 struct AuditHooks {
   std::function<void(const Defect&)> defect;
   // Optional: for the contents of each file that is audited.
-  std::function<void(ObjectId, const ContentRef&)> content;
+  ContentHook content;
   // Optional: for a file with more names than it had links when it was last seen. Only a change log can tell whether
   // it has been linked since, or has moved.
   std::function<void(ObjectId)> doubtful;
   // Optional: for a file with chunks that its record does not refer to. A walk that takes a file for new cannot know.
   std::function<void(ObjectId)> unused_chunks;
+  // Optional: for each object that is audited, as the base has it and as it is now.
+  std::function<void(const AuditedObject&, const AuditedObject&)> changed;
 };
 
 // What the tasks of an audit add up to, modulo 2^64. With a base, the difference from it.
@@ -43,11 +46,18 @@ struct AuditTotals {
 // `before` is the counters as they were when the audit's stage began.
 AuditTotals auditTotals(const Counters& counters, const Counters& before = {});
 
+// Of the base (catalog/base_rows.h).
+struct CopiedRows {
+  Table names;
+  Table objects;
+};
+
 class Auditor {
  public:
   // With a `base` that passed, only what has changed since is looked at. It may be an empty Snapshot.
   // `weight` is that of each task.
-  Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const Snapshot& base = {}, uint32_t weight = 1);
+  Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const Snapshot& base = {}, uint32_t weight = 1,
+          const CopiedRows& copied = {});
 
   // Their kinds are AuditTask::kNames and kObjects. The stages of planReach() must follow.
   std::vector<Task> tasks();
@@ -65,6 +75,9 @@ class Auditor {
   CatalogView catalog_;
   CatalogView base_;
   TableReader notes_;
+  TableReader copied_names_;
+  TableReader copied_objects_;
+  bool has_copies_;
   uint64_t base_stamp_;
   Table new_names_;
   Table new_objects_;

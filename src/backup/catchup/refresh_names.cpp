@@ -25,7 +25,7 @@ void dropClaim(const Place& place, ObjectId claimant, Step& step) {
 }
 
 // Moves the cursor on through the places that one directory's marks name.
-std::vector<DirtyPlace> seekPlaces(Cursor& names, Rows group) {
+std::vector<DirtyPlace> seekPlaces(Cursor& names, Rows group, bool has_rows, BaseRowWriter& copies) {
   std::vector<DirtyPlace> places;
   for (const BatchRow& row : group) {
     auto [place, claimant] = parsePlaceKey(row.key);
@@ -33,7 +33,10 @@ std::vector<DirtyPlace> seekPlaces(Cursor& names, Rows group) {
       const Bytes key = nameKey(place.parent, place.name);
       names.seek(key);
       places.push_back({std::move(place)});
-      if (names.row() != nullptr && names.row()->key == key) places.back().old = decodeName(names.row()->value);
+      BaseName held{.directory_has_names = has_rows};
+      if (names.row() != nullptr && names.row()->key == key) held.value = names.row()->value;
+      if (held.value) places.back().old = decodeName(*held.value);
+      copies.addName(key, held);
     }
     if (claimant) places.back().claimants.push_back(claimant);
   }
@@ -148,11 +151,14 @@ void joinNames(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<std::vector<DirtyPlace>> directories;
   std::vector<size_t> without_rows;
   Cursor names = tools.catalog.names.scan(idSpan(rows));
+  BaseRowWriter copies = tools.baseRowWriter(kNamesTable, idSpan(rows), step);
   for (const Rows group : groupById(rows)) {
     const Bytes parent = group[0].key.substr(0, kIdBytes);
     names.seek(parent);
-    if (names.row() == nullptr || !names.row()->key.starts_with(parent)) without_rows.push_back(directories.size());
-    directories.push_back(seekPlaces(names, group));
+    const bool has_rows = names.row() != nullptr && names.row()->key.starts_with(parent);
+    if (!has_rows) without_rows.push_back(directories.size());
+    copies.begin(keyId(parent));
+    directories.push_back(seekPlaces(names, group, has_rows, copies));
   }
   // A directory that has rows is listed, so most joins need not read the objects table.
   tools.fanOut(without_rows.size(), [&](size_t i) {

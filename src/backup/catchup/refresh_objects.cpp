@@ -10,15 +10,31 @@ namespace {
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kJoinBytes = 4 * kMiB;
 
-// Moves the cursor on through the directory's ranges.
-bool seekListed(Cursor& objects, ObjectId id) {
-  const KeyRange range = partRange(id, ObjectPart::kListed);
-  Coverage coverage;
-  for (objects.seek(range.from); objects.row() != nullptr && range.contains(objects.row()->key); objects.next()) {
-    const ObjectKey key = parseObjectKey(objects.row()->key);
-    coverage.add(key.first, key.second);
+// What the catalog has beside the object's record.
+struct Held {
+  ObjectSummary summary;
+  bool listed = false;
+};
+
+// Moves the cursor on from the object's record, if it has one, and copies its rows for the audit.
+Held readHeld(Cursor& objects, const DirtyObject& object, BaseRowWriter& copies) {
+  Held held;
+  bool copying = copies.begin(object.id);
+  if (object.record) {
+    const auto copy = [&](const Row& row) { copying = copies.addObjectRow(row); };
+    copy(*objects.row());
+    held.summary = readSummary(objects, *object.record, copy);
+    const bool is_directory = held.summary.type == FileType::kDirectory;
+    Coverage coverage;
+    for (; (copying || is_directory) && objects.row() && keyId(objects.row()->key) == object.id; objects.next()) {
+      copy(*objects.row());
+      const ObjectKey key = parseObjectKey(objects.row()->key);
+      if (key.part == ObjectPart::kListed) coverage.add(key.first, key.second);
+    }
+    held.listed = is_directory && coverage.whole();
   }
-  return coverage.whole();
+  copies.endObject();
+  return held;
 }
 
 // By the record's count of links, which may be out of date. That is enough to save a call: a file that lives on is read
@@ -43,8 +59,7 @@ bool isProvedDeleted(const CatchUpTools& tools, const DirtyObject& object) {
 }
 
 // Only a record that moves an object can make one of its names wrong.
-void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
-  const ObjectSummary summary = readSummary(objects, *object.record);
+void markMoved(const CatchUpTools& tools, const DirtyObject& object, const ObjectSummary& summary, Step& step) {
   // It was followed after cuts that have been taken again.
   if (summary.places.empty() && tools.state.retakes > 0) markUnnamed(step, object.id);
   if (tools.context.obeys(ChurnRule::kRecheckOldRows)) {
@@ -57,8 +72,8 @@ void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& obj
 }
 
 // Whether its directory is a cache is decided again along with the name.
-void markIfCacheTag(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
-  for (const Place& place : readSummary(objects, *object.record).places) {
+void markIfCacheTag(const CatchUpTools& tools, const ObjectSummary& summary, Step& step) {
+  for (const Place& place : summary.places) {
     if (tools.isCacheTag(place)) step.put(kDirtyPlaces, placeKey(place), {});
   }
 }
@@ -105,6 +120,7 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
   size_t bytes = 0;
   size_t spawned_bytes = 0;
   Cursor objects = tools.catalog.objects.scan(idSpan(rows));
+  BaseRowWriter copies = tools.baseRowWriter(kObjectsTable, idSpan(rows), step);
   for (const Rows group : groupById(rows)) {
     DirtyObject object{keyId(group[0].key)};
     if (bytes > kJoinBytes) {
@@ -115,18 +131,19 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     for (const BatchRow& row : group) object.changes.add(row.key, row.value);
     object.record = seekRecord(objects, object.id);
     const size_t record_bytes = object.record ? objects.row()->value.size() : 0;
+    const Held held = readHeld(objects, object, copies);
     const auto type = object.record ? std::optional(object.record->attributes.type) : std::nullopt;
     if (object.changes.flags & ObjectChanges::kTookName) {
       step.put(kArrivals, idKey(object.id), encode(Arrival{type, (object.changes.flags & ObjectChanges::kBorn) != 0}));
     }
     if (object.record && (object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName))) {
-      markMoved(tools, object, objects, step);
+      markMoved(tools, object, held.summary, step);
     } else if (type == FileType::kRegular && tools.context.parameters.exclude_caches) {
-      markIfCacheTag(tools, object, objects, step);
+      markIfCacheTag(tools, held.summary, step);
     }
     if (object.record ? seemsDeleted(*object.record, object.changes.flags) : object.changes.writers.open() == 0)
       continue;
-    object.listed = type == FileType::kDirectory && seekListed(objects, object.id);
+    object.listed = held.listed;
     batch.push_back(std::move(object));
     bytes += record_bytes;
     if (batch.size() < kBatchRows && bytes - spawned_bytes < kBatchBytes) continue;

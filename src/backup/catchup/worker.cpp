@@ -151,6 +151,14 @@ TableReader& CatchUpTools::table(TableId id) {
   return readers_.try_emplace(id, context.services.cache, tableOf(tables_, id)).first->second;
 }
 
+BaseRowWriter CatchUpTools::baseRowWriter(TableId id, const KeyRange& range, Step& step) {
+  // After a walk the audit reads most of the base in any case.
+  if (walk.state.mode != BackupMode::kLog) return BaseRowWriter(step);
+  const uint64_t stamp = walk.state.base_stamp;
+  if (!written_.contains(id)) written_.try_emplace(id, walk.cache, newerThan(tableOf(tables_, id), stamp));
+  return {written_.at(id), range, stamp, id == kNamesTable ? kBaseNamesTable : kBaseObjectsTable, step};
+}
+
 void CatchUpTools::fanOut(size_t count, const std::function<void(size_t)>& body) const {
   parallelFor(count, taskWeight(context), body);
 }

@@ -9,6 +9,7 @@
 #include "backup/run/summaries.h"
 #include "backup/walk/visit.h"
 #include "base/fiber.h"
+#include "catalog/base_rows.h"
 #include "engine/task_kinds.h"
 
 namespace sheaf {
@@ -29,6 +30,8 @@ class CatchUpTools {
 
   // As it was when the stage began.
   TableReader& table(TableId id);
+  // For a join with that range of the names or the objects.
+  BaseRowWriter baseRowWriter(TableId id, const KeyRange& range, Step& step);
   // Calls body(0) to body(count - 1), as many at a time as a task's weight stands for.
   void fanOut(size_t count, const std::function<void(size_t)>& body) const;
 
@@ -61,6 +64,7 @@ class CatchUpTools {
   const Tables& tables_;
   std::map<ObjectId, bool> caches_;
   std::map<TableId, TableReader> readers_;
+  std::map<TableId, TableReader> written_;  // by this run
 
  public:
   Ancestry ancestry;

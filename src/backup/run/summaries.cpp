@@ -24,7 +24,7 @@ Table writtenSinceSummaries(const Tables& tables) {
 
 }  // namespace
 
-ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record) {
+ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record, const std::function<void(const Row&)>& passed) {
   ObjectSummary summary;
   describe(summary, record);
   const ObjectId id = keyId(objects.row()->key);
@@ -32,6 +32,7 @@ ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record) {
     const ObjectKey key = parseObjectKey(objects.row()->key);
     summary.bare = key.part == ObjectPart::kBacklink;
     if (!summary.bare) break;
+    if (passed) passed(*objects.row());
     summary.places.push_back({key.parent, Bytes(key.name)});
   }
   return summary;

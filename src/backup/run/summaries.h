@@ -18,7 +18,8 @@ struct ObjectSummary {
 };
 
 // `objects` is at the object's record, and is moved past its backlinks.
-ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record);
+ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record,
+                          const std::function<void(const Row&)>& passed = {});
 void noteSummary(Step& step, ObjectId id, const ObjectSummary& summary);
 
 class Summaries {

@@ -162,6 +162,10 @@ enum : TableId {
   // As kLateMarks, of which it gets all that were ranked: what guardLateBytes() must know once all have their places.
   kLateHistory,
   kEndOfCatchUpTables,
+
+  // The base's rows of what the catch-up has refreshed, for the audit (catalog/base_rows.h).
+  kBaseNamesTable = kEndOfCatchUpTables,
+  kBaseObjectsTable,
 };
 
 constexpr TableId kFirstCatchUpTable = kMovedDirectories;
@@ -169,6 +173,6 @@ constexpr TableId kFirstCatchUpTable = kMovedDirectories;
 static_assert(kDeferredTable == kFirstScratchTable);
 static_assert(kTakenByParents == kParentsTable && kTakenByParentsInput == kParentsInput);
 static_assert(kTakenByPackPlaces == kPackPlacesTable);
-static_assert(kEndOfCatchUpTables <= kFirstInputTable);
+static_assert(kBaseObjectsTable < kFirstInputTable);
 
 }  // namespace sheaf

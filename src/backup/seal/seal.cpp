@@ -63,7 +63,12 @@ Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupStat
   Tables tables = stage.tables;
   moveTable(tables, inputOf(kNotesTable), kNotesTable);
   const Snapshot& base = context.base(state);
-  return {context.services.cache, tables, context.source.info().root.id, base, weightIn(context)};
+  return {context.services.cache,
+          tables,
+          context.source.info().root.id,
+          base,
+          weightIn(context),
+          {tableOf(tables, kBaseNamesTable), tableOf(tables, kBaseObjectsTable)}};
 }
 
 AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
@@ -109,6 +114,7 @@ void mergeForSnapshot(Planner& run) {
   run.mergeCatalog(kSnapshotDepth);
   for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) planMerges(run.stage, {id}, kWorkingDepth);
   planMerges(run.stage, {kPackPlacesTable}, kWorkingDepth);
+  planMerges(run.stage, {kBaseNamesTable, kBaseObjectsTable}, kWorkingDepth);
   if (!run.stage.tasks.empty()) run.mergeOthers();
 }
 

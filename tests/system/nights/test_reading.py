@@ -9,7 +9,7 @@ WALKERS = ("--jobs", 1, "--walkers", 6)
 
 
 def read_by(summary, *stages):
-    return sum(stage["read_bytes"] for stage in summary["stages"] if stage["name"].startswith(stages or ""))
+    return sum(stage["read_bytes"] for stage in summary["stages"] if stage["name"].startswith(stages))
 
 
 def catalog_bytes(repo):
@@ -29,3 +29,11 @@ def test_the_rolling_rescan_reads_its_share_once(repo, source):
     night = repo.backup(source, *WALKERS, "--rescan-every", "1s")
     assert (night["mode"], night["missed_changes"]) == ("log", 0)
     assert 0.8 * catalog < read_by(night, "catch-up/share") < 2.5 * catalog
+
+
+def test_the_audit_does_not_read_again_what_the_refresh_has_read(repo, source):
+    # The first night may merge what the full run has left.
+    for seed in range(2):
+        simfs("churn", source, "--files", 500, "--seed", seed)
+        night = repo.backup(source, *WALKERS, "--rescan-every", 0)
+    assert read_by(night, "seal/audit") < read_by(night, "catch-up/objects", "catch-up/names") / 2

@@ -1,0 +1,64 @@
+#pragma once
+
+// The audit compares each change with the base, whose rows the stage that made the change has just read. A night's
+// changes touch most pages of a catalog, so to fetch them again would be to read it twice. That stage copies them to
+// two small tables instead. The audit asks the base for whatever those lack.
+//
+//   objects   idKey()                 -> (empty): all rows that the base has of this id follow, as they are
+//   names     a key of the names      -> BaseName
+
+#include "catalog/view.h"
+
+namespace sheaf {
+
+struct BaseName {
+  std::optional<Bytes> value;
+  bool directory_has_names = false;
+};
+
+// For a task that reads a catalog in key order. A row is the base's unless the run has written one with the same id.
+class BaseRowWriter {
+ public:
+  // `written` is the segments of the catalog's table that are newer than the base.
+  BaseRowWriter(TableReader& written, const KeyRange& range, uint64_t base_stamp, TableId output, Step& step);
+  // One that copies nothing.
+  explicit BaseRowWriter(Step& step) : step_(step) {}
+
+  // Whether the run has left the id's rows alone. The calls below do nothing otherwise. Ids must ascend.
+  bool begin(ObjectId id);
+  void addName(ByteView key, const BaseName& name);
+  // False once the object has too many rows to be worth copying.
+  bool addObjectRow(const Row& row);
+  // After all of them.
+  void endObject();
+
+ private:
+  std::optional<Cursor> written_;
+  uint64_t base_stamp_ = 0;
+  TableId output_ = 0;
+  Step& step_;
+  Bytes prefix_;
+  bool copies_ = false;
+  size_t rows_ = 0;
+};
+
+// One table of the base, for one fiber, which asks for ascending keys.
+class BaseRowReader {
+ public:
+  BaseRowReader(TableReader& base, TableReader& copied, const KeyRange& range);
+
+  // A cursor that stands on the id's first row, if it has any. It is good for that id alone.
+  Cursor& object(ObjectId id);
+  // `directory_has_names` may be false though it has.
+  BaseName name(ByteView key);
+
+ private:
+  Cursor& baseAt(ByteView key);
+
+  TableReader& table_;
+  Bytes end_;
+  Cursor copied_;
+  std::optional<Cursor> base_;
+};
+
+}  // namespace sheaf
