@@ -14,9 +14,10 @@ import stat
 import sys
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Callable, ContextManager, Iterator
+from typing import Callable, ContextManager, Iterator, Sequence
 
-from harness import MOST_SECONDS, Bench, Figures, Sheaf, run, simfs, timed
+from harness import MOST_SECONDS, Bench, Figures, run, simfs, timed
+from programs import BIN
 
 CORES = len(os.sched_getaffinity(0))
 TOP_DIRECTORIES = 64
@@ -35,8 +36,8 @@ def make_part(root: Path, files: int, part: int) -> None:
 
 
 @contextlib.contextmanager
-def mounted_image(bench: Bench, image: Path) -> Iterator[Path]:
-    with bench.scratch() as root:
+def mounted_image(bench: Bench, image: Path, point: Path | None = None) -> Iterator[Path]:
+    with contextlib.nullcontext(point) if point else bench.scratch() as root:
         device = run("losetup", "--find", "--show", "--direct-io=on", image).stdout.strip()
         try:
             run("mount", device, root)
@@ -49,7 +50,7 @@ def mounted_image(bench: Bench, image: Path) -> Iterator[Path]:
             run("umount", root, timeout=MOST_SECONDS)
 
 
-def fresh_ext4(bench: Bench, name: str, files: int) -> ContextManager[Path]:
+def fresh_ext4(bench: Bench, name: str, files: int, room: int = ROOM_FOR_A_FILE) -> ContextManager[Path]:
     """An empty filesystem with room for that many files, on the same disk, in place of the last of that name.
 
     Deleting files one by one can take seven times as long as making them. The image is written out once, so that
@@ -57,7 +58,7 @@ def fresh_ext4(bench: Bench, name: str, files: int) -> ContextManager[Path]:
     """
     image = bench.folder / f"{name}-{files}.image"
     if not image.exists():
-        blocks = (2**30 + files * ROOM_FOR_A_FILE) // 2**26
+        blocks = (2**30 + files * room) // 2**26
         run("dd", "if=/dev/zero", f"of={image}", "bs=64M", f"count={blocks}", "oflag=direct", timeout=MOST_SECONDS)
     run("mkfs.ext4", "-qF", "-N", 2 * files + 10_000, "-E", "nodiscard,lazy_itable_init=0,lazy_journal_init=1", image)
     return mounted_image(bench, image)
@@ -118,7 +119,8 @@ class Tool:
         self.folder, self.source, self.width, self.depth = folder, source, width, depth
         self.store = folder / "store"
         self.env = {"XDG_CACHE_HOME": str(folder / "cache"), "TMPDIR": str(folder), "RESTIC_PASSWORD": "x",
-                    "BORG_PASSPHRASE": "x", "BORG_BASE_DIR": str(folder), "RCLONE_CONFIG": "/dev/null"}
+                    "SHEAF_PASSWORD": "x", "BORG_PASSPHRASE": "x", "BORG_BASE_DIR": str(folder),
+                    "RCLONE_CONFIG": "/dev/null"}
         self.store.mkdir()
         self.prepare()
 
@@ -152,16 +154,24 @@ class Tool:
 
 
 class Ours(Tool):
+    def __init__(self, folder: Path, source: Path, width: int, depth: int, programs: Path = BIN,
+                 later_options: Sequence[str] = ()) -> None:
+        self.command = [programs / "sheaf", "--repo", folder / "store"]
+        self.options: Sequence[str] = ()
+        self.later_options = later_options
+        super().__init__(folder, source, width, depth)
+
     def prepare(self) -> None:
-        self.repo = Sheaf(self.folder, self.store)
-        self.repo("init")
+        self.call(*self.command, "init")
 
     def backup(self) -> None:
-        self.repo("backup", self.source, timeout=MOST_SECONDS)
+        self.call(*self.command, "backup", self.source, *self.options)
+        self.options = self.later_options
 
     def restore(self, target: Path) -> None:
         # A local target takes no layouts, which makes a restore of the simfs mount partial.
-        assert self.repo("restore", "latest", target, code=None, timeout=MOST_SECONDS).code in (0, 3)
+        restore = run(*self.command, "restore", "latest", target, env=self.env, code=None, timeout=MOST_SECONDS)
+        assert restore.code in (0, 3), restore.stderr
 
 
 class Restic(Tool):

@@ -11,13 +11,14 @@ from pathlib import Path
 
 import growth
 import latency
+import mounted
 import peers
 import rates
 import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (simulated, rates, latency, spread, growth, peers)
+MODULES = (mounted, simulated, rates, latency, spread, growth, peers)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 
@@ -43,7 +44,7 @@ def main() -> int:
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"), help="on a disk with 30 GB free")
     parser.add_argument("--no-judge", action="store_true", help="trust a backup's own verdict, to tune faster")
-    parser.add_argument("--against", type=Path, metavar="BIN", help="another build, to take turns with in rate_*")
+    parser.add_argument("--against", type=Path, metavar="BIN", help="another build, to take turns with")
     options = parser.parse_args()
     if unknown := set(options.names) - set(BENCHMARKS):
         parser.error(f"no such benchmark: {', '.join(sorted(unknown))}")

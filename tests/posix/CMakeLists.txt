@@ -16,3 +16,8 @@ target_link_libraries(quirky_fs PRIVATE PkgConfig::MOCK_FUSE)
 add_executable(without_call mocks/without_call.cpp)
 add_executable(as_rhel8 mocks/as_rhel8.cpp)
 add_dependencies(posix_test as_rhel8 quirky_fs without_call)
+
+# The roofline of a mounted source. The tests that count requests make their trees with it.
+add_executable(bare ${CMAKE_SOURCE_DIR}/bench/bare.cpp)
+target_link_libraries(bare PRIVATE PkgConfig::COMMON Threads::Threads)
+add_dependencies(posix_test bare)
