@@ -19,7 +19,8 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kMaxThreads = 128;
+// The most calls that a walker has at a source's server, and some for the store.
+constexpr size_t kMaxThreads = 160;
 constexpr Duration kPauseAfterNoThread = 1s;
 constexpr Duration kTimeSlice = 5ms;
 // While fibers are ready, looking for events more often than this only burns system calls.

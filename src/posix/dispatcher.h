@@ -23,11 +23,17 @@ class Dispatcher {
   // A local filesystem has no server whose users a window could spare.
   bool local() const { return local_; }
 
+  // Whether calls have lately had to wait.
+  bool pooled() const { return pooled_; }
+
+  // For a call that has done the work of so many more.
+  void count(size_t calls) { calls_ += calls; }
+
   // Returns what `call` refuses with, if it does.
   template <typename Call>
   Outcome run(Call&& call, Load load = Load::kLight) {
     if (load == Load::kBulk) return runOnPool(call);
-    if (local_ && ++calls_ % kCallsPerLook == 0) look();
+    if (local_ && ++calls_ >= kCallsPerLook) look();
     if (pooled_) return runOnPool(call);
     yieldIfBusy();
     return guarded(call);
@@ -53,14 +59,16 @@ class Dispatcher {
  private:
   static constexpr size_t kLocalWidth = 16;
   static constexpr size_t kRemoteWidth = 32;
-  static constexpr uint64_t kCallsPerLook = 64;
-  static constexpr long kColdSectors = 4 * kCallsPerLook;
+  static constexpr uint64_t kCallsPerLook = 256;
+  // An inode takes half a sector.
+  static constexpr uint64_t kCallsPerColdSector = 4;
 
   // Sectors read are a surer sign than time taken, which also grows on a crowded machine. While calls run in
   // place only this thread's count: the others read the repository.
   void look() {
-    pooled_ = sectorsRead() - sectors_ >= kColdSectors;
-    sectors_ = sectorsRead();
+    const long sectors = sectorsRead();
+    const bool cold = static_cast<uint64_t>(sectors - sectors_) * kCallsPerColdSector >= std::exchange(calls_, 0);
+    sectors_ = std::exchange(pooled_, cold) == cold ? sectors : sectorsRead();
   }
 
   long sectorsRead() const {
@@ -71,7 +79,7 @@ class Dispatcher {
 
   bool local_;
   bool pooled_;
-  uint64_t calls_ = 0;
+  uint64_t calls_ = kCallsPerLook - 16;  // since the last look, which comes early at first
   long sectors_ = 0;
 };
 

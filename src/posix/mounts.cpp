@@ -25,6 +25,24 @@ bool splitsFiles(libmnt_fs* entry) {
   return firstLine("/sys/module/overlay/parameters/metacopy") != "N";
 }
 
+// With `softreval` it answers from its cache when its server is slow.
+bool isStrictNfs(libmnt_fs* entry) {
+  return mnt_fs_match_fstype(entry, "nfs,nfs4") != 0 && !hasOption(entry, "softreval");
+}
+
+// The table leaves out the defaults of nfs(5).
+Duration secondsOf(libmnt_fs* entry, const char* name, Duration usual) {
+  char* value = nullptr;
+  size_t size = 0;
+  const bool given = mnt_fs_get_option(entry, name, &value, &size) == 0 && value != nullptr;
+  return given ? std::strtoll(value, nullptr, 10) * 1s : usual;
+}
+
+std::optional<Duration> keepsStatus(libmnt_fs* entry) {
+  if (!isStrictNfs(entry)) return std::nullopt;
+  return std::max(secondsOf(entry, "acregmin", 3s), secondsOf(entry, "acregmax", 60s));
+}
+
 // Only the types that need nothing else from the table.
 std::string typeOfMagic(uint32_t magic) {
   static const std::map<uint32_t, std::string> kTypes{
@@ -56,7 +74,9 @@ std::vector<Mount> listMounts() {
                       .number = mnt_fs_get_devno(entry),
                       .takes_no_writes = text(mnt_fs_get_fs_options(entry)).starts_with("ro"),
                       .read_only = hasOption(entry, "ro") || text(mnt_fs_get_fs_options(entry)).starts_with("ro"),
-                      .splits_files = splitsFiles(entry)});
+                      .splits_files = splitsFiles(entry),
+                      .keeps_status = keepsStatus(entry),
+                      .opens_afresh = isStrictNfs(entry) && !hasOption(entry, "nocto")});
   }
   return mounts;
 }

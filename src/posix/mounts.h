@@ -2,6 +2,7 @@
 
 // This process's table of mounts.
 
+#include "base/time.h"
 #include "posix/node.h"
 
 namespace sheaf::posix {
@@ -18,6 +19,9 @@ struct Mount {
   bool takes_no_writes = false;  // the filesystem, and not only this mount of it
   bool read_only = false;        // either
   bool splits_files = false;     // an overlay on which a file's attributes and its bytes may lie in two layers
+  // Of NFS: the longest that it shows a file's status from its cache, and whether an open always asks the server.
+  std::optional<Duration> keeps_status;
+  bool opens_afresh = false;
 };
 
 std::vector<Mount> listMounts();

@@ -44,6 +44,17 @@ bool hasOpenat2() {
   return has;
 }
 
+// Even if it is a mount, to read such a file asks no other server. This takes two calls, where the mounts' ids take
+// six.
+bool isFileOnDeviceOf(int directory, const char* name) {
+  constexpr int kHow = AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
+  Status file;
+  Status above;
+  return ::statx(directory, name, kHow, STATX_TYPE, &file) == 0 && S_ISREG(file.stx_mode) &&
+         ::statx(directory, "", kHow, 0, &above) == 0 && file.stx_dev_major == above.stx_dev_major &&
+         file.stx_dev_minor == above.stx_dev_minor;
+}
+
 int errorOf(int result) { return result == 0 ? 0 : errno; }
 
 }  // namespace
@@ -108,7 +119,8 @@ Node Node::openWithoutOpenat2(ByteView path, int flags, mode_t mode, uint64_t re
     from = &step;
     path.remove_prefix(name.size() + 1);
   }
-  if ((resolve & RESOLVE_NO_XDEV) != 0) {
+  const bool only_reads = (flags & (O_ACCMODE | O_DIRECTORY)) == O_RDONLY;
+  if ((resolve & RESOLVE_NO_XDEV) != 0 && !(only_reads && isFileOnDeviceOf(from->fd(), Bytes(path).c_str()))) {
     const Node located = at(*from, path, O_PATH);
     if (located && located.mountId() != from->mountId()) return failure(EXDEV);
   }
@@ -140,6 +152,12 @@ Status Node::status(int flags) const {
   Status status;
   checked(statusAt(fd(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS | STATX_MNT_ID, &status));
   return status;
+}
+
+void Node::refresh(Status& status, int flags) const {
+  const uint64_t mount = status.stx_mnt_id;
+  checked(::statx(fd(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &status));
+  status.stx_mnt_id = mount;
 }
 
 uint64_t Node::mountId() const {

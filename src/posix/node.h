@@ -67,6 +67,8 @@ class Node {
   void close() { checked(::close(fd_.release())); }
 
   Status status(int flags = 0) const;
+  // The same, but it keeps the mount's id, which an old kernel tells only by further calls.
+  void refresh(Status& status, int flags = 0) const;
   // Asks for no attribute, so that it also works on a mount that refuses this user or has lost its server.
   uint64_t mountId() const;
   Bytes linkTarget() const;

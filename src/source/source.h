@@ -52,8 +52,6 @@ struct CaptureRequest {
   Duration last_version_age{};  // it was seen at least so long ago
   // They are not read if the file has several links.
   bool skip_linked = false;
-  // The caller also has the attributes that go with `known_version`, so the source may answer `unchanged`.
-  bool known_attributes = false;
   // Only a directory's status is wanted, so the source may leave out its xattrs, its project and its layout.
   bool status_only = false;
   // A directory's attributes from a capture that was `settled`. If the object is `known_id` and its status is the
@@ -85,10 +83,8 @@ struct Capture {
   bool unhashed = false;
   // If set, all of the file, as it was at one instant together with its size.
   std::optional<Contents> contents;
-  // The entry's object still has the known version and attributes. Only the handle and the version are filled.
-  bool unchanged = false;
   // An errno if some attributes are missing: xattrs that are refused or too large, or an owner that cannot be seen
-  // (EOVERFLOW). Or the proof of a file's holes is (EFBIG). Such an object is never `unchanged`, so every run meets
+  // (EOVERFLOW). Or the proof of a file's holes is (EFBIG). Such an object is never confirmed, so every run meets
   // this again until it is mended.
   int lacks = 0;
   // This name showed another filesystem last time (`known_id`). If it has no entries or bytes now, the outcome is
@@ -120,6 +116,13 @@ struct EntryCapture {
   Capture capture;
 };
 
+// A name, and the settled version of the regular file that had it.
+struct KnownFile {
+  const char* name = nullptr;
+  uint64_t version = 0;
+  std::optional<bool> unchanged;  // with its attributes; false also if that takes a capture to tell
+};
+
 // An open directory. It stays the same directory when it is renamed.
 class Directory {
  public:
@@ -134,7 +137,16 @@ class Directory {
   virtual Outcome lookUp(ByteView name, Handle& handle, FileType& type) = 0;
   // Captures a listed entry: by its id where it has one, else whatever has the name now.
   virtual Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) = 0;
-  // The same for each of some tens of entries, whose types are known.
+  // How many entries captureAll() and confirm() are to be given at once. With 1 they gain nothing over a fiber for
+  // each.
+  struct Runs {
+    size_t captures = 1;
+    size_t statuses = 0;  // 0 if no status here can vouch for a file
+  };
+  virtual Runs runs() const { return {}; }
+  // Asks for the files' statuses alone. It may leave some unanswered.
+  virtual void confirm(std::span<KnownFile> /*files*/) {}
+  // As capture(), for entries whose types are known.
   virtual void captureAll(const CaptureRequest& request, std::span<EntryCapture> entries) {
     for (EntryCapture& each : entries) each.outcome = capture(*each.entry, request, each.capture);
   }
@@ -149,8 +161,8 @@ struct SourceInfo {
   bool lists_ids = false;
   // True if damage can make a listing leave names out with no error.
   bool listings_may_be_short = false;
-  // True if Directory::captureAll() has its entries in flight together, at less cost than a fiber for each.
-  bool captures_together = false;
+  // How many listed files usually share one of the calls that `width` counts.
+  size_t run_length = 1;
   // How many captures one process should have in flight.
   size_t width = 1;
   // What a change log would take, if the filesystem keeps one that this process cannot read.

@@ -164,20 +164,26 @@ POSIX_TEST(Reading, KnownVersionIsNotReadUntilItChanges) {
   open();
   const Capture first = settledCapture("a");
   const DirectoryEntry entry{"a", FileType::kRegular, first.handle.id};
-  const CaptureRequest request{.read_limit = 10, .known_version = first.version, .known_attributes = true};
+  const CaptureRequest request{.read_limit = 10, .known_version = first.version};
   Capture again;
   ASSERT_TRUE(top_->capture(entry, request, again).ok());
   EXPECT_FALSE(again.contents);
   // On tmpfs the status vouches for nothing.
   struct statfs about;
   ASSERT_EQ(::statfs(root_.c_str(), &about), 0);
-  EXPECT_EQ(again.unchanged, about.f_type != TMPFS_MAGIC);
+  const auto confirmed = [&] {
+    KnownFile file{"a", first.version};
+    top_->confirm({&file, 1});
+    return file.unchanged.value();
+  };
+  EXPECT_EQ(top_->runs().statuses > 0, about.f_type != TMPFS_MAGIC);
+  EXPECT_EQ(confirmed(), about.f_type != TMPFS_MAGIC);
 
   const auto mtime = fs::last_write_time(root_ / "a");
   put("a", "two");
   fs::last_write_time(root_ / "a", mtime);
   ASSERT_TRUE(top_->capture(entry, request, again).ok());
-  EXPECT_FALSE(again.unchanged);
+  EXPECT_FALSE(confirmed());
   EXPECT_EQ(again.contents->bytes, "two");
   Contents contents;
   uint64_t next = 0;

@@ -60,6 +60,15 @@ class ClosingSource::ClosingDirectory final : public Directory {
                                     [&](const CaptureRequest& asked) { return real_->capture(entry, asked, capture); });
   }
 
+  Runs runs() const override { return real_->runs(); }
+
+  void confirm(std::span<KnownFile> files) override {
+    std::ignore = source_.ifAllowed(Calls::kNames, [&] {
+      real_->confirm(files);
+      return Outcome{};
+    });
+  }
+
   void captureAll(const CaptureRequest& request, std::span<EntryCapture> entries) override {
     const Outcome outcome = source_.ifAllowed(Calls::kAll, [&] {
       real_->captureAll(request, entries);

@@ -16,10 +16,13 @@ constexpr size_t kTaskSlack = 128 * kKiB;
 // Each such task lists the whole directory.
 constexpr uint64_t kDoubtsPerTask = 16384;
 
+uint64_t numberOf(const Entry& entry) { return entry.listed.number; }
+
 // Sorts the entries by id, and fetches their records with a few cursors, as far as memory allows.
 void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optional<Bytes>>& stored) {
   constexpr size_t kEntriesPerCursor = 64;
   std::ranges::sort(entries, {}, &Entry::guess);
+  stored.resize(entries.size());
   size_t bytes = 0;
   const size_t cursors = (entries.size() - 1) / kEntriesPerCursor + 1;
   parallelFor(cursors, cursors, [&](size_t cursor) {
@@ -45,9 +48,10 @@ class TaskBudget {
         expected_(std::min(count * walk.entry_bytes, kTaskBytes)),
         concurrency_(std::clamp<size_t>(expected_ / walk.entry_bytes, 1, walk.weighRequests(kBatchConcurrency))),
         memory_(walk.entry_memory.take(expected_)),
-        requests_(walk.requests.take(concurrency_)) {}
+        requests_(walk.requests.take(walk.callsFor(concurrency_))) {}
 
   size_t concurrency() const { return concurrency_; }
+  size_t fitting(size_t entries) const { return std::clamp<size_t>(expected_ / walk_.entry_bytes, 1, entries); }
   bool usedUp() const { return spent_ >= 2 * expected_ + kTaskSlack; }
   void spend(size_t bytes) {
     spent_ += bytes;
@@ -63,42 +67,58 @@ class TaskBudget {
   Budget::Lease requests_;
 };
 
-// As takeSome(), on one fiber. In a first walk nothing has to be looked up before a capture.
-size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, EntryTaker& taker) {
-  const std::span entries(batch.entries);
-  TaskBudget budget(walk, entries.size());
-  std::vector<EntryCapture> captures;
-  captures.reserve(budget.concurrency());
+size_t takeOnFibers(TaskBudget& budget, size_t count, const std::function<size_t(size_t)>& take) {
   size_t next = 0;
-  while (next < entries.size() && !budget.usedUp()) {
-    const auto wave = entries.subspan(next, std::min(budget.concurrency(), entries.size() - next));
-    captures.clear();
-    for (const Entry& entry : wave) {
-      const DirectoryEntry& listed = entry.listed;
-      const bool known = listed.id && listed.type != FileType::kUnknown;
-      if (known && !walk.filter.match(batch.directory, listed.name, listed.type, listed.id)) {
-        captures.emplace_back().entry = &listed;
-      }
-    }
-    directory.captureAll(requestFor(walk, std::nullopt, kInlineFileBytes), captures);
-    auto ahead = captures.begin();
-    for (const Entry& entry : wave) {
-      const bool captured = ahead != captures.end() && ahead->entry == &entry.listed;
-      budget.spend(taker.take(entry, {.capture = captured ? &*ahead++ : nullptr}));
-    }
-    next += wave.size();
-  }
+  parallelFor(budget.concurrency(), budget.concurrency(), [&](size_t) {
+    while (next < count && !budget.usedUp()) budget.spend(take(next++));
+  });
   return next;
 }
 
-size_t takeOnFibers(Walk& walk, BatchTask& batch, EntryTaker& taker) {
+// Takes the unchanged files, and leaves the other entries.
+void takeUnchanged(EntryTaker& taker, size_t length, std::vector<Entry>& entries, std::vector<Prefetched>& prefetched) {
+  size_t left = 0;
+  for (size_t first = 0; first < entries.size(); first += length) {
+    const size_t count = std::min(length, entries.size() - first);
+    const std::vector<bool> taken =
+        taker.takeUnchanged(std::span(entries).subspan(first, count), std::span(prefetched).subspan(first, count));
+    for (size_t i = 0; i < count; ++i) {
+      if (taken[i]) continue;
+      std::swap(entries[left], entries[first + i]);
+      prefetched[left++] = prefetched[first + i];
+    }
+  }
+  entries.resize(left);
+}
+
+// Leaves in the batch what it has no budget for.
+void takeBatch(Walk& walk, Directory::Runs runs, BatchTask& batch, EntryTaker& taker) {
   std::vector<Entry>& entries = batch.entries;
-  std::vector<std::optional<Bytes>> stored(entries.size());
   const Policy& policy = batch.directory.policy;
+  std::vector<std::optional<Bytes>> stored;
   // Where held entries are skipped, few records are asked for.
   const bool skips = policy.skip_held && (!policy.replace_names || policy.by_numbers || walk.source.info().lists_ids);
   if (!policy.catalog_empty && !skips) joinRecords(walk, entries, stored);
-  return takeSome(walk, entries.size(), [&](size_t i) { return taker.take(entries[i], {.record = stored[i]}); });
+  if (policy.catalog_empty && walk.source.info().run_length > 1) std::ranges::sort(entries, {}, numberOf);
+  std::vector<Prefetched> prefetched(entries.size());
+  for (size_t i = 0; i < stored.size(); ++i) prefetched[i].record = stored[i];
+  if (runs.statuses > 1 && !stored.empty()) takeUnchanged(taker, runs.statuses, entries, prefetched);
+  if (entries.empty()) return;
+
+  TaskBudget budget(walk, entries.size());
+  const auto is_new = [](const Entry& entry) { return !entry.guess(); };
+  size_t next = 0;
+  if (runs.captures > 1 && (policy == kFirstWalk || std::ranges::any_of(entries, is_new))) {
+    const size_t length = budget.fitting(runs.captures);
+    for (size_t count = 0; next < entries.size() && !budget.usedUp(); next += count) {
+      count = std::min(length, entries.size() - next);
+      taker.takeRun(std::span(entries).subspan(next, count), std::span(prefetched).subspan(next, count),
+                    budget.concurrency(), [&](size_t bytes) { budget.spend(bytes); });
+    }
+  } else {
+    next = takeOnFibers(budget, entries.size(), [&](size_t i) { return taker.take(entries[i], prefetched[i]); });
+  }
+  entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
 }
 
 // Its directory could not be opened.
@@ -134,8 +154,12 @@ void spawnBatch(Walk& walk, const BatchTask& batch, Step& step) {
 }
 
 void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries, uint64_t* numbered, Step& step) {
-  // Neighbours by id have their records in the same blocks.
-  if (directory.policy != kFirstWalk) std::ranges::sort(entries, {}, &Entry::guess);
+  // Neighbours by id have their records in the same blocks, and neighbours by number their inodes.
+  if (directory.policy != kFirstWalk) {
+    std::ranges::sort(entries, {}, [](const Entry& entry) { return std::pair(entry.guess(), entry.listed.number); });
+  } else if (!walk.source.info().lists_ids) {
+    std::ranges::sort(entries, {}, numberOf);
+  }
   for (auto first = entries.begin(); first != entries.end();) {
     const auto last = first + std::min<ptrdiff_t>(kBatchEntries, entries.end() - first);
     BatchTask batch{directory, {std::move_iterator(first), std::move_iterator(last)}};
@@ -150,11 +174,7 @@ void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries,
 
 size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& take) {
   TaskBudget budget(walk, count);
-  size_t next = 0;
-  parallelFor(budget.concurrency(), budget.concurrency(), [&](size_t) {
-    while (next < count && !budget.usedUp()) budget.spend(take(next++));
-  });
-  return next;
+  return takeOnFibers(budget, count, take);
 }
 
 void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
@@ -171,13 +191,10 @@ void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) 
     entries.erase(cut, entries.end());
     batch.to = batch.from;
   }
-  const bool in_waves = batch.directory.policy == kFirstWalk && walk.source.info().captures_together;
   EntryTaker taker(walk, directory, batch.directory, step);
-  const size_t next = in_waves ? takeInWaves(walk, directory, batch, taker) : takeOnFibers(walk, batch, taker);
+  takeBatch(walk, directory.runs(), batch, taker);
   taker.finish();
-  if (next == entries.size()) return finishBatch(batch, step);
-  entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
-  spawnBatch(walk, batch, step);
+  entries.empty() ? finishBatch(batch, step) : spawnBatch(walk, batch, step);
 }
 
 void runBatch(Walk& walk, BatchTask batch, Step& step) {

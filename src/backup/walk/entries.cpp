@@ -49,12 +49,68 @@ bool EntryTaker::isDoubtful(const Facts& facts) const {
   return !walk_.filter.match(parent_, entry.listed.name, type, {});
 }
 
-size_t EntryTaker::take(const Entry& entry, const Prefetched& prefetched) {
-  Facts facts = listedFacts(walk_.source, walk_.filter, parent_, entry);
+bool EntryTaker::needs(const Facts& facts, Need need) const {
+  const auto next = decide(parent_.policy, walk_.source.info().trust, facts);
+  return std::holds_alternative<Need>(next) && std::get<Need>(next) == need;
+}
+
+size_t EntryTaker::take(Facts& facts, const Prefetched& prefetched) {
   const Decision decision = decideOn(facts, prefetched);
   if (!isDoubtful(facts)) return carryOut(facts, decision);
-  doubts_.insert({entry.listed.name, {entry, *facts.captured}});
+  doubts_.insert({facts.entry->listed.name, {*facts.entry, *facts.captured}});
   return 0;
+}
+
+size_t EntryTaker::take(const Entry& entry, const Prefetched& prefetched) {
+  Facts facts = listedFacts(walk_.source, walk_.filter, parent_, entry);
+  return take(facts, prefetched);
+}
+
+std::vector<bool> EntryTaker::takeUnchanged(std::span<const Entry> entries, std::span<Prefetched> prefetched) {
+  std::vector<Facts> asked;
+  std::vector<KnownFile> files;
+  asked.reserve(entries.size());
+  files.reserve(entries.size());
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (prefetched[i].record.value_or("").empty()) continue;
+    Facts& facts = asked.emplace_back(listedFacts(walk_.source, walk_.filter, parent_, entries[i]));
+    if (needs(facts, Need::kRecord)) observe(Need::kRecord, walk_, directory_, parent_, prefetched[i], facts);
+    needs(facts, Need::kStatus) ? files.push_back(knownFile(facts)) : asked.pop_back();
+  }
+  if (!files.empty()) directory_.confirm(files);
+  std::vector<bool> taken(entries.size());
+  for (size_t k = 0; k < asked.size(); ++k) {
+    const size_t i = asked[k].entry - entries.data();
+    prefetched[i].unchanged = files[k].unchanged;
+    taken[i] = files[k].unchanged.value_or(false);
+    if (taken[i]) take(asked[k], prefetched[i]);
+  }
+  return taken;
+}
+
+void EntryTaker::takeRun(std::span<const Entry> entries, std::span<const Prefetched> prefetched, size_t width,
+                         const std::function<void(size_t)>& spend) {
+  const std::optional<CaptureRequest> request = requestForNew(walk_, parent_);
+  std::vector<Facts> facts;
+  std::vector<EntryCapture> captures;
+  std::vector<Prefetched> ahead(prefetched.begin(), prefetched.end());
+  facts.reserve(entries.size());
+  captures.reserve(entries.size());
+  for (const Entry& entry : entries) {
+    const Facts& each = facts.emplace_back(listedFacts(walk_.source, walk_.filter, parent_, entry));
+    const bool is_plain = entry.listed.id ? each.type != FileType::kUnknown : each.type == FileType::kRegular;
+    if (!request || !is_plain || !entry.shown || !entry.isUnheld() || !needs(each, Need::kCapture)) continue;
+    ahead[facts.size() - 1].capture = &captures.emplace_back();
+    captures.back().entry = &entry.listed;
+  }
+  if (!captures.empty()) directory_.captureAll(*request, captures);
+  // In a first walk nothing is looked up after a capture.
+  std::vector<size_t> waiting;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const bool waits = facts[i].excluded == Facts::kIncluded && (parent_.policy != kFirstWalk || !ahead[i].capture);
+    waits ? waiting.push_back(i) : spend(take(facts[i], ahead[i]));
+  }
+  parallelFor(waiting.size(), width, [&](size_t k) { spend(take(facts[waiting[k]], ahead[waiting[k]])); });
 }
 
 void EntryTaker::finish() {

@@ -18,12 +18,20 @@ class EntryTaker {
 
   // Observes until decide() has enough, and writes. Returns the bytes of rows and contents that it cost.
   size_t take(const Entry& entry, const Prefetched& prefetched = {});
+  // Takes those of a run of entries that one call of the source finds unchanged, and returns which these are. The
+  // others keep its answer in `prefetched`, which must have their records.
+  std::vector<bool> takeUnchanged(std::span<const Entry> entries, std::span<Prefetched> prefetched);
+  // As take() for each, with one call of the source for the new files. The others are taken `width` at a time.
+  void takeRun(std::span<const Entry> entries, std::span<const Prefetched> prefetched, size_t width,
+               const std::function<void(size_t)>& spend);
   // After the last entry.
   void finish();
   // Instead of both, for the entries that the batches of a large directory have not found.
   void settle(std::vector<UnfoundEntry> doubts);
 
  private:
+  bool needs(const Facts& facts, Need need) const;
+  size_t take(Facts& facts, const Prefetched& prefetched);
   Decision decideOn(Facts& facts, const Prefetched& prefetched);
   size_t carryOut(Facts& facts, const Decision& decision);
   bool isDoubtful(const Facts& facts) const;

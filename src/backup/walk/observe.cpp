@@ -60,10 +60,10 @@ void recall(Walk& walk, const Node& parent, const Prefetched& prefetched, Facts&
   }
 }
 
-bool isUnchanged(Directory& directory, Facts& facts) {
-  const DirectoryEntry entry{facts.entry->listed.name, facts.type, facts.previous->id};
-  const CaptureRequest request{.known_version = facts.previous->record.version, .known_attributes = true};
-  return directory.capture(entry, request, facts.capture).ok() && facts.capture.unchanged;
+bool isUnchanged(Directory& directory, const Facts& facts) {
+  KnownFile file = knownFile(facts);
+  if (directory.runs().statuses > 0) directory.confirm({&file, 1});
+  return file.unchanged.value_or(false);
 }
 
 Outcome captureEntry(Directory& directory, const CaptureRequest& request, const Prefetched& prefetched, Facts& facts) {
@@ -209,11 +209,20 @@ void observe(Need need, Walk& walk, Directory& directory, const Node& parent, co
     case Need::kRecord:
       return recall(walk, parent, prefetched, facts);
     case Need::kStatus:
-      facts.unchanged = isUnchanged(directory, facts);
+      facts.unchanged = prefetched.unchanged ? *prefetched.unchanged : isUnchanged(directory, facts);
       return;
     case Need::kCapture:
       return capture(walk, directory, parent, prefetched, facts);
   }
+}
+
+KnownFile knownFile(const Facts& facts) { return {facts.entry->listed.name.c_str(), facts.previous->record.version}; }
+
+std::optional<CaptureRequest> requestForNew(Walk& walk, const Node& parent) {
+  if (walk.crosses_mounts && parent.former) return {};
+  CaptureRequest request = requestFor(walk, std::nullopt, kInlineFileBytes);
+  request.known_mounts = &walk.state.closing.source.mounts;
+  return request;
 }
 
 CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit) {

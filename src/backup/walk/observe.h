@@ -11,6 +11,7 @@ namespace sheaf {
 struct Prefetched {
   std::optional<ByteView> record;   // of Entry::guess(); empty if the catalog has none
   EntryCapture* capture = nullptr;  // stands for the first try
+  std::optional<bool> unchanged;
 };
 
 // What the listing tells.
@@ -20,6 +21,11 @@ void learnFromCapture(const Filter& filter, const Node& parent, Outcome outcome,
 
 void observe(Need need, Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched,
              Facts& facts);
+
+// What Need::kStatus asks the source. It points into `facts`.
+KnownFile knownFile(const Facts& facts);
+// The request for an entry that the catalog knows nothing of, unless that depends on the entry.
+std::optional<CaptureRequest> requestForNew(Walk& walk, const Node& parent);
 
 // The request points into `previous`.
 CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit);

@@ -184,9 +184,15 @@ uint32_t Walk::weighRequests(size_t count) const {
   return std::max<size_t>(1, std::min(count, source.info().width / 2));
 }
 
+size_t Walk::callsFor(size_t entries) const {
+  const Throttle& throttle = source.throttle();
+  if (throttle.caps(kByteMeter) || throttle.caps(meterOfServer(0))) return entries;
+  return (entries + source.info().run_length - 1) / source.info().run_length;
+}
+
 uint32_t Walk::weighEntries(size_t requests, size_t entries) const {
   const size_t bytes = std::min(entries * entry_bytes, kTaskBytes);
-  return std::max<size_t>(weighRequests(requests), source.info().width * bytes / kEntryMemory);
+  return std::max<size_t>(weighRequests(callsFor(requests)), source.info().width * bytes / kEntryMemory);
 }
 
 uint32_t Walk::weighBytes(uint64_t bytes) const {

@@ -57,6 +57,8 @@ class Walk {
   // The weight of a task with that many requests in flight, or that many bytes in memory.
   uint32_t weighRequests(size_t requests) const;
   uint32_t weighBytes(uint64_t bytes) const;
+  // The calls that so many listed entries keep in flight.
+  size_t callsFor(size_t entries) const;
   // The greater of both, for a task of that many entries. A task that has started cannot be held back
   // for a slow store, so those that would only wait for `entry_memory` must not start.
   uint32_t weighEntries(size_t requests, size_t entries) const;

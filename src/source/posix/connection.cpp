@@ -32,7 +32,7 @@ Connection::Connection(SourceOptions options, const Traits* traits) : options_(s
   if (!outcome.ok()) failSystem("cannot open the source " + options_.location, outcome.error);
   is_view_ = tree_->parts().view.has_value();
   if (is_view_) uuid_ = tree_->parts().view->uuid;
-  dispatcher_ = Dispatcher(tree_->parts().traits().local && !options_.cross_mounts);
+  all_local_ = tree_->parts().traits().local && !options_.cross_mounts;
 }
 
 std::shared_ptr<const Tree> Connection::tree() {
@@ -51,7 +51,7 @@ std::shared_ptr<const Tree> Connection::tree() {
 }
 
 bool Connection::requireWell(const Tree& tree, Outcome outcome) {
-  const Outcome probe = dispatcher_.run([&] { outcome.gone() ? tree.probe() : tree.probeFully(); });
+  const Outcome probe = dispatcher().run([&] { outcome.gone() ? tree.probe() : tree.probeFully(); });
   if (probe.ok()) return requireLandmarks(tree);
   if (is_view_ && probe.error == ENOENT) failView("deleted");
   if (tree_.get() == &tree) tree_.reset();
@@ -79,7 +79,7 @@ bool Connection::requireLandmarks(const Tree& tree) {
     Bytes renewed;
     // A name or a time may come from the cache, until that has been outlasted.
     const bool fresh = waited || traits.stale_for == 0s;
-    const Outcome outcome = dispatcher_.run([&] {
+    const Outcome outcome = dispatcher().run([&] {
       found = expected->findIn(root, *found);
       steady = found && expected->fitsSizeOf(root);
       if (!steady && fresh && (found || expected->wereRemovedFrom(root))) renewed = encode(Landmarks::of(root, traits));

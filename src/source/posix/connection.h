@@ -23,15 +23,20 @@ class Connection {
   void expect(ByteView landmarks);
   // Throws if the root has lost them. False if they were in doubt, and with them what the source has just answered.
   bool requireLandmarks(const Tree& tree);
-  size_t width() const { return dispatcher_.width(); }
 
-  bool local() const { return dispatcher_.local(); }
+  // For calls that stay on one mount with these traits, or that may lead to any.
+  Dispatcher& dispatcher(const Traits& traits) { return traits.local ? local_ : dispatcher(); }
+  Dispatcher& dispatcher() { return all_local_ ? local_ : remote_; }
   // Runs a blocking call on `tree`, and returns what it refuses with. That is the object's doing only if the mount
   // then shows itself well; if not, this throws Error(kUnavailable). The call may be repeated.
   template <typename Call>
-  Outcome run(const Tree& tree, Call&& call, Load load = Load::kLight) {
+  Outcome run(const Tree& tree, Call&& call) {
+    return run(tree, dispatcher(), call);
+  }
+  template <typename Call>
+  Outcome run(const Tree& tree, Dispatcher& dispatcher, Call&& call, Load load = Load::kLight) {
     for (int tries = 1;; ++tries) {
-      const Outcome outcome = dispatcher_.run(call, load);
+      const Outcome outcome = dispatcher.run(call, load);
       if (outcome.code != Outcome::kFailed && !outcome.gone()) return outcome;
       if (!requireWell(tree, outcome)) continue;
       // A server's disk may have come back just after the call.
@@ -59,7 +64,9 @@ class Connection {
   Bytes uuid_;                                  // of a btrfs snapshot
   std::shared_ptr<const Landmarks> landmarks_;  // null if none are expected
   size_t last_landmark_ = 0;
-  Dispatcher dispatcher_{false};
+  bool all_local_ = false;
+  Dispatcher local_{true};
+  Dispatcher remote_{false};
 };
 
 }  // namespace sheaf::posix

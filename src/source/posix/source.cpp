@@ -9,7 +9,9 @@
 #include "source/posix/capture.h"
 #include "source/posix/connection.h"
 #include "source/posix/posix.h"
+#include "source/posix/runs.h"
 #include "source/posix/spelling.h"
+#include "source/posix/width.h"
 
 namespace sheaf::posix {
 namespace {
@@ -17,6 +19,10 @@ namespace {
 // The kernel takes a lease away after 45 s, unless it is set to another time.
 constexpr Duration kLongestLeaseBreak = 46s;
 constexpr Duration kLongestLeasePoll = 1s;
+// The kernel counts the age of what it has cached in steps of up to 10 ms.
+constexpr Duration kCacheTick = 100ms;
+constexpr size_t kStatusesInRun = 256;
+constexpr size_t kLeftOfRunAtOnce = 8;
 
 using TreePointer = std::shared_ptr<const Tree>;
 
@@ -71,17 +77,35 @@ class PosixSource : public Source {
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 
-  // One operation: a capture, a lookup, a page or a range.
+  // One operation: a capture, a lookup, a page or a range. `within` is set if it cannot leave that mount.
   template <typename Call>
-  Outcome run(const Tree& tree, Pace pace, Call&& call, Meter window = meterOfServer(0), Load load = Load::kLight) {
+  Outcome run(const Tree& tree, Pace pace, Call&& call, const Parts* within = nullptr,
+              Meter window = meterOfServer(0), Load load = Load::kLight) {
     pace == Pace::kUrgent ? throttle_.settle(meterOfServer(0), 0, 1) : throttle_.take(meterOfServer(0));
     ++operations_;
+    Dispatcher& dispatcher = within != nullptr ? connection_.dispatcher(within->traits()) : connection_.dispatcher();
     uint64_t proofs = 0;
-    const auto perform = [&] { return runCounting(tree, call, proofs, load); };
-    const Outcome outcome =
-        pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
+    const auto perform = [&] { return runCounting(tree, dispatcher, call, proofs, load); };
+    const Outcome outcome = pace == Pace::kUrgent || dispatcher.local() ? perform() : atServer(window, perform);
     pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.takeAhead(kByteMeter, proofs);
     return outcome;
+  }
+  // A cap is paid entry by entry.
+  bool allowsRuns() const { return !throttle_.caps(kByteMeter) && !throttle_.caps(meterOfServer(0)); }
+  // So many operations on a local mount, which refuse nothing. `call` is told whether they are likely to wait for a
+  // disk.
+  template <typename Call>
+  void runLocal(const Parts& parts, size_t count, Call call) {
+    Dispatcher& dispatcher = connection_.dispatcher(parts.traits());
+    operations_ += count;
+    std::ignore = dispatcher.run([&, cold = dispatcher.pooled()] { call(cold); });
+    dispatcher.count(count - 1);
+  }
+  void countOperations(size_t count) { operations_ += count; }
+  // Whether any status that the mount still shows from its cache was fetched during the run, which began before its
+  // source was opened.
+  bool hasOutlasted(const Mount& mount) const {
+    return mount.keeps_status && now() > opened_ + *mount.keeps_status + kCacheTick;
   }
   template <typename Find>
   Outcome captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request, Capture& capture);
@@ -96,17 +120,25 @@ class PosixSource : public Source {
   }
 
  private:
+  // Large reads are held to a width of their own by the memory that they take.
+  template <typename Perform>
+  Outcome atServer(Meter meter, const Perform& perform) {
+    if (meter == kByteMeter) return throttle_.window(meter).run(perform);
+    const Budget::Lease room = width_.enter();
+    return throttle_.window(meter).run([&] {
+      const absl::Cleanup note = [this, began = now()] { width_.noteCall(now() - began); };
+      return perform();
+    });
+  }
   // Adds bytesOfProofs(), which are not known until they have been read.
   template <typename Call>
-  Outcome runCounting(const Tree& tree, Call&& call, uint64_t& proofs, Load load = Load::kLight) {
-    return connection_.run(
-        tree,
-        [&] {
-          bytesOfProofs() = 0;
-          const absl::Cleanup count = [&] { proofs += bytesOfProofs(); };
-          call();
-        },
-        load);
+  Outcome runCounting(const Tree& tree, Dispatcher& dispatcher, Call&& call, uint64_t& proofs, Load load) {
+    const auto counted = [&] {
+      bytesOfProofs() = 0;
+      const absl::Cleanup count = [&] { proofs += bytesOfProofs(); };
+      call();
+    };
+    return connection_.run(tree, dispatcher, counted, load);
   }
   template <typename Find>
   uint64_t payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request);
@@ -118,6 +150,7 @@ class PosixSource : public Source {
   std::unique_ptr<ChangeLog> log_;
   SourceInfo info_;
   Throttle throttle_;
+  Width width_;
   uint64_t operations_ = 0;
 };
 
@@ -135,7 +168,7 @@ class PosixDirectory : public Directory {
   Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
     source_.outlastCache(found_.parts->traits());
     const Budget::Lease permit = listing_permit_.take();
-    const Outcome outcome = source_.run(*tree_, pace_, [&] {
+    const Outcome outcome = runHere([&] {
       const Outcome listed = Tree::insist(found_, [&] {
         const Outcome each = Dispatcher::guarded([&] { listing_.list(cookie, most, page); });
         if (!each.ok() && (!each.gone() || cookie != 0)) throw Refusal{each};
@@ -171,13 +204,6 @@ class PosixDirectory : public Directory {
 
   Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
     source_.outlastCache(found_.parts->traits());
-    if (entry.id && request.known_version && request.known_attributes &&
-        hasVersion(entry.name, *request.known_version)) {
-      capture = {.handle = tree_->handleAt(found_, entry.name, entry.id),
-                 .version = *request.known_version,
-                 .unchanged = true};
-      return {};
-    }
     const Outcome outcome =
         unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
     if (outcome.code == Outcome::kMountPoint) {
@@ -186,32 +212,48 @@ class PosixDirectory : public Directory {
     return entry.number != 0 ? source_.ofListed(outcome) : outcome;
   }
 
+  Runs runs() const override {
+    const Parts& parts = *found_.parts;
+    const bool local = parts.traits().local && source_.allowsRuns();
+    // An NFS listing brings the statuses along.
+    const bool cached = source_.allowsRuns() && source_.hasOutlasted(parts.volume.mount());
+    const size_t statuses = local || cached ? kStatusesInRun : 1;
+    return {.captures = local ? longestRun() : 1, .statuses = parts.versions->vouchesByStatus() ? statuses : 0};
+  }
+
+  void confirm(std::span<KnownFile> files) override {
+    const Parts& parts = *found_.parts;
+    std::optional<int> sync;
+    if (!parts.traits().local && !parts.traits().fresh_lookups)
+      sync = source_.hasOutlasted(parts.volume.mount()) ? AT_STATX_SYNC_AS_STAT : AT_STATX_FORCE_SYNC;
+    const bool in_run = source_.allowsRuns();
+    if (in_run && parts.traits().local)
+      return source_.runLocal(parts, files.size(), [&](bool) { confirmRun(*tree_, found_, sync, files); });
+    size_t asked = 1;
+    std::ignore = runHere([&] { asked = confirmRun(*tree_, found_, sync, in_run ? files : files.first(1)); });
+    source_.countOperations(asked - 1);
+  }
+
+  void captureAll(const CaptureRequest& request, std::span<EntryCapture> entries) override {
+    if (request.read_limit == 0 || runs().captures == 1) return Directory::captureAll(request, entries);
+    std::vector<EntryCapture*> left;
+    source_.runLocal(*found_.parts, entries.size(),
+                     [&](bool cold) { left = captureRun(*tree_, found_, request, cold, entries); });
+    parallelFor(left.size(), kLeftOfRunAtOnce,
+                [&](size_t i) { left[i]->outcome = capture(*left[i]->entry, request, left[i]->capture = {}); });
+  }
+
  private:
+  template <typename Call>
+  Outcome runHere(Call&& call) {
+    return source_.run(*tree_, pace_, call, found_.parts);
+  }
+
   // sshfs leaves out each name whose status it cannot get. Any name shows whether that is so.
   void requireSearchable() const {
     const Traits& traits = found_.parts->traits();
     if (traits.known || traits.handles != Traits::kFuse) return;
     if (!found_.node.open("any", O_PATH) && errno == EACCES) refuseErrno();
-  }
-
-  // A new file with the old one's inode number would have a later ctime.
-  bool hasVersion(const Bytes& name, uint64_t version) {
-    const Parts& parts = *found_.parts;
-    if (parts.versions->trust() == Trust::Versions::kExact || !parts.traits().known) return false;
-    bool same = false;
-    const Outcome outcome = source_.run(*tree_, pace_, [&] {
-      Status status;
-      const auto ask = [&](int sync) {
-        return statusAt(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync,
-                        STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0;
-      };
-      // The server of something that is mounted there may not answer.
-      if (!ask(AT_STATX_DONT_SYNC) || status.stx_mnt_id != found_.status.stx_mnt_id) return;
-      if (tree_->leftOut().isPlaceholder(status)) return;
-      const bool fresh = parts.traits().local || parts.traits().fresh_lookups || ask(AT_STATX_FORCE_SYNC);
-      same = fresh && parts.versions->compare(status, version) == Versions::kSame;
-    });
-    return outcome.ok() && same;
   }
 
   Found find(const DirectoryEntry& entry, const CaptureRequest& request) {
@@ -258,7 +300,8 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .root = first_->root().handle,
            .trust = trustOf(first_->parts(), log_.get(), options),
            .listings_may_be_short = true,
-           .width = connection_.width()};
+           .run_length = connection_.dispatcher().local() ? longestRun() : 1,
+           .width = connection_.dispatcher().local() ? connection_.dispatcher().width() : Width::kMost};
   if (options.cross_mounts) info_.mounts = first_->crossings().marks();
   if (const std::optional<ViewFacts>& view = first_->parts().view)
     info_.made = view->making.ended.value_or(view->making.began);
@@ -378,7 +421,7 @@ Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> 
           Found found = tree->find(handle, FileType::kRegular);
           contents = readVersion(found, version, range, next_data, holes_);
         },
-        kByteMeter, loadOf(range.size));
+        nullptr, kByteMeter, loadOf(range.size));
   });
   return ofListed(outcome);
 }

@@ -28,7 +28,7 @@ template <typename Open>
 Node openAs(Opening opening, Open open, int gone_error = 0) {
   if (!opening.locate_only && (opening.type == FileType::kRegular || opening.type == FileType::kDirectory)) {
     Node node = openQuietly(opening.type == FileType::kDirectory ? O_RDONLY | O_DIRECTORY : O_RDONLY, open);
-    if (node || errno == gone_error) return node;
+    if (node || errno == gone_error || opening.or_nothing) return node;
   }
   return open(O_PATH);
 }
@@ -302,7 +302,11 @@ Found Tree::describe(Node node, Trail trail, bool by_name) const {
   } else {
     const Traits& traits = found.parts->traits();
     if (!traits.local && !(by_name && traits.fresh_lookups)) {
-      const Outcome outcome = Dispatcher::guarded([&] { found.status = found.node.status(AT_STATX_FORCE_SYNC); });
+      // This still has the client write back what it holds, which moves the times.
+      const bool is_fresh = found.parts->volume.mount().opens_afresh && !found.node.pathOnly() &&
+                            (by_name || S_ISDIR(found.status.stx_mode));
+      const int sync = is_fresh ? AT_STATX_SYNC_AS_STAT : AT_STATX_FORCE_SYNC;
+      const Outcome outcome = Dispatcher::guarded([&] { found.node.refresh(found.status, sync); });
       // The kernel still knew a name of which the server has now said that it is gone.
       if (by_name && outcome.error == ENOENT) refuse(Outcome::kAbsent);
       if (!outcome.ok()) throw Refusal{outcome};

@@ -36,6 +36,7 @@ struct Opening {
   Opening(FileType guess) : type(guess) {}  // NOLINT(google-explicit-constructor)
   FileType type;
   bool locate_only = false;
+  bool or_nothing = false;  // what cannot be opened so, as across a mount, is not located either
 };
 
 // Calls block, throw Refusal, and may come from several threads.

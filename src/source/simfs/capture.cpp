@@ -36,7 +36,6 @@ class Capturer {
     capture_.version = 0;
     capture_.settled = true;
     capture_.needs_second_read = false;
-    capture_.unchanged = false;
     capture_.contents.reset();
     // An open tells the attributes too, but needs a close: start with it only if a read is likely.
     const bool may_be_file = type == FileType::kRegular || type == FileType::kUnknown;

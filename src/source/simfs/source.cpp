@@ -8,6 +8,7 @@ namespace {
 
 // Requests that are made together travel together, so a wide process also spends less on each.
 constexpr size_t kCapturesInFlight = 3072;
+constexpr size_t kCapturesOnAFiber = 64;
 
 class SimfsDirectory final : public Directory {
  public:
@@ -49,6 +50,8 @@ class SimfsDirectory final : public Directory {
     return captureSimfsObject(connection_, object.id, object.type, request, capture);
   }
 
+  Runs runs() const override { return {.captures = kCapturesOnAFiber}; }
+
   void captureAll(const CaptureRequest& request, std::span<EntryCapture> entries) override {
     captureSimfsEntries(connection_, request, entries);
   }
@@ -72,7 +75,6 @@ class SimfsSource final : public Source {
                    connection_.settings().change_log ? Trust::Changes::kLasting : Trust::Changes::kNone};
     info_.trust.all_xattrs = true;
     info_.lists_ids = true;
-    info_.captures_together = true;
     info_.width = kCapturesInFlight;
     if (connection_.settings().change_log) log_ = makeSimfsChangeLog(connection_);
   }

@@ -34,6 +34,7 @@ class DataVersions : public TimeVersions {
 
   Trust::Versions trust() const override { return Trust::Versions::kExact; }
   Comparison compare(const Status& /*status*/, uint64_t /*known*/) const override { return kUnknown; }
+  bool vouchesByStatus() const override { return false; }
 
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override {
     if (!S_ISREG(status.stx_mode) || node.pathOnly()) {
@@ -46,8 +47,8 @@ class DataVersions : public TimeVersions {
     if (!traits_.coherent) writeBack(node);
     const std::optional<uint64_t> data = dataVersion(node);
     if (!data || generationIfMirrored(node)) return byTimes(node, status, moment);
-    // Only a size that is taken after the version belongs to it.
-    status = node.status();
+    // Only a size that is taken after the version belongs to it, as the known one was.
+    if (joinHalves(hashOfSizeAndMtime(status), *data) != known) node.refresh(status);
     return {.number = joinHalves(hashOfSizeAndMtime(status), *data),
             .settled = ageOf(timeOf(status.stx_ctime), moment.wall) > kMayBeOpen};
   }

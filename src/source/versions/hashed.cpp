@@ -108,6 +108,7 @@ class HashedVersions : public TimeVersions {
   Comparison compare(const Status& status, uint64_t known) const override {
     return sameHigh(numberOf(status), known) ? kUnknown : kChanged;
   }
+  bool vouchesByStatus() const override { return false; }
 
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override {
     Version version = TimeVersions::of(node, status, moment, known);

@@ -15,10 +15,13 @@ class TimeVersions : public Versions {
 
   Trust::Versions trust() const override { return Trust::Versions::kTimes; }
   Comparison compare(const Status& status, uint64_t known) const override;
+  bool vouchesByStatus() const override { return traits_.known; }
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override;
   void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const override;
   bool holds(const Node& file, uint64_t number, Span /*range*/) const override {
-    return compare(file.status(AT_STATX_FORCE_SYNC), number) != kChanged;
+    Status status{};
+    file.refresh(status, AT_STATX_FORCE_SYNC);
+    return compare(status, number) != kChanged;
   }
 
  protected:

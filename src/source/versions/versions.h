@@ -48,6 +48,8 @@ class Versions {
 
   // What the status alone says of an object that had the settled version `known`. kSame covers its attributes too.
   virtual Comparison compare(const Status& status, uint64_t known) const = 0;
+  // Whether that is ever kSame.
+  virtual bool vouchesByStatus() const = 0;
   // Of any object. A regular file is open for reading if it can be, and `status` may be fetched anew.
   virtual Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const = 0;
   // The same for a file whose contents are on tape.
