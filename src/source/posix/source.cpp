@@ -79,8 +79,8 @@ class PosixSource : public Source {
 
   // One operation: a capture, a lookup, a page or a range. `within` is set if it cannot leave that mount.
   template <typename Call>
-  Outcome run(const Tree& tree, Pace pace, Call&& call, const Parts* within = nullptr,
-              Meter window = meterOfServer(0), Load load = Load::kLight) {
+  Outcome run(const Tree& tree, Pace pace, Call&& call, const Parts* within = nullptr, Meter window = meterOfServer(0),
+              Load load = Load::kLight) {
     pace == Pace::kUrgent ? throttle_.settle(meterOfServer(0), 0, 1) : throttle_.take(meterOfServer(0));
     ++operations_;
     Dispatcher& dispatcher = within != nullptr ? connection_.dispatcher(within->traits()) : connection_.dispatcher();

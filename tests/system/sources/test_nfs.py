@@ -3,7 +3,10 @@
 What is done below /srv is done on the server, as by another client: no cache of the mounts learns of it.
 """
 
+import collections
+import contextlib
 import os
+import re
 import sys
 import tempfile
 import time
@@ -11,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from odd_sources import held_at
 from programs import BIN, Sheaf, run
 from trees import assert_identical, make_plain_tree, make_rich_tree, write
 
@@ -18,6 +22,8 @@ pytestmark = pytest.mark.skipif(not os.environ.get("SHEAF_GUEST"), reason="runs 
 SERVER = Path("/srv")
 SEEDS = Path(__file__).parents[2] / "mounts" / "seeds.py"
 FEW = ("--jobs", 1, "--walkers", 2)
+CACHE_SECONDS = 10
+SHORT_CACHE = (f"acregmin={CACHE_SECONDS}", f"acregmax={CACHE_SECONDS}")
 
 
 @pytest.fixture
@@ -119,3 +125,68 @@ def test_attributes_that_change_behind_the_clients_caches(repo, server, tmp_path
         assert_identical(tree, tmp_path / f"copy{night}")
         for name in ("a", "a/linked", "a/single"):
             os.setxattr(tree / name, "user.night", b"%d" % night)
+
+
+@contextlib.contextmanager
+def fresh_mount(point, version, *options):
+    """With a cache of its own."""
+    export, own = ("/srv", "nolock,proto=tcp") if version == "3" else ("/", "clientaddr=127.0.0.1")
+    point.mkdir(exist_ok=True)
+    run("mount", "-i", "-t", "nfs", "-o", ",".join([f"vers={version},{own},addr=127.0.0.1,nosharecache", *options]),
+        f"127.0.0.1:{export}", point)
+    try:
+        yield point
+    finally:
+        run("umount", "--lazy", point)
+
+
+def requests(point):
+    own = Path("/proc/self/mountstats").read_text().partition(f" mounted on {point} ")[2].partition("\ndevice ")[0]
+    return collections.Counter({name: int(count) for name, count in re.findall(r"(?m)^\s+([A-Z_]+): ([1-9]\d*) ", own)})
+
+
+def age(repo, tree):
+    """Two days pass for Sheaf, and the top of the tree shows that they have passed for its server."""
+    repo.env |= {"LD_PRELOAD": str(BIN / "lockstep.so"), "LOCKSTEP_DAYS": " ".join([str(time.time_ns())] * 2)}
+    time.sleep(0.1)
+    write(tree / "newest")
+
+
+def back_up_after_the_cache(repo, tree):
+    """As after a run's first minute: it comes to the directory `top` once a short cache has been outlasted."""
+    with held_at(tree / "top", repo, tree) as backup:
+        time.sleep(CACHE_SECONDS + 0.5)
+    return backup.wait().summary
+
+
+@pytest.mark.parametrize("version, full", [("3", 4.9), ("4.2", 7.1)])
+def test_requests_for_each_file(repo, server, tmp_path, version, full):
+    files = 1000
+    (server / "top").mkdir()
+    run(BIN / "bare", "make", server / "top", files, "tiny", "per=10")
+    age(repo, server)
+    for most in (full, 0.7):
+        with fresh_mount(tmp_path / "mount", version, *SHORT_CACHE) as mount:
+            assert back_up_after_the_cache(repo, mount / server.name)["verdict"] == "complete"
+            made = requests(mount)
+        print(version, made.total() / files, made)
+        assert made.total() < most * files, made
+
+
+@pytest.mark.parametrize("version", ["3", "4.2"])
+def test_a_warm_client_sees_what_changed_just_before_the_run(repo, server, tmp_path, version):
+    names = [f"top/d{number % 3}/f{number}" for number in range(30)]
+    for name in names:
+        write(server / name, b"old")
+    age(repo, server)
+    with fresh_mount(tmp_path / "mount", version, *SHORT_CACHE) as mount:
+        tree = mount / server.name
+        repo.backup(tree, *FEW)
+        for night, back_up in enumerate([lambda: repo.backup(tree, *FEW), lambda: back_up_after_the_cache(repo, tree)]):
+            run("grep", "-r", "old", tree)
+            for name in names[night::4]:
+                (server / name).write_bytes(b"new")
+            write(server / f"top/d0/added{night}")
+            assert back_up()["verdict"] == "complete"
+            repo("restore", "latest", tmp_path / f"copy{night}", *FEW)
+            run("diff", "-r", server, tmp_path / f"copy{night}")

@@ -1,0 +1,47 @@
+"""What a backup of small files asks of a mounted source. test_nfs.py has the same for NFS."""
+
+import collections
+import json
+import re
+import time
+
+from kernel import needs_fanotify, needs_strace
+from mounts import Local, SimfsMount, needs_root
+from odd_sources import FEW
+from programs import BIN, run, simfs, wait_until
+
+pytestmark = needs_root
+FILES = 1000
+
+
+def operations(cluster):
+    lines = map(json.loads, simfs("stats", cluster, "--json").out.splitlines())
+    return sum(server["operations"] for line in lines for server in line.get("servers", [line]) if "kind" in server)
+
+
+def test_operations_through_the_simfs_mount(repo, owned, simfs_up):
+    cluster = simfs_up("--files", FILES, "--sizes", "tiny", "--mds", 2, "--oss", 2)
+    mount = owned(SimfsMount, cluster).path
+    counts = []
+    for options in ([], ["--rescan"]):
+        before = operations(cluster)
+        assert repo.backup(mount, *FEW, *options)["files"] == FILES
+        counts.append((operations(cluster) - before) / FILES)
+    assert counts[0] < 12.5 and counts[1] < 8, counts
+
+
+@needs_strace
+@needs_fanotify
+def test_system_calls_on_a_disk(repo, owned, tmp_path):
+    tree = owned(Local, "ext4").path
+    run(BIN / "bare", "make", tree, FILES, "tiny", "threads=1")
+    run("sync", "--file-system", tree)
+    made = time.time()
+    wait_until(lambda: time.time() > made + 10.1, "files that are not young")
+    counts = []
+    for _ in range(2):
+        repo.prefix = ["strace", "--follow-forks", "--decode-fds=path", "--output", tmp_path / "calls"]
+        assert repo.backup(tree, *FEW)["files"] == FILES
+        calls = (tmp_path / "calls").read_text(errors="replace")
+        counts.append(collections.Counter(re.findall(rf"(?m)^\d+ +(\w+)\(.*<{tree}", calls)))
+    assert counts[0].total() < 10.5 * FILES and counts[1].total() < 2 * FILES, counts
