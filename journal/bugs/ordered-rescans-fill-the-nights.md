@@ -14,4 +14,4 @@ Nothing is lost, each snapshot says `incomplete`, and a night without the option
 | Put the rescan off until what is owed has had as much time, as is done without a log | This looks right. The handover must then carry the order, and no night may be `complete` until it is met. It is not built. |
 | Count a whole rescan as a gain | The test would no longer see this kind of starving |
 
-**Test:** `EqualNights.GainThoughEachIsToldToRescan` expects exactly this one failure, and so also that the season ends complete.
+**Test:** `EqualNights.GainThoughEachIsToldToRescan` builds the scene for each length of a night. It expects that some length starves, and demands that plain nights then end complete.

@@ -251,7 +251,33 @@ TEST(EqualNights, OverPickedViews) {
 
 // A stated limit, so this is expected to fail (journal/bugs/ordered-rescans-fill-the-nights.md).
 TEST(EqualNights, GainThoughEachIsToldToRescan) {
-  EXPECT_NONFATAL_FAILURE(runSeason(9407407, {}), "the night has gained nothing");
+  std::vector<uint64_t> starving;
+  for (uint64_t calls = 28; calls < 64; ++calls) {
+    onSite(calls, optionsFor(Kind::kLog, 1), [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      makeFiles(filesystem, {kRoot, "files"}, 24);
+      sleepFor(24h);
+      backUp(site);
+      uint64_t read = 0;
+      const auto leaves_work = [&] {
+        sleepFor(24h);
+        Night night(site, {.begin = calls, .hurry = calls + 20});
+        const SnapshotInfo info = night.run([] { sleepFor(1s); });
+        read += counter(night.counters, "bytes_read");
+        return info.pending > 0;
+      };
+      site.parameters.full = true;
+      if (!leaves_work()) return;
+      site.parameters.full = false;
+      site.parameters.rescan = true;
+      read = 0;
+      int nights = 0;
+      while (nights < 6 && leaves_work()) ++nights;
+      if (nights == 6 && read == 0) starving.push_back(calls);
+      site.parameters.rescan = false;
+      for (nights = 0; leaves_work(); ++nights) ASSERT_LT(nights, 20);
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(starving, testing::IsEmpty()), "starving");
 }
 
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.

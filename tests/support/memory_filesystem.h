@@ -132,6 +132,8 @@ class MemoryFilesystem {
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
   std::vector<ObjectId> tags_closed;  // their directories, for each open or close for writing below the root
+  // What captures of each version have given, unless they differ.
+  std::map<std::pair<ObjectId, uint64_t>, std::optional<Attributes>> captured;
   std::set<ObjectId> on_tape;
   std::set<ObjectId> leased;  // by a holder who never gives way
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.

@@ -99,6 +99,8 @@ class MemorySource : public Source {
     if (object == nullptr) return outcome;
     capture = {.handle = handle, .attributes = object->attributes, .version = object->version};
     const Attributes& attributes = capture.attributes;
+    const auto [first, is_new] = filesystem.captured.try_emplace({handle.id, object->version}, attributes);
+    if (first->second != attributes) first->second.reset();
     capture.stale_for = filesystem.options.stale_for;
     capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;
     if (const int64_t young = filesystem.options.young_seconds; young > 0 && attributes.type == FileType::kDirectory) {
@@ -138,6 +140,14 @@ class MemorySource : public Source {
 
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
+
+  // As a status would tell it. Unlike a mount's, these versions do not cover the attributes.
+  bool hasVersion(ObjectId id, uint64_t version) {
+    const MemoryFilesystem::Object* object = nullptr;
+    if (!reach("capture", id, object).ok() || object->version != version) return false;
+    const auto known = filesystem.captured.find({id, version});
+    return known != filesystem.captured.end() && known->second == object->attributes;
+  }
 
   // The start of every call on an object, which is set unless it is gone.
   Outcome reach(std::string_view call, ObjectId id, const MemoryFilesystem::Object*& object) {
@@ -208,6 +218,22 @@ class MemoryDirectory : public Directory {
     if (const Outcome outcome = entry.id ? Outcome{} : lookUp(entry.name, handle, type); !outcome.ok()) return outcome;
     const Outcome outcome = source_.capture(handle, type, request, capture);
     return outcome.ok() && source_.filesystem.covered.contains(handle.id) ? Outcome{Outcome::kHidden} : outcome;
+  }
+
+  // As on a local mount. Where calls are made one at a time, tests can cut a night between any two entries.
+  Runs runs() const override {
+    const MemoryFilesystem::Options& options = source_.filesystem.options;
+    if (!options.hides_ids) return {};
+    const size_t length = options.width > 1 ? 3 : 1;
+    return {.captures = length, .statuses = options.all_recent ? 0 : length};
+  }
+
+  void confirm(std::span<KnownFile> files) override {
+    for (KnownFile& file : files.first(std::min<size_t>(files.size(), 2))) {
+      Handle handle;
+      FileType type = FileType::kUnknown;
+      file.unchanged = lookUp(file.name, handle, type).ok() && source_.hasVersion(handle.id, file.version);
+    }
   }
 
  private:

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import os
 import select
 import struct
@@ -99,10 +100,11 @@ def fill(directory: Path, files: int = 3) -> Path:
 
 @contextlib.contextmanager
 def held_at(path: Path, repo: Sheaf, *arguments: object, reads: int | None = None,
-            inside: bool = False) -> Iterator[Background]:
+            inside: bool = False, in_lone_walker: bool = False) -> Iterator[Background]:
     """Starts a backup, and holds it while the body runs: in its first open of `path`, or after `reads` of it.
 
-    With `inside`, it is held in every open of a file in that directory.
+    With `inside`, it is held in every open of a file in that directory. With `in_lone_walker`, the run
+    has one walker, and no other process is held.
     """
     class_content, close_on_exec, mark_add, at_cwd, allow = 4, 1, 1, -100, 1
     on_open, on_read, on_object = 0x10000, 0x20000, 0x8000000 if inside else 0x40000000
@@ -116,13 +118,16 @@ def held_at(path: Path, repo: Sheaf, *arguments: object, reads: int | None = Non
     try:
         mask = ctypes.c_uint64(on_open | on_object if reads is None else on_read)
         assert libc.fanotify_mark(group, mark_add, mask, at_cwd, bytes(path)) == 0
-        backup = repo.start("backup", *arguments, *FEW)
-        for _ in range(reads or 0):
+        backup = repo.start("backup", *arguments, "--jobs", 1, "--walkers", 1 if in_lone_walker else 2)
+        for passed in itertools.count():
             await_event()
-            opened = struct.unpack("16xii", os.read(group, 24))[0]
-            os.write(group, struct.pack("iI", opened, allow))
+            opened, process = struct.unpack("16xii", os.read(group, 24))
+            holds = process in backup.pids("walker") if in_lone_walker else passed == (reads or 0)
+            if not holds:
+                os.write(group, struct.pack("iI", opened, allow))
             os.close(opened)
-        await_event()
+            if holds:
+                break
         yield backup
     finally:
         os.close(group)

@@ -154,14 +154,14 @@ def age(repo, tree):
 
 def back_up_after_the_cache(repo, tree):
     """As after a run's first minute: it comes to the directory `top` once a short cache has been outlasted."""
-    with held_at(tree / "top", repo, tree) as backup:
+    with held_at(tree / "top", repo, tree, in_lone_walker=True) as backup:
         time.sleep(CACHE_SECONDS + 0.5)
     return backup.wait().summary
 
 
 @pytest.mark.parametrize("version, full", [("3", 4.9), ("4.2", 7.1)])
 def test_requests_for_each_file(repo, server, tmp_path, version, full):
-    files = 1000
+    files = 2000
     (server / "top").mkdir()
     run(BIN / "bare", "make", server / "top", files, "tiny", "per=10")
     age(repo, server)
@@ -188,5 +188,5 @@ def test_a_warm_client_sees_what_changed_just_before_the_run(repo, server, tmp_p
                 (server / name).write_bytes(b"new")
             write(server / f"top/d0/added{night}")
             assert back_up()["verdict"] == "complete"
-            repo("restore", "latest", tmp_path / f"copy{night}", *FEW)
+            repo("restore", "latest", tmp_path / f"copy{night}", *FEW, env={"LD_PRELOAD": None})
             run("diff", "-r", server, tmp_path / f"copy{night}")
