@@ -30,8 +30,10 @@ class Bare(Tool):
         self.full, self.rescan = full.split(), rescan.split()
 
     def backup(self) -> None:
-        has_full = (self.store / "directories").exists()
-        self.call(BIN / "bare", *(["rescan", ".", *self.rescan] if has_full else ["full", ".", self.store, *self.full]))
+        if (self.store / "directories").exists():
+            self.call(BIN / "bare", "rescan", ".", *self.rescan)
+        else:
+            self.call(BIN / "bare", "full", ".", self.store, *self.full)
 
     def restore(self, target: Path) -> None:
         self.call(BIN / "bare", "restore", target, self.store)
