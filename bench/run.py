@@ -14,11 +14,12 @@ import latency
 import mounted
 import peers
 import rates
+import segments
 import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, simulated, rates, latency, spread, growth, peers)
+MODULES = (mounted, simulated, rates, latency, spread, growth, segments, peers)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

@@ -26,6 +26,7 @@
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
 #include "backup/seal/seal.h"
+#include "backup/seal/twins.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
@@ -292,9 +293,10 @@ const Row kStages[] = {
                                 .plan = planListingOlderPacks},
   {.id = "seal/older packs",    .shown = "seal", .due = has<kPackUsesTable>, .reads = {kNeededTable},
                                 .drains = {kPackUsesTable}, .plan = planOlderPackCheck, .finish = endOlderPackCheck,
-                                .jumps = {{foundAllPacks, "publish"}}},
+                                .jumps = {{foundAllPacks, "seal/twins"}}},
   {.id = "seal/lost files",     .shown = "seal", .plan = planFindingLostFiles, .finish = endFindingLostFiles,
                                 .jumps = {{sealFailed, "open/after the seal"}, {nullptr, "seal/merge"}}},
+  {.id = "seal/twins",          .shown = "publish", .plan = planTwins},
   {.id = "publish",             .shown = "publish", .plan = stageSnapshot},
 };
 

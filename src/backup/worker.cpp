@@ -15,6 +15,7 @@
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
 #include "backup/seal/seal.h"
+#include "backup/seal/twins.h"
 
 namespace sheaf {
 namespace {
@@ -40,6 +41,7 @@ class BackupWorker final : public Worker {
     addLastCopyTasks(kinds_, walk_);
     addSurvivorTasks(kinds_, walk_);
     addRereadTasks(kinds_, walk_);
+    addTwinTasks(kinds_, context);
     tidier_.addTasks(kinds_);
     addWriterTasks(kinds_, walk_);
     if (state_.in("catch-up") || state_.in("writers"))

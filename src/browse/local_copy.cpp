@@ -24,10 +24,8 @@ class LocalCopy::View final : public ForwardingStore {
 
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
     if (inner_.requestCostBytes() <= kLocalRequestBytes) return inner_.getRange(key, offset, size);
-    const auto known = copy_.sizes_.find(key);
-    if (known != copy_.sizes_.end() && size <= known->second && offset <= known->second - size) {
-      return readPaged({key, key, 0, known->second}, offset, size);
-    }
+    if (const uint64_t whole = copy_.sizeOfSegment(key, inner_); size <= whole && offset <= whole - size)
+      return readPaged({key, key, 0, whole}, offset, size);
     if (size > kMostSharedBytes) return inner_.getRange(key, offset, size);
     return readPaged({fmt::format("{} {} {}", key, offset, size), key, offset, size}, 0, size);
   }
@@ -73,8 +71,19 @@ class LocalCopy::View final : public ForwardingStore {
 
 void LocalCopy::add(const Snapshot& snapshot) {
   for (const auto& [id, table] : snapshot.tables) {
-    for (const Segment& segment : table) sizes_.emplace(segment.object, segment.size);
+    for (const Segment& segment : table) sizes_.emplace(segment.object, segment.objectSize());
+    has_lists_ |= hasList(table);
   }
+}
+
+uint64_t LocalCopy::sizeOfSegment(const std::string& key, Store& store) {
+  std::unique_lock lock(mutex_);
+  if (const auto known = sizes_.find(key); known != sizes_.end()) return known->second;
+  if (!has_lists_ || !stored::kSegments.has(key)) return 0;
+  lock.unlock();
+  const uint64_t size = store.size(key);
+  lock.lock();
+  return sizes_[key] = size;
 }
 
 std::unique_ptr<Store> LocalCopy::over(Store& store) { return std::make_unique<View>(*this, store); }

@@ -28,6 +28,8 @@ class LocalCopy {
   class View;
   using Page = std::pair<std::string, uint64_t>;  // the name of a span of an object, and a number in that
 
+  // 0 for any other object. The store is asked for one that is in a list.
+  uint64_t sizeOfSegment(const std::string& key, Store& store);
   // Appends a part of the page, if that is here.
   bool read(const Page& page, uint64_t offset, uint64_t size, Bytes& out);
   void keep(const Page& page, ByteView bytes);
@@ -36,6 +38,7 @@ class LocalCopy {
 
   uint64_t most_bytes_;
   std::map<std::string, uint64_t> sizes_;
+  bool has_lists_ = false;
   std::mutex mutex_;
   Descriptor file_;
   std::optional<uint64_t> slots_;

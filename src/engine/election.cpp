@@ -52,7 +52,7 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
         return nullptr;
       }
       const Claim claim = claimTo(lead, searching_since);
-      const LeadRecord chosen = claim == Claim::kNone ? lead.record : stand(lead.version, claim);
+      const LeadRecord chosen = claim == Claim::kNone ? lead.record : stand(lead, claim);
       if (auto link = chosen.address.empty() ? nullptr : dial(chosen)) {
         may_oust_ = chosen.machine != options_.machine || (may_oust_ && !chosen.ousted);
         return link;
@@ -69,14 +69,14 @@ Election::Claim Election::claimTo(const Versioned<LeadRecord>& lead, Instant sea
   if (seen_version_ != lead.version) seen_at_ = now();
   seen_version_ = lead.version;
   if (listener_ || now() < abstain_until_) return Claim::kNone;
-  if (lead.record.address.empty() || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse)
-    return Claim::kVacant;
+  if (lead.record.address.empty() || lead.record.job == options_.name) return Claim::kVacant;
+  if (now() - seen_at_ > leadLapse(lead.record.lapses)) return Claim::kLapsed;
   // A machine strikes only once, or two that cannot reach each other would take turns. So the first gets the role back.
   const bool is_cut_off = lead.record.alone && lead.record.machine != options_.machine;
   return is_cut_off && may_oust_ && now() - searching_since > kLonelyLead ? Claim::kOusting : Claim::kNone;
 }
 
-LeadRecord Election::stand(Ledger::Version version, Claim claim) {
+LeadRecord Election::stand(const Versioned<LeadRecord>& last, Claim claim) {
   std::unique_ptr<Listener> listener = listenFrom(host_.network(), options_.listen);
   LeadRecord record{options_.name, "", randomNumber()};
   for (const std::string& host : options_.advertised_hosts) {
@@ -85,7 +85,9 @@ LeadRecord Election::stand(Ledger::Version version, Claim claim) {
   record.time = clock_.read();
   record.machine = options_.machine;
   record.ousted = claim == Claim::kOusting;
-  const auto won = prepareSwap(workspace_, leadKey(run_.id), version, record)();
+  record.term = last.record.term + 1;
+  record.lapses = last.record.lapses + (claim == Claim::kLapsed ? 1 : 0);
+  const auto won = prepareSwap(workspace_, leadKey(run_.id), last.version, record)();
   if (!won) return {};
   won_ = {record, *won};
   listener_ = std::move(listener);

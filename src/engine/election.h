@@ -21,10 +21,10 @@ class Election {
   void serve();
 
  private:
-  enum class Claim : uint8_t { kNone, kVacant, kOusting };
+  enum class Claim : uint8_t { kNone, kVacant, kLapsed, kOusting };
   Claim claimTo(const Versioned<LeadRecord>& lead, Instant searching_since);
   // Returns this job's record if it has won, and otherwise one without an address.
-  LeadRecord stand(Ledger::Version version, Claim claim);
+  LeadRecord stand(const Versioned<LeadRecord>& last, Claim claim);
   // Tries one of a LeadRecord's addresses, which commas part, and the next after a failure.
   std::unique_ptr<Link> dial(const LeadRecord& lead);
 

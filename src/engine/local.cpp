@@ -1,6 +1,8 @@
 #include "engine/local.h"
 
 #include "engine/output.h"
+#include "table/buffered_sink.h"
+#include "table/lists.h"
 
 namespace sheaf {
 namespace {
@@ -68,6 +70,9 @@ Stage runLocally(Program& program, Stage start, Services& services, Store& store
             program.accompany(stage);
             Signal().wait();
           }});
+    BufferedSink lists(services.run);
+    for (auto& [id, table] : results.tables) gatherLoose(table, services.sealer, lists);
+    lists.storeIn(store);
     addTables(stage.tables, results.tables);
     addCounters(stage.counters, results.counters);
     charge(name);

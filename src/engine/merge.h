@@ -2,8 +2,6 @@
 
 // Merging segments is a kind of task that every walker can run, whatever the program.
 
-#include <set>
-
 #include "engine/program.h"
 
 namespace sheaf {
@@ -15,18 +13,12 @@ constexpr uint8_t kMergeKind = kFirstEngineKind;
 constexpr size_t kLeastFanIn = 64;
 size_t mergeFanIn(const Store& store);
 
-// Tasks that rewrite `inputs` as segments of table `output`. Stamps stay. If `inputs` is deeper than
-// one merge can take, the result is shallower but not yet flat. Deletions may be dropped
-// (Deletions::kHide) only where no other segment can hold an older row; a merge that is not the
-// last pass keeps them regardless.
-std::vector<Task> mergeTasks(TableId output, Table inputs, size_t fan_in, Deletions deletions,
-                             uint64_t hidden_stamp = UINT64_MAX);
-
 // For advance(): if the table is deeper than `depth`, moves segments of it into merge tasks of
 // `stage`, keeping deletions, and returns true. Ask again after that stage. Large flat parts stay.
 // The smallest layers go first, so with a depth of 6 to 8 a night pays only for its changes.
 // `if_whole` is for a merge that takes every segment: kHide if no older rows exist elsewhere.
 // Deletions with a stamp above `hidden_stamp` stay even then.
+// A table that is shallow enough may still need a stage, which puts its segments into lists. It reads no list itself.
 bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = Deletions::kShow,
                uint64_t hidden_stamp = UINT64_MAX);
 
@@ -34,10 +26,8 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = D
 // the tasks that merge them.
 std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in = kLeastFanIn);
 
-// The segments that the merges among `tasks` read or pass on.
+// The entries that the merges among `tasks` read or pass on.
 Table mergedSegments(const std::vector<Task>& tasks);
-// Their objects.
-std::set<std::string> mergeInputs(const std::vector<Task>& tasks);
 
 // The share of a walker that a merge task takes while it runs, as 1 / kMergesAtOnce of its width.
 constexpr size_t kMergesAtOnce = 2;

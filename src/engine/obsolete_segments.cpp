@@ -2,39 +2,65 @@
 
 #include "base/retry.h"
 #include "engine/merge.h"
+#include "table/lists.h"
+#include "table/roll.h"
 
 namespace sheaf {
+namespace {
 
-ObsoleteSegments::ObsoleteSegments(Store& store, const std::string& run)
-    : store_(store), folder_(stored::kSegments.folder(run)) {}
+constexpr size_t kRemovalsAtOnce = 1000;
 
-void ObsoleteSegments::watch(const std::vector<Task>& tasks) {
-  for (const std::string& object : mergeInputs(tasks)) {
-    if (object.starts_with(folder_)) watched_.insert(object);
-  }
+}  // namespace
+
+void ObsoleteSegments::watch(const Table& entries) {
+  for (const Segment& entry : writtenBy(entries, run_)) watched_.emplace(entry.object, entry);
 }
 
-void ObsoleteSegments::spare(const std::vector<Task>& tasks) {
-  for (const std::string& object : mergeInputs(tasks)) watched_.erase(object);
+void ObsoleteSegments::spare(const Table& entries) {
+  for (const Segment& entry : entries) watched_.erase(entry.object);
 }
 
-std::vector<std::string> ObsoleteSegments::takeUnused(const std::vector<Task>& tasks,
-                                                      std::initializer_list<const Tables*> tables) {
+ObsoleteSegments::Unused ObsoleteSegments::takeUnused(const std::vector<Task>& tasks, const Tables& results) {
   if (watched_.empty()) return {};
-  std::set<std::string> unused = std::exchange(watched_, {});
-  for (const std::string& object : mergeInputs(tasks)) watched_.insert(unused.extract(object));
-  for (const Tables* some : tables) {
-    for (const auto& [id, table] : *some) {
-      for (const Segment& segment : table) unused.erase(segment.object);
-    }
+  std::map<std::string, Segment> replaced = std::exchange(watched_, {});
+  for (const Segment& entry : mergedSegments(tasks)) watched_.insert(replaced.extract(entry.object));
+  for (const auto& [id, table] : results) {
+    for (const Segment& entry : table) replaced.erase(entry.object);
   }
-  return {unused.begin(), unused.end()};
+  Unused unused;
+  for (auto& [object, entry] : replaced) unused.entries.push_back(std::move(entry));
+  return unused;
 }
 
-void ObsoleteSegments::remove(std::vector<std::string> objects) {
-  if (objects.empty()) return;
-  removals_.spawn(
-      [this, objects = std::move(objects)] { tolerate(Fault::kUnavailable, [&] { store_.remove(objects); }); });
+ObsoleteSegments::Unused ObsoleteSegments::takeUnused(const Tables& tables) {
+  Unused unused = takeUnused({}, tables);
+  if (unused.entries.empty()) return {};
+  unused.heirs = writtenBy(allEntries(tables), run_);
+  return unused;
+}
+
+void ObsoleteSegments::remove(Unused unused) {
+  if (unused.entries.empty()) return;
+  removals_.spawn([this, unused = std::move(unused)] {
+    const Budget::Lease turn = turn_.take();
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kUnavailable, [&] { removeNow(unused); }); });
+  });
+}
+
+void ObsoleteSegments::removeNow(const Unused& unused) {
+  NameSet needed;
+  forEachObject(store_, sealer_, unused.heirs, [&](const Segment& segment) { needed.add(segment.object); });
+  needed.close();
+  std::vector<std::string> keys;
+  forEachObject(store_, sealer_, unused.entries, [&](const Segment& segment) {
+    if (segment.isList() || !wasWrittenBy(segment, run_) || needed.contains(segment.object)) return;
+    keys.push_back(segment.object);
+    if (keys.size() == kRemovalsAtOnce) store_.remove(std::exchange(keys, {}));
+  });
+  for (const Segment& entry : unused.entries) {
+    if (entry.isList()) keys.push_back(entry.object);
+  }
+  store_.remove(keys);
 }
 
 }  // namespace sheaf

@@ -1,34 +1,47 @@
 #pragma once
 
-#include <set>
-
-#include "base/fiber.h"
+#include "base/budget.h"
+#include "crypto/sealer.h"
 #include "engine/task.h"
 #include "store/store.h"
 
 namespace sheaf {
 
-// Removes the run's own segments once merges have replaced them. It keeps nothing durable: whatever
+// Removes the run's own segments and lists once merges have replaced them. It keeps nothing durable: whatever
 // it misses goes with the end of the run. A job that has lost its shard may find such a segment gone.
 class ObsoleteSegments {
  public:
-  ObsoleteSegments(Store& store, const std::string& run);
+  // Entries that no table names any more, and those that may have taken over their segments.
+  struct Unused {
+    Table entries;
+    Table heirs;
+  };
 
-  // The inputs of these merges may go, once nothing needs them. No other shard may hold them.
-  void watch(const std::vector<Task>& tasks);
-  // These tasks go to another shard, so their inputs must stay.
-  void spare(const std::vector<Task>& tasks);
+  ObsoleteSegments(Store& store, Sealer& sealer, std::string run)
+      : store_(store), sealer_(sealer), run_(std::move(run)) {}
+
+  // These inputs of merges may go, once nothing needs them. No other shard may hold them.
+  void watch(const Table& entries);
+  // These go to another shard, or into a list, so they must stay.
+  void spare(const Table& entries);
   void forget() { watched_.clear(); }
 
-  // The watched segments that none of these refers to. They are watched no longer.
-  std::vector<std::string> takeUnused(const std::vector<Task>& tasks, std::initializer_list<const Tables*> tables);
+  // For a shard, which watches no list, and spares what it puts into one: the watched segments that none of these
+  // names. They are watched no longer.
+  Unused takeUnused(const std::vector<Task>& tasks, const Tables& results);
+  // For the lead, between two stages. A merge may have passed a segment on into any list.
+  Unused takeUnused(const Tables& tables);
   // Call it only once the state that does without them is committed. It does not wait.
-  void remove(std::vector<std::string> objects);
+  void remove(Unused unused);
 
  private:
+  void removeNow(const Unused& unused);
+
   Store& store_;
-  std::string folder_;
-  std::set<std::string> watched_;
+  Sealer& sealer_;
+  std::string run_;
+  std::map<std::string, Segment> watched_;
+  Budget turn_{1};  // a later removal takes lists that an earlier one reads
   Group removals_;
 };
 

@@ -40,6 +40,9 @@ bool spawnPartitions(TableReader& table, const KeyRange& range, const Partitioni
 
 Table newerThan(Table table, uint64_t stamp) {
   std::erase_if(table, [&](const Segment& segment) { return segment.max_stamp <= stamp; });
+  for (Segment& entry : table) {
+    if (entry.isList() && entry.min_stamp <= stamp) entry.newer_than = std::max(entry.newer_than, stamp);
+  }
   return table;
 }
 

@@ -53,7 +53,7 @@ uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalo
 // Gives a table another id, under which the next stage reads it while it writes the first anew.
 void moveTable(Tables& tables, TableId from, TableId to);
 
-// The segments that hold rows with a higher stamp.
+// The segments that hold rows with a higher stamp. A list that has others too still counts those in rowCount().
 Table newerThan(Table table, uint64_t stamp);
 
 // planMerge() for several tables at once.

@@ -57,6 +57,8 @@ struct LeadRecord {
   Time time;           // by the run's clock, for the next lead
   uint64_t machine = 0;
   bool ousted = false;  // it has taken the role from a lead that was alive
+  uint64_t term = 0;    // counts the run's leads
+  uint32_t lapses = 0;  // how many in a row have lost the role by their silence, with nothing committed since
 };
 
 std::string runKey(const std::string& name);

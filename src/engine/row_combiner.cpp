@@ -1,5 +1,7 @@
 #include "engine/row_combiner.h"
 
+#include "table/lists.h"
+
 namespace sheaf {
 
 void RowCombiner::add(const PackedRows& rows) {
@@ -16,6 +18,12 @@ size_t RowCombiner::bytes() const {
   size_t sum = 0;
   for (const auto& [table, rows] : rows_) sum += rows.memoryBytes();
   return sum;
+}
+
+Table RowCombiner::gather(Tables& tables) {
+  Table listed;
+  for (auto& [id, table] : tables) append(listed, gatherLoose(table, sealer_, *this));
+  return listed;
 }
 
 std::vector<Object> RowCombiner::seal(Results& results) {

@@ -15,6 +15,8 @@ class RowCombiner : private ObjectSink {
   void add(const PackedRows& rows);
   void add(TableId table, const RowBuffer& rows);
   size_t bytes() const;
+  // gatherLoose() for each table. The next seal() returns the lists.
+  Table gather(Tables& tables);
   // Adds the segments to `results`, and returns the objects that hold them.
   std::vector<Object> seal(Results& results);
   void clear() { rows_.clear(); }

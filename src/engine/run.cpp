@@ -14,7 +14,7 @@ constexpr size_t kMaxParameterBytesInLedger = 16 * kKiB;
 // Raise a kind's revision whenever its runs' records change their encoding or their meaning: parameters, stages, tasks
 // or working tables. Raise them all if the engine's own do: checkpoints or frames.
 uint32_t revisionOf(std::string_view kind) {
-  constexpr uint32_t kOfOtherKinds = 4;
+  constexpr uint32_t kOfOtherKinds = 5;
   constexpr std::pair<std::string_view, uint32_t> kRevisions[] = {{"backup", 5}, {"restore", 5}};
   for (const auto& [name, revision] : kRevisions) {
     if (name == kind) return revision;

@@ -31,6 +31,9 @@ using Tables = std::map<TableId, Table>;
 // "files_read", "bytes_read" and "source_operations"; the engine counts "bytes_stored".
 using Counters = std::map<std::string, uint64_t, std::less<>>;
 
+// How many leads the run has had, up to the one that planned this stage.
+constexpr std::string_view kLeadsCounter = "leads";
+
 void addCounters(Counters& sum, const Counters& more);
 void addTables(Tables& sum, const Tables& more);
 uint64_t counter(const Counters& counters, std::string_view name);

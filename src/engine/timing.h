@@ -24,6 +24,8 @@ constexpr Duration kConnectTimeout = 1s;
 // The lead renews its record this often, and loses the role after kLeadLapse to a job that cannot reach it.
 constexpr Duration kLeadRenewal = 500ms;
 constexpr Duration kLeadLapse = 1500ms;
+// That doubles with each lead that is lost before anything was committed, up to 24 s, so that slow work still ends.
+inline Duration leadLapse(uint32_t lapses) { return kLeadLapse * (1 << std::min(lapses, 4U)); }
 // How often it looks whether a deadline has come near.
 constexpr Duration kDeadlineTick = 50ms;
 // A new lead waits this long for jobs to say which shards they hold.

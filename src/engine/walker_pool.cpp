@@ -42,8 +42,10 @@ void WalkerPool::abandon() {
   feed();
 }
 
-void WalkerPool::sealResults() {
+void WalkerPool::sealResults(ObsoleteSegments& obsolete) {
   state_.rows.add(kPackPlacesTable, uploader_.closeBundles(state_.sealer, state_.stamp));
+  state_.sealRows();
+  obsolete.spare(state_.rows.gather(state_.results.tables));
   state_.sealRows();
   packTraffic(state_.results.counters, takeTraffic());
 }
@@ -143,7 +145,10 @@ void WalkerPool::mergeTiers(Tables durable, ObsoleteSegments& obsolete) {
   if (merges.empty()) return;
   addTables(durable, later);
   state_.results.tables = std::move(durable);
-  obsolete.watch(merges);
+  // One with older rows may have been passed on by a merge, from a table that still names it.
+  Table replaced = mergedSegments(merges);
+  std::erase_if(replaced, [this](const Segment& segment) { return segment.min_stamp < state_.stamp; });
+  obsolete.watch(replaced);
   walker->give(std::move(merges));
 }
 

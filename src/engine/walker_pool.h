@@ -30,7 +30,7 @@ class WalkerPool {
   uint64_t spareTasks() const;
   std::vector<Task> tasks() const;
   // Before results() goes into a checkpoint. It does not wait.
-  void sealResults();
+  void sealResults(ObsoleteSegments& obsolete);
   const Results& results() const { return state_.results; }
   const std::optional<Failure>& damage() const { return state_.damage; }
 

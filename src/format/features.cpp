@@ -18,7 +18,9 @@ void requireKnown(const std::set<std::string>& needed, std::string_view to) {
 
 }  // namespace
 
-Features ownFeatures() { return {.to_read = {"bundles", "handover"}, .to_write = {"twins"}, .to_delete = {"holds"}}; }
+Features ownFeatures() {
+  return {.to_read = {"bundles", "handover", "lists"}, .to_write = {"twins"}, .to_delete = {"holds"}};
+}
 
 void requireFeatures(const Features& features, Use use) {
   requireKnown(features.to_read, "read");

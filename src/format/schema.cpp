@@ -76,6 +76,9 @@ struct Schema<Segment> {
     visit(required(10), &Segment::max_stamp);
     visit(required(11), &Segment::deletions);
     visit(required(12), &Segment::layer);
+    visit(required(13), &Segment::listed);
+    visit(required(14), &Segment::depth);
+    visit(required(15), &Segment::newer_than);
   }
 };
 

@@ -19,10 +19,13 @@ class BufferedSink : public ObjectSink {
   void add(std::string key, Buffer bytes) override { objects_.emplace_back(std::move(key), std::move(bytes)); }
 
   void storeIn(Store& store) {
-    for (const auto& [key, bytes] : std::exchange(objects_, {})) store.put(key, bytes);
+    const auto objects = std::exchange(objects_, {});
+    parallelFor(objects.size(), kPutsAtOnce, [&](size_t i) { store.put(objects[i].first, objects[i].second); });
   }
 
  private:
+  static constexpr size_t kPutsAtOnce = 16;
+
   std::string run_;
   std::string writer_ = randomName();
   uint32_t next_ = 0;

@@ -17,6 +17,8 @@ const Row* firstAtOrAfter(const Row* from, const Row* end, ByteView key) {
   return std::ranges::lower_bound(from, from + std::min(stride, end - from), key, {}, &Row::key);
 }
 
+ByteView lastKey(const ChainLink& link) { return link.entry->last_key; }
+
 }  // namespace
 
 void ChainCursor::standBefore(ByteView key, bool guessing) {
@@ -38,8 +40,7 @@ void ChainCursor::skipTo(ByteView key) {
     if (row_ != rows_end_) return;
     if (!following_ || key <= *following_) return leaveBlock();
   }
-  const auto lastKey = [](const Segment& segment) { return ByteView(segment.last_key); };
-  if (place_ < chain_->size() && (*chain_)[place_].last_key < key) {
+  if (place_ < chain_->size() && lastKey((*chain_)[place_]) < key) {
     place_ = std::ranges::lower_bound(*chain_, key, {}, lastKey) - chain_->begin();
   }
   if (place_ == chain_->size()) {
@@ -47,17 +48,34 @@ void ChainCursor::skipTo(ByteView key) {
     ended_ = true;
     return;
   }
-  const ByteView first = (*chain_)[place_].first_key;
+  const ByteView first = (*chain_)[place_].entry->first_key;
   standBefore(std::max(key, first), key > first);
+}
+
+const Segment* ChainCursor::findSegment() {
+  const auto& [entry, lane] = (*chain_)[place_];
+  following_.reset();
+  if (place_ + 1 < chain_->size()) following_ = (*chain_)[place_ + 1].entry->first_key;
+  if (!entry->isList()) return entry;
+  list_ = plan_->cache.list(*entry);
+  if (lane >= list_->lanes.size()) Decoder::malformed();
+  const Chain& links = list_->lanes[lane];
+  auto link = std::ranges::lower_bound(links, ByteView(bound_), {}, lastKey);
+  while (link != links.end() && !entry->shows(*link->entry)) ++link;
+  if (link == links.end()) return nullptr;
+  if (link + 1 != links.end()) following_ = link[1].entry->first_key;
+  return link->entry;
 }
 
 void ChainCursor::load() {
   yieldIfBusy();
-  if ((*chain_)[place_].last_key < bound_) ++place_;
+  if (lastKey((*chain_)[place_]) < bound_) ++place_;
   SHEAF_ASSERT(place_ < chain_->size());
-  enterSegment((*chain_)[place_]);
-  following_.reset();
-  if (place_ + 1 < chain_->size()) following_ = (*chain_)[place_ + 1].first_key;
+  const Segment* segment = findSegment();
+  if (segment == nullptr) return leaveBlock();
+  if (segment->first_key > bound_) standBefore(segment->first_key, false);
+  if (ended_) return;
+  enterSegment(*segment);
   block_ = index_ ? findBlock(bound_) : std::make_shared<const Block>(segment_->inlined);
 
   const std::vector<Row>& rows = block_->rows();
@@ -76,6 +94,7 @@ void ChainCursor::enterSegment(const Segment& segment) {
   const bool continues = segment_ != nullptr && read_until_ == segment_->size - segment_->index_size;
   read_until_ = continues ? std::optional<uint64_t>(0) : std::nullopt;
   segment_ = &segment;
+  holder_ = list_;
   leaf_ = nullptr;
   window_ = {};
 }

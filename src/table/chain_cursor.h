@@ -16,7 +16,7 @@ struct ScanPlan {
 // cursor stands on a lower bound of its next key, so a block that a seek jumps over costs nothing.
 class ChainCursor {
  public:
-  ChainCursor(const ScanPlan& plan, const Table& chain) : plan_(&plan), chain_(&chain) {}
+  ChainCursor(const ScanPlan& plan, const Chain& chain) : plan_(&plan), chain_(&chain) {}
 
   bool ended() const { return ended_; }
   bool loaded() const { return row_ != nullptr; }
@@ -37,6 +37,8 @@ class ChainCursor {
  private:
   void leaveBlock();
   void standBefore(ByteView key, bool guessing);
+  // The first segment that may hold the bound or a later key, in the link at `place_`. It sets `following_`.
+  const Segment* findSegment();
   void enterSegment(const Segment& segment);
   BlockHandle findBlock(ByteView key);
   BlockHandle readBlock(const BlockPointer& pointer);
@@ -44,7 +46,7 @@ class ChainCursor {
   uint64_t endOfRange();
 
   const ScanPlan* plan_;
-  const Table* chain_;
+  const Chain* chain_;
   size_t place_ = 0;  // in the chain
 
   const Row* row_ = nullptr;
@@ -52,9 +54,11 @@ class ChainCursor {
   Bytes bound_;
   bool guessing_ = false;
   bool ended_ = false;
-  std::optional<ByteView> following_;  // the first key after `block_`
+  std::optional<ByteView> following_;  // a lower bound of the keys after `block_`
 
+  std::shared_ptr<const SegmentList> list_;  // the last that was looked into
   const Segment* segment_ = nullptr;
+  std::shared_ptr<const SegmentList> holder_;  // of `segment_`
   std::shared_ptr<const SegmentIndex> index_;
   BlockHandle leaf_;
   size_t leaf_number_ = 0;

@@ -5,6 +5,8 @@
 namespace sheaf {
 namespace {
 
+constexpr size_t kReadsInList = 8;
+
 // So much of the table follows this key in one segment.
 struct Sample {
   Bytes key;
@@ -12,20 +14,22 @@ struct Sample {
   auto operator<=>(const Sample&) const = default;
 };
 
-// Describes a range by samples. It looks inside a segment or a leaf only if that is larger than the
+// Describes a range by samples. It looks inside a list, a segment or a leaf only if that is larger than the
 // grain, or reaches out of the range.
 class Sampler {
  public:
   Sampler(SegmentCache::State& cache, const KeyRange& range, Division::Measure measure, uint64_t grain)
       : cache_(cache), range_(range), measure_(measure), grain_(grain) {}
 
-  std::vector<Sample> sample(const std::vector<const Segment*>& segments) {
-    parallelFor(segments.size(), kSegmentReadsAtOnce, [&](size_t i) { sampleSegment(*segments[i]); });
+  std::vector<Sample> sample(const std::vector<const Segment*>& entries) {
+    parallelFor(entries.size(), kSegmentReadsAtOnce,
+                [&](size_t i) { entries[i]->isList() ? sampleList(*entries[i]) : sampleSegment(*entries[i]); });
     return std::move(samples_);
   }
 
  private:
   uint64_t amount(uint64_t rows, uint64_t work) const { return measure_ == Division::kRows ? rows : work; }
+  uint64_t amount(const Segment& entry) const { return amount(entry.rows, mergeWork(entry)); }
 
   // False if the piece that spans these keys has to be looked into.
   bool take(ByteView first, ByteView last, uint64_t amount) {
@@ -39,10 +43,32 @@ class Sampler {
     if (range_.contains(key)) samples_.push_back({Bytes(key), amount});
   }
 
-  void sampleSegment(const Segment& segment) {
-    if (take(segment.first_key, segment.last_key, amount(segment.rows, mergeWork(segment.size, segment.plain_size)))) {
-      return;
+  // Neighbours are joined up to the grain, so that there are no more samples than the cuts need.
+  void sampleList(const Segment& entry) {
+    if (entry.newer_than == 0 && take(entry.first_key, entry.last_key, amount(entry))) return;
+    const auto list = cache_.list(entry);
+    std::vector<const Segment*> others;
+    for (const Chain& lane : list->lanes) {
+      bool joins = false;
+      for (const auto& [segment, unused] : lane) {
+        if (!entry.shows(*segment) || !range_.overlaps(*segment)) continue;
+        const uint64_t more = amount(*segment);
+        const bool is_whole = more <= grain_ && range_.covers(*segment);
+        if (!is_whole) {
+          others.push_back(segment);
+        } else if (joins && samples_.back().amount + more <= grain_) {
+          samples_.back().amount += more;
+        } else {
+          samples_.push_back({segment->first_key, more});
+        }
+        joins = is_whole;
+      }
     }
+    parallelFor(others.size(), kReadsInList, [&](size_t i) { sampleSegment(*others[i]); });
+  }
+
+  void sampleSegment(const Segment& segment) {
+    if (take(segment.first_key, segment.last_key, amount(segment))) return;
     if (segment.object.empty()) {
       const Block block(segment.inlined);
       for (const Row& row : block.rows()) add(row.key, amount(1, row.value.size()));
@@ -76,11 +102,14 @@ uint64_t sum(const std::vector<Sample>& samples) {
   return total;
 }
 
-std::vector<const Segment*> segmentsIn(const std::vector<Table>& chains, const KeyRange& range) {
+std::vector<const Segment*> segmentsIn(const std::vector<Chain>& chains, const KeyRange& range) {
   std::vector<const Segment*> segments;
-  for (const Table& chain : chains) {
-    auto next = std::ranges::lower_bound(chain, range.from, {}, &Segment::last_key);
-    for (; next != chain.end() && (range.to.empty() || next->first_key < range.to); ++next) segments.push_back(&*next);
+  for (const Chain& chain : chains) {
+    const auto lastKey = [](const ChainLink& link) { return ByteView(link.entry->last_key); };
+    auto next = std::ranges::lower_bound(chain, ByteView(range.from), {}, lastKey);
+    for (; next != chain.end() && range.overlaps(*next->entry); ++next) {
+      if (next->lane == 0) segments.push_back(next->entry);
+    }
   }
   return segments;
 }
@@ -91,18 +120,16 @@ uint64_t pieceWork(SegmentCache& cache, const Table& table) {
   constexpr uint64_t kPiecesWanted = 96;
   constexpr uint64_t kLeastPiece = 256 * kKiB;
   constexpr uint64_t kMostPiece = 24 * kMiB;
-  uint64_t work = 0;
-  for (const Segment& segment : table) work += mergeWork(segment.size, segment.plain_size);
   const uint64_t slice = 2 * cache.state().pageBytes();
-  return std::min(std::max({work / kPiecesWanted, kLeastPiece, overlapDepth(table) * slice}), kMostPiece);
+  return std::min(std::max({mergeWork(table) / kPiecesWanted, kLeastPiece, overlapDepth(table) * slice}), kMostPiece);
 }
 
-std::vector<KeyRange> divideChains(SegmentCache::State& cache, const std::vector<Table>& chains, const KeyRange& range,
+std::vector<KeyRange> divideChains(SegmentCache::State& cache, const std::vector<Chain>& chains, const KeyRange& range,
                                    const Division& division) {
   const std::vector<const Segment*> segments = segmentsIn(chains, range);
   uint64_t at_most = 0;
   for (const Segment* segment : segments) {
-    at_most += division.measure == Division::kRows ? segment->rows : mergeWork(segment->size, segment->plain_size);
+    at_most += division.measure == Division::kRows ? segment->rows : mergeWork(*segment);
   }
   if (at_most / 2 < division.least) return {range};
   const uint64_t total = sum(Sampler(cache, range, division.measure, UINT64_MAX).sample(segments));

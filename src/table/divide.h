@@ -13,7 +13,7 @@ struct Division {
 };
 
 // TableReader::divide(), for a table that is split into chains.
-std::vector<KeyRange> divideChains(SegmentCache::State& cache, const std::vector<Table>& chains, const KeyRange& range,
+std::vector<KeyRange> divideChains(SegmentCache::State& cache, const std::vector<Chain>& chains, const KeyRange& range,
                                    const Division& division);
 
 }  // namespace sheaf

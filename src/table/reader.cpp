@@ -32,14 +32,14 @@ struct Contender {
 }  // namespace
 
 struct Cursor::State {
-  State(SegmentCache::State& cache, const std::vector<Table>& table, const KeyRange& range, Deletions deletions,
+  State(SegmentCache::State& cache, const std::vector<Chain>& table, const KeyRange& range, Deletions deletions,
         bool whole)
       : plan{cache, range.to, whole}, deletions(deletions) {
     const uint64_t share =
         std::min<uint64_t>(kCursorReadahead / (table.size() + 1), 4 * cache.store.requestCostBytes());
     plan.most_readahead = std::clamp(share, kLeastReadahead, kMostReadahead);
     chains.reserve(table.size());
-    for (const Table& chain : table) chains.emplace_back(plan, chain).skipTo(range.from);
+    for (const Chain& chain : table) chains.emplace_back(plan, chain).skipTo(range.from);
     loadTogether(whole);
     advance();
   }
@@ -133,11 +133,11 @@ void Cursor::seek(ByteView key) { state_->seek(key); }
 
 struct TableReader::State {
   SegmentCache::State& cache;
-  std::vector<Table> chains;
+  Table table;
+  std::vector<Chain> chains = splitIntoChains(table);
 };
 
-TableReader::TableReader(SegmentCache& cache, Table table)
-    : state_(new State{cache.state(), splitIntoChains(std::move(table))}) {}
+TableReader::TableReader(SegmentCache& cache, Table table) : state_(new State{cache.state(), std::move(table)}) {}
 TableReader::~TableReader() = default;
 
 std::optional<Bytes> TableReader::get(ByteView key) {

@@ -49,9 +49,6 @@ class Cursor {
 
 enum class Deletions : uint8_t { kHide, kShow };
 
-// What it takes to rewrite rows: their stored bytes bound the memory, and their plain bytes the time.
-inline uint64_t mergeWork(uint64_t stored_size, uint64_t plain_size) { return stored_size + plain_size / 16; }
-
 // The size of the pieces that `table` is best read in by many walkers: so many that each gets some,
 // but with enough of every segment to be worth a request. A step may take up to twice as much.
 uint64_t pieceWork(SegmentCache& cache, const Table& table);
@@ -59,8 +56,11 @@ uint64_t pieceWork(SegmentCache& cache, const Table& table);
 // The message of a segment's damage begins with its key.
 std::string_view segmentNamedBy(std::string_view damage);
 
-// Reads and authenticates every byte of a segment. Throws Error(kDamaged) if it is missing or unsound.
+// Reads and authenticates every byte of a segment, or of a list without its segments. Throws Error(kDamaged) if it is
+// missing or unsound.
 void verifySegment(Store& store, Sealer& sealer, const Segment& segment, Copy copy = Copy::kEither);
+// Likewise, for all objects of a table.
+void verifyTable(Store& store, Sealer& sealer, const Table& table);
 
 // Reads one table. A segment that is missing or unsound throws Error(kDamaged).
 // Any number of fibers may share it; it must outlive its cursors.
@@ -78,7 +78,7 @@ class TableReader {
 
   // Cuts `range` into at most `most` ranges that cover it, of about equal rows and no fewer than
   // about `rows` each. Keys that share their first `group_bytes` stay together (0: any cut will do).
-  // It reads indexes only. One range comes back if there is too little to cut.
+  // It reads lists and indexes only. One range comes back if there is too little to cut.
   std::vector<KeyRange> divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes);
   // Likewise, into ranges of equal mergeWork().
   std::vector<KeyRange> divideWork(const KeyRange& range, uint64_t work, size_t most, size_t group_bytes = 0);

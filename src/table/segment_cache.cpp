@@ -1,9 +1,12 @@
 #include "table/segment_cache.h"
 
 #include "base/retry.h"
+#include "table/lists.h"
 
 namespace sheaf {
 namespace {
+
+constexpr size_t kVerifiedAtOnce = 4;
 
 struct Range {
   uint64_t offset = 0;
@@ -55,7 +58,8 @@ ByteView part(ByteView bytes, uint64_t offset, uint64_t size) {
 
 SegmentCache::SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes)
     : state_(new State{store, sealer, LoadingCache<SegmentIndex>(capacity_bytes / 4),
-                       LoadingCache<Block>(capacity_bytes * 3 / 8), LoadingCache<Page>(capacity_bytes * 3 / 8)}) {}
+                       LoadingCache<Block>(capacity_bytes * 3 / 8), LoadingCache<Page>(capacity_bytes * 3 / 8),
+                       LoadingCache<SegmentList>(capacity_bytes / 8)}) {}
 SegmentCache::~SegmentCache() = default;
 
 Budget::Lease SegmentCache::holdPiece(const Table& table, uint64_t piece) {
@@ -75,6 +79,23 @@ std::shared_ptr<const SegmentIndex> SegmentCache::State::index(const Segment& se
       return std::make_shared<const SegmentIndex>(Bytes(leaves), std::move(top));
     });
   });
+}
+
+size_t SegmentList::memoryBytes() const {
+  size_t bytes = segments.size() * (sizeof(Segment) + sizeof(ChainLink));
+  for (const Segment& each : segments)
+    bytes += each.object.size() + each.inlined.size() + each.first_key.size() + each.last_key.size();
+  return bytes;
+}
+
+std::shared_ptr<const SegmentList> SegmentCache::State::list(const Segment& entry) {
+  return lists.get(entry.object, [&] { return std::make_shared<const SegmentList>(fetchList(entry)); });
+}
+
+Table SegmentCache::State::fetchList(const Segment& entry) {
+  if (entry.object.empty()) Decoder::malformed();
+  return openEither(*this, entry, 0, fetch(entry, 0, entry.objectSize()),
+                    [&](ByteView sealed) { return openList(sealer, entry, sealed); });
 }
 
 BlockHandle SegmentCache::State::leaf(const Segment& segment, const SegmentIndex& index, size_t number) {
@@ -127,6 +148,7 @@ void verifySegment(Store& store, Sealer& sealer, const Segment& segment, Copy co
   SegmentCache cache(store, sealer, 0);
   SegmentCache::State& parts = cache.state();
   parts.copy = copy;
+  if (segment.isList()) return void(parts.fetchList(segment));
   const auto index = parts.index(segment, true);
   const Bytes data = parts.fetchOnce(segment, 0, segment.size - segment.index_size);
   uint64_t rows = 0;
@@ -139,6 +161,14 @@ void verifySegment(Store& store, Sealer& sealer, const Segment& segment, Copy co
     yieldIfBusy();
   }
   if (rows != segment.rows) fail(Fault::kDamaged, "{} has {} rows, not {}", segment.object, rows, segment.rows);
+}
+
+void verifyTable(Store& store, Sealer& sealer, const Table& table) {
+  Budget reads(kVerifiedAtOnce);
+  forEachObject(store, sealer, table, [&](const Segment& segment) {
+    const Budget::Lease turn = reads.take();
+    if (!segment.isList()) verifySegment(store, sealer, segment);
+  });
 }
 
 }  // namespace sheaf

@@ -26,6 +26,16 @@ struct SegmentIndex {
   Block top;
 };
 
+struct SegmentList {
+  explicit SegmentList(Table read) : segments(std::move(read)), lanes(splitIntoChains(segments)) {}
+  SegmentList(const SegmentList&) = delete;
+  SegmentList& operator=(const SegmentList&) = delete;
+  size_t memoryBytes() const;
+
+  Table segments;
+  std::vector<Chain> lanes;
+};
+
 // Stored bytes of a segment, as many as are worth a request. Lookups near each other share them.
 struct Page {
   size_t memoryBytes() const { return bytes.size(); }
@@ -40,6 +50,8 @@ struct SegmentCache::State {
   // For segments that are not inlined. What is missing or unsound throws Error(kDamaged).
   // `with_data` leaves the page of a small segment in the cache.
   std::shared_ptr<const SegmentIndex> index(const Segment& segment, bool with_data);
+  std::shared_ptr<const SegmentList> list(const Segment& entry);
+  Table fetchList(const Segment& entry);
   BlockHandle leaf(const Segment& segment, const SegmentIndex& index, size_t number);
   Bytes fetch(const Segment& segment, uint64_t offset, uint64_t size);
   // Exactly `size` bytes, with no request if the segment is small and its page is there.
@@ -53,6 +65,7 @@ struct SegmentCache::State {
   LoadingCache<SegmentIndex> indexes;
   LoadingCache<Block> blocks;
   LoadingCache<Page> pages;
+  LoadingCache<SegmentList> lists;
   Budget pieces{kPieceBytesAtOnce};
   Copy copy = Copy::kEither;
 };

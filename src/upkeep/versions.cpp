@@ -121,7 +121,7 @@ std::vector<size_t> SnapshotSet::places() const {
 
 void VersionPlanner::add(size_t place, const Snapshot& snapshot, TableId table) {
   for (const Segment& segment : tableOf(snapshot.tables, table)) {
-    Held& held = by_source_[snapshot.info.source][segment.object + '\0' + segment.inlined];
+    Held& held = by_source_[snapshot.info.source][encode(segment.newer_than) + segment.object + '\0' + segment.inlined];
     held.segment = segment;
     held.snapshots.add(place);
   }

@@ -94,6 +94,13 @@ TEST(Golden, Snapshot) {
               "01040e01051003020c07120d010b02e8030000010000000000140e01076578636c75646502016101620000");
 }
 
+TEST(Golden, Lists) {
+  const Segment list{.object = "o", .listed = 9, .depth = 10, .newer_than = 11};
+  expectBytes(Snapshot{.tables = {{1, {list}}}}, "000712010101000302016f1b01091d010a1f010b0000");
+  // The plain bytes of a list's object.
+  EXPECT_EQ(toHex(encode(Table{kSegment})), "010f016f01690161017a0102030405060708000000");
+}
+
 TEST(Golden, WhatRelease040Adds) {
   expectBytes(SnapshotInfo{.supersedes = true}, "002e010100");
   expectBytes(SnapshotInfo{.unproved = 2}, "0030010200");

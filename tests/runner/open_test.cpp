@@ -177,11 +177,10 @@ TEST_F(OpenOrResume, RefusesTheRunOfAnotherRevisionByName) {
   });
 }
 
-TEST(RunRevision, RisesForOneKindAlone) {
-  const auto leftByRelease040 = [](const char* kind) { return sheaf::Run{.kind = kind, .revision = 4}; };
-  EXPECT_TRUE(leftByRelease040("prune").legible());
-  EXPECT_FALSE(leftByRelease040("backup").legible());
-  EXPECT_FALSE(leftByRelease040("restore").legible());
+// The tasks of merges have changed since.
+TEST(RunRevision, NoRunOfRelease040IsResumed) {
+  for (const char* kind : {"backup", "restore", "prune", "check", "copy"})
+    EXPECT_FALSE((sheaf::Run{.kind = kind, .revision = 4}).legible()) << kind;
 }
 
 TEST_F(OpenOrResume, KeepsLongParametersOutOfTheLedger) {

@@ -25,10 +25,14 @@ struct Options {
   bool trace = false;
 };
 
-const std::map<std::string, Workload> kWorkloads = {
-    {"tally", tallyWorkload},         {"straggler", stragglerWorkload}, {"lost-source", lostSourceWorkload},
-    {"stuck", stuckUnderCapWorkload}, {"firewall", firewallWorkload},   {"takeover", takeoverWorkload},
-    {"nights", nightsWorkload}};
+const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
+                                                    {"straggler", stragglerWorkload},
+                                                    {"lost-source", lostSourceWorkload},
+                                                    {"stuck", stuckUnderCapWorkload},
+                                                    {"firewall", firewallWorkload},
+                                                    {"takeover", takeoverWorkload},
+                                                    {"stalling-lead", stallingLeadWorkload},
+                                                    {"nights", nightsWorkload}};
 
 // Shared by the worker processes.
 struct Progress {
@@ -88,7 +92,8 @@ int main(int argc, char** argv) {
   const std::map<std::string, Plant> plants = {{"ack-before-sync", Plant::kAckBeforeSync},
                                                {"no-fencing", Plant::kNoFencing},
                                                {"steal-drops-task", Plant::kStealDropsTask},
-                                               {"phase-ends-early", Plant::kPhaseEndsEarly}};
+                                               {"phase-ends-early", Plant::kPhaseEndsEarly},
+                                               {"list-loses-segment", Plant::kListLosesSegment}};
   Options options;
   CLI::App app("Runs Sheaf's real code under simulated faults.");
   app.add_option("workload", options.workload)->required()->check(CLI::IsMember(kWorkloads));

@@ -1,5 +1,8 @@
 #include "sim/monitor.h"
 
+#include "table/buffered_sink.h"
+#include "table/lists.h"
+
 namespace sheaf::sim {
 
 Monitor::Monitor(Cluster& cluster) : cluster_(cluster), world_(cluster.world) {
@@ -36,6 +39,7 @@ void Monitor::watchShard(const std::string& key) {
                record.checkpoint, current ? "" : " (stale)");
   if (!current) return;
   committed(records.get<Checkpoint>(record.checkpoint));
+  if (record.tasks == 0 && world_.plant == Plant::kListLosesSegment) shortenList(run.id, record.checkpoint);
   for (const std::string& shard : record.spawned) {
     if (spawned_.insert(shard).second && world_.plant == Plant::kStealDropsTask) dropTask(run.id, shard);
   }
@@ -54,6 +58,22 @@ void Monitor::dropTask(const std::string& run, const std::string& shard) {
   auto checkpoint = records.get<Checkpoint>(shard);
   checkpoint.tasks.pop_back();
   records.preparePut(shard, checkpoint)();
+}
+
+// The list is sound in itself, so only its rows are missed.
+void Monitor::shortenList(const std::string& run, const std::string& name) {
+  RunRecords records(cluster_.records, run);
+  auto checkpoint = records.get<Checkpoint>(name);
+  BufferedSink sink(run);
+  for (auto& [id, table] : checkpoint.results.tables) {
+    const auto list = std::ranges::find_if(table, [](const Segment& entry) { return entry.listed > 1; });
+    if (list == table.end()) continue;
+    Table segments = readList(cluster_.records.store, cluster_.records.sealer, *list);
+    segments.pop_back();
+    *list = writeList(segments, list->layer, cluster_.records.sealer, sink);
+  }
+  sink.storeIn(cluster_.records.store);
+  records.preparePut(name, checkpoint)();
 }
 
 // A new lead then sees only the shards that the stage began with.

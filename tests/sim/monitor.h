@@ -18,6 +18,7 @@ class Monitor {
   void watchShard(const std::string& key);
   void watchLead(const std::string& key, Node sender);
   void dropTask(const std::string& run, const std::string& shard);
+  void shortenList(const std::string& run, const std::string& name);
   void hideSpawnedShards(std::map<std::string, Ledger::Value>& listing);
 
   Cluster& cluster_;

@@ -11,6 +11,7 @@
 #include "sim/target.h"
 #include "support/dropped_names.h"
 #include "support/memory_source.h"
+#include "table/lists.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"
 
@@ -57,6 +58,7 @@ class Site {
   }
 
   void live() {
+    if (world_.chance(0.4)) drawShape();
     if (world_.chance(0.1)) {
       archive_.inherit();
       nemesis_.harass([this] { archive_.upgrade(); });
@@ -65,6 +67,7 @@ class Site {
       harass([this] { backUp(); });
       for (uint64_t left = world_.below(20); left > 0; --left) change();
       if (world_.chance(0.2)) changeExcludes();
+      if (world_.chance(0.05)) drawShape();
     }
     if (!snapshots_.empty() && world_.chance(0.4)) {
       const SnapshotInfo snapshot = world_.pick(snapshots_);
@@ -78,6 +81,11 @@ class Site {
   }
 
  private:
+  // Then the few rows of a night lie in many segments, and those in lists.
+  void drawShape() {
+    tableShape() = {.segment_bytes = size_t{128} << world_.below(3), .list_length = world_.between(2, 4)};
+  }
+
   void harass(const std::function<void()>& work) {
     Forgetting forgetting{.kept = world_.chance(0.7) ? world_.between(1, 2) : kUnlimited};
     const size_t earlier = snapshots_.size();
@@ -214,6 +222,7 @@ class Site {
                           world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete;
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
+    if (hasList(allEntries(cluster_.truth.load(info).tables))) ++world_.seen["lists"];
     if (cut_short) ++world_.seen["short night"];
     if (!excludes_.empty()) ++world_.seen["excludes"];
     if (new_excludes_) ++world_.seen["new excludes"];

@@ -40,6 +40,8 @@ TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {
   EXPECT_TRUE(sweep(stuckUnderCapWorkload, "stuck", 30).contains("stuck task"));
 }
 
+TEST(Simulator, ALeadThatStallsInEachPlanIsGivenMoreTime) { sweep(stallingLeadWorkload, "stalling-lead", 10); }
+
 TEST(Simulator, ALeadBehindAFirewallKeepsNoMachineIdle) {
   EXPECT_TRUE(sweep(firewallWorkload, "firewall", 30).contains("lead behind a firewall"));
 }
@@ -50,10 +52,11 @@ TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
 
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 120);
-  for (const char* event :
-       {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned", "packs rewritten",
-        "false absence", "full run", "short night", "forget beside a restore", "excludes", "new excludes", "upgrade",
-        "first copy", "later copy", "drill", "edit during a restore"}) {
+  for (const char* event : {"steal",         "takeover",     "snapshot",       "aborted run",
+                            "restore",       "forgotten",    "objects pruned", "packs rewritten",
+                            "false absence", "full run",     "short night",    "forget beside a restore",
+                            "excludes",      "new excludes", "upgrade",        "lists",
+                            "first copy",    "later copy",   "drill",          "edit during a restore"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }
@@ -74,7 +77,8 @@ TEST(Simulator, ASeedReplaysExactly) {
 
 TEST(Simulator, FindsEachPlantedBug) {
   constexpr uint64_t kMostSeeds = 1000;
-  for (const Plant plant : {Plant::kAckBeforeSync, Plant::kNoFencing, Plant::kStealDropsTask, Plant::kPhaseEndsEarly}) {
+  for (const Plant plant : {Plant::kAckBeforeSync, Plant::kNoFencing, Plant::kStealDropsTask, Plant::kPhaseEndsEarly,
+                            Plant::kListLosesSegment}) {
     uint64_t seed = 0;
     while (seed < kMostSeeds && simulate(tallyWorkload, seed, plant).failure.empty()) ++seed;
     EXPECT_LT(seed, kMostSeeds) << static_cast<int>(plant);

@@ -10,6 +10,7 @@ Trial simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
   oldRelease();
   takeTraffic();  // What the last seed has left would change the sizes of this one's records.
   World world(seed, plant, tracing);
+  const absl::Cleanup reset = [usual = tableShape()] { tableShape() = usual; };
   std::string failure;
   try {
     world.run([&] {

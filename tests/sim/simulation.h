@@ -24,6 +24,8 @@ void tallyWorkload(Simulation& simulation);
 void stragglerWorkload(Simulation& simulation);
 // One machine loses the source for good. The others must do its tasks.
 void lostSourceWorkload(Simulation& simulation);
+// Whoever has the lead's role is silent for many seconds while it plans a stage.
+void stallingLeadWorkload(Simulation& simulation);
 // One task hangs while the run has a cap.
 void stuckUnderCapWorkload(Simulation& simulation);
 // Machines of several jobs, of which some or all take no connections. Those that can work together must.

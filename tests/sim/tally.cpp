@@ -21,6 +21,7 @@ struct Shape {
   uint64_t row_padding = 0;  // so that some segments are too large to be inlined
   int64_t task_ns = 0;
   std::optional<uint64_t> stuck_entry;  // its task hangs, the first time that it runs
+  int64_t stall_ns = 0;                 // the lead's process stands still so long whenever it plans
 };
 
 struct Range {
@@ -89,6 +90,10 @@ class Tally final : public Program {
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
     visit(SimProcess::current()->world, kSource);
+    if (shape_.stall_ns > 0) {
+      SimProcess::current()->pause(Duration(shape_.stall_ns));
+      yield();
+    }
     if (stage.name.empty()) {
       stage.name = "write";
       stage.tasks = {makeTask(kWrite, Range{0, shape_.entries})};
@@ -195,6 +200,8 @@ void hobble(Cluster& cluster, Node machine, Duration lag) {
 
 void tallyWorkload(Simulation& simulation) {
   World& world = simulation.world;
+  if (world.chance(0.3))
+    tableShape() = {.segment_bytes = size_t{32} << world.below(4), .list_length = world.between(2, 4)};
   const Shape shape{.entries = world.between(2, 150),
                     .fan_out = world.pick(std::array{2U, 3U, 10U, 100U}),
                     .width = world.between(1, 4),
@@ -308,6 +315,16 @@ void takeoverWorkload(Simulation& simulation) {
     both.spawn(strike);
     both.spawn(work);
     both.wait();
+  });
+}
+
+void stallingLeadWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  const Shape shape{
+      .entries = 20, .fan_out = 3, .width = 4, .task_ns = 20'000'000, .stall_ns = world.spread(5s, 20s).count()};
+  simulation.cluster.jobs_each = 4;
+  tally(simulation, shape, [&](const auto& work) {
+    if (!within(10min, work)) fail(Fault::kFailed, "no lead has kept its role for as long as it takes to plan");
   });
 }
 

@@ -18,6 +18,16 @@ inline void simulate(uint64_t seed, const std::function<void()>& body) { runFibe
 
 inline MasterKey testKey(bool encrypt = true) { return {Bytes(32, 'k'), encrypt}; }
 
+// While it lives, a few rows make many segments and lists.
+class SmallTables {
+ public:
+  explicit SmallTables(TableShape shape) : usual_(std::exchange(tableShape(), shape)) {}
+  ~SmallTables() { tableShape() = usual_; }
+
+ private:
+  TableShape usual_;
+};
+
 // The error that `call` throws, or one that no test expects.
 inline Error errorOf(const std::function<void()>& call) {
   try {

@@ -1,6 +1,7 @@
 #include "engine/merge.h"
 
 #include "engine/local.h"
+#include "engine/partition.h"
 #include "table/model.h"
 
 namespace sheaf {
@@ -55,6 +56,83 @@ TEST(Merge, ChangesNoListingAndRevivesNothing) {
       EXPECT_EQ(merger.passes, 1);
     });
   }
+}
+
+TEST(Merge, ChangesNoListingThroughLists) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] {
+      const SmallTables small({.segment_bytes = size_t{64} << seed % 4, .list_length = 2 + seed % 5});
+      Model model(seed);
+      Merger merger;
+      merger.depth = 1 + seed % 4;
+      for (int night = 0; night < 4; ++night) {
+        for (uint64_t layers = 1 << model.random() % 9; layers > 0; --layers) {
+          model.addRandomLayer(1 + model.random() % (2 + 300 / layers / layers), 3000);
+          if (model.random() % 8 == 0) model.gather();
+        }
+        merger.run(model);
+        expectUnchanged(model, Deletions::kShow);
+      }
+    });
+  }
+}
+
+// What many shards leave after a walk: each has layers all over the table.
+void walk(Model& model, int shards, int layers, int rows) {
+  Table all;
+  for (int shard = 0; shard < shards; ++shard) {
+    for (int layer = 0; layer < layers; ++layer) {
+      for (int i = 0; i < rows; ++i) model.add({Model::numberKey(model.random()), randomBytes(40), 1});
+      model.drain();
+    }
+    model.gather();
+    std::ranges::move(std::exchange(model.table, {}), std::back_inserter(all));
+  }
+  model.table = all;
+}
+
+TEST(Merge, APlanFollowsListsAndALookupReadsOne) {
+  simulate(1, [] {
+    const SmallTables small({.segment_bytes = 96, .list_length = 32});
+    Model model(1);
+    walk(model, 20, 10, 100);
+    const uint64_t segments = segmentCount(model.table);
+    ASSERT_GE(segments, 10000);
+    EXPECT_LT(model.table.size(), segments / 16);
+    Merger merger;
+    merger.run(model);
+    EXPECT_LE(merger.passes, 4);
+    EXPECT_LT(model.table.size(), segments / 16);
+    expectUnchanged(model, Deletions::kShow);
+
+    SegmentCache cold(model.store, model.sealer);
+    model.store.reads = 0;
+    EXPECT_TRUE(TableReader(cold, model.table).get(model.cells.rbegin()->first));
+    EXPECT_EQ(model.store.reads, 2);
+  });
+}
+
+TEST(Merge, AChangeLeavesTheListsOfOtherKeys) {
+  simulate(1, [] {
+    const SmallTables small({.segment_bytes = 96, .list_length = 16});
+    Model model(1);
+    walk(model, 1, 1, 2000);
+    Merger().run(model);
+    const Table before = model.table;
+    const Bytes key = std::next(model.cells.begin(), 1000)->first;
+    model.add({key, "new", 2});
+    model.drain();
+    EXPECT_EQ(rowCount(newerThan(model.table, 1)), 1);
+    model.store.bytes_written = 0;
+    Merger().run(model);
+    const auto isKept = [&](const Segment& list) {
+      return std::ranges::count(model.table, list.object, &Segment::object);
+    };
+    EXPECT_EQ(std::ranges::count_if(before, isKept), before.size() - 1);
+    EXPECT_LT(model.store.bytes_written, 4 * kKiB);
+    expectUnchanged(model, Deletions::kShow);
+  });
 }
 
 TEST(Merge, TakesTwoPassesOverAVeryDeepTableAndDropsDeletionsInTheLast) {

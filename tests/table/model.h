@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "table/fixture.h"
+#include "table/lists.h"
 
 namespace sheaf {
 
@@ -41,6 +42,12 @@ struct Model {
 
   void drain() {
     for (Segment& segment : buffer.drain(sealer, sink)) table.push_back(std::move(segment));
+    sink.storeIn(store);
+  }
+
+  // As a shard does it.
+  void gather() {
+    gatherLoose(table, sealer, sink);
     sink.storeIn(store);
   }
 

@@ -32,6 +32,21 @@ void expectSeeksAgree(Model& model, Cursor cursor, const Model::Cells& expected,
   }
 }
 
+void expectAgreement(Model& model, uint64_t keys) {
+  TableReader reader(model.cache, model.table);
+  parallelFor(6, 6, [&](size_t i) {
+    const Deletions deletions = i % 2 == 0 ? Deletions::kHide : Deletions::kShow;
+    const KeyRange range = randomRange(model, keys);
+    const Model::Cells expected = model.expected(range, deletions);
+    EXPECT_TRUE(Model::readAll(i < 3 ? reader.scan(range, deletions) : reader.scanWhole(range, deletions)) == expected);
+    expectSeeksAgree(model, reader.scan(range, deletions), expected, keys);
+    const Bytes key = model.randomKey(keys);
+    const auto cell = model.cells.find(key);
+    const bool present = cell != model.cells.end() && cell->second.present;
+    EXPECT_EQ(reader.get(key), present ? std::optional(cell->second.value) : std::nullopt);
+  });
+}
+
 TEST(Table, AgreesWithAMap) {
   for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);
@@ -39,21 +54,29 @@ TEST(Table, AgreesWithAMap) {
       Model model(seed);
       const uint64_t keys = 4 << model.random() % 14;
       fillRandomly(model, keys);
-      TableReader reader(model.cache, model.table);
-      parallelFor(6, 6, [&](size_t i) {
-        const Deletions deletions = i % 2 == 0 ? Deletions::kHide : Deletions::kShow;
-        const KeyRange range = randomRange(model, keys);
-        const Model::Cells expected = model.expected(range, deletions);
-        EXPECT_TRUE(Model::readAll(i < 3 ? reader.scan(range, deletions) : reader.scanWhole(range, deletions)) ==
-                    expected);
-        expectSeeksAgree(model, reader.scan(range, deletions), expected, keys);
-        const Bytes key = model.randomKey(keys);
-        const auto cell = model.cells.find(key);
-        const bool present = cell != model.cells.end() && cell->second.present;
-        EXPECT_EQ(reader.get(key), present ? std::optional(cell->second.value) : std::nullopt);
-      });
+      expectAgreement(model, keys);
     });
   }
+}
+
+TEST(Table, AgreesWithAMapThroughLists) {
+  int listed = 0;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] {
+      const SmallTables small({.segment_bytes = size_t{64} << seed % 5, .list_length = 2 + seed % 4});
+      Model model(seed);
+      const uint64_t keys = 32 << model.random() % 8;
+      for (int shard = 0; shard < 3; ++shard) {
+        for (uint64_t layers = model.random() % 7; layers > 0; --layers)
+          model.addRandomLayer(model.random() % 200, keys);
+        model.gather();
+      }
+      listed += std::ranges::any_of(model.table, &Segment::isList);
+      expectAgreement(model, keys);
+    });
+  }
+  EXPECT_GT(listed, 40);
 }
 
 // Rows 0, 2, 4 ... in several segments.

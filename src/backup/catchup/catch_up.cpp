@@ -89,9 +89,7 @@ const Handover* predecessor(BackupContext& context, const BackupState& state) {
   const Handover* found = nullptr;
   const auto load = [&] {
     const Handover& handover = context.handover(last);
-    for (const Segment& segment : handover.tables.writers) {
-      verifySegment(context.repository.store(), context.repository.sealer(), segment);
-    }
+    verifyTable(context.repository.store(), context.repository.sealer(), handover.tables.writers);
     if (context.source.kinship(handover.identity) == Kinship::kSame) found = &handover;
   };
   // A full run is the way past a damaged snapshot.

@@ -2,6 +2,7 @@
 
 #include "backup/walk/paths.h"
 #include "base/retry.h"
+#include "table/lists.h"
 
 namespace sheaf {
 namespace {
@@ -14,7 +15,11 @@ Partitioning finding(size_t width) { return {BackupTask::kFindRereads, 1024, kId
 
 void verify(Walk& walk, const Segment& segment, Step& step) {
   bool found = false;
-  const auto read = [&] { verifySegment(walk.store(), walk.sealer, segment); };
+  const auto read = [&] {
+    if (!segment.isList()) return verifySegment(walk.store(), walk.sealer, segment);
+    for (const Segment& each : readList(walk.store(), walk.sealer, segment))
+      step.spawn(makeTask(BackupTask::kVerifyBase, each, shareOf(walk.source.info().width, 2)));
+  };
   if (!tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, read); }) || !found)
     step.count(kDamagedBaseCounter);
 }

@@ -149,6 +149,9 @@ enum class BackupTask : uint8_t {
   kCheckWays,
   kListRestless,
   kListRoot,
+
+  // seal/twins
+  kWriteTwins = 216,
 };
 
 }  // namespace sheaf

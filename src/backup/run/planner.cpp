@@ -25,9 +25,9 @@ bool Planner::merge(std::span<const TableId> tables) {
 bool Planner::mergeCatalog(size_t deepest, size_t wanted) {
   bool planned = false;
   for (const TableId id : {kNamesTable, kObjectsTable}) {
-    if (overlapDepth(stage.tables[id]) <= deepest) continue;
+    const size_t depth = overlapDepth(stage.tables[id]) <= deepest ? deepest : wanted;
     const uint64_t before = storedBytes(stage.tables[id]);
-    planned |= planMerge(stage, id, wanted, Deletions::kHide, state.base_stamp);
+    planned |= planMerge(stage, id, depth, Deletions::kHide, state.base_stamp);
     if (before - storedBytes(stage.tables[id]) > kMergedAloneBytes) break;
   }
   return planned;

@@ -16,6 +16,7 @@
 #include "backup/walk/sightings.h"
 #include "base/fiber.h"
 #include "engine/partition.h"
+#include "table/lists.h"
 
 namespace sheaf {
 namespace {

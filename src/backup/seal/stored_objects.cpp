@@ -2,7 +2,9 @@
 
 #include "backup/seal/seal.h"
 #include "base/fiber.h"
-#include "repository/twins.h"
+#include "base/retry.h"
+#include "table/lists.h"
+#include "table/roll.h"
 
 namespace sheaf {
 namespace {
@@ -73,22 +75,11 @@ void endFindingLostFiles(Planner& run) {
   }
 }
 
-bool wasWrittenBy(const Segment& segment, const std::string& run) {
-  return segment.object.starts_with(stored::kSegments.folder(run));
-}
-
-std::optional<std::string> lostSegment(Store& store, const Tables& tables, const std::string& run) {
-  std::vector<const Segment*> own;
-  for (const auto& [id, table] : tables) {
-    for (const Segment& segment : table) {
-      if (wasWrittenBy(segment, run)) own.push_back(&segment);
-    }
-  }
-  std::optional<std::string> lost;
-  parallelFor(own.size(), kRequestsAtOnce, [&](size_t i) {
-    if (!isWhole(store, own[i]->object, own[i]->size)) lost = own[i]->object;
-  });
-  return lost;
+bool hasLostSegment(Repository& repository, const Tables& tables, const std::string& run) {
+  Roll roll(repository.store());
+  const auto look = [&] { requireOwnObjects(repository.sealer(), roll, allEntries(tables), run); };
+  bool found = false;
+  return !tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, look); }) || !found;
 }
 
 PackChecker::PackChecker(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog,

@@ -37,9 +37,8 @@ bool foundAllPacks(Planner& run);
 void planFindingLostFiles(Planner& run);
 void endFindingLostFiles(Planner& run);
 
-// The first that is missing of the segments which that run wrote.
-std::optional<std::string> lostSegment(Store& store, const Tables& tables, const std::string& run);
-bool wasWrittenBy(const Segment& segment, const std::string& run);
+// Of those that the run has written itself.
+bool hasLostSegment(Repository& repository, const Tables& tables, const std::string& run);
 
 class PackChecker {
  public:

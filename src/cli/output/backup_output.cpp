@@ -128,6 +128,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
       line[name] = counter(report.counters, name);
     }
+    line["leads"] = counter(report.run.counters, kLeadsCounter);
     if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
     line["missed_changes"] = missed;
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();

@@ -97,15 +97,9 @@ class Planner {
         }
       }
     });
-    std::vector<HeldSegment> batch;
-    uint64_t bytes = 0;
-    for (auto next = segments.begin(); next != segments.end();) {
-      batch.push_back(std::move(next->second));
-      bytes += batch.back().segment.size;
-      if (++next != segments.end() && batch.size() < kSegmentsInTask && bytes < kSegmentBytesInTask) continue;
-      stage_.tasks.push_back(makeTask(kVerifySegments, std::exchange(batch, {}), kPackWeight));
-      bytes = 0;
-    }
+    std::vector<HeldSegment> held;
+    for (auto& [object, segment] : segments) held.push_back(std::move(segment));
+    stage_.tasks = verifyingTasks(std::move(held));
   }
 
   void noteUnreadable() {
@@ -232,6 +226,20 @@ class Check final : public Program {
 };
 
 }  // namespace
+
+std::vector<Task> check::verifyingTasks(std::vector<HeldSegment> segments) {
+  std::vector<Task> tasks;
+  std::vector<HeldSegment> batch;
+  uint64_t bytes = 0;
+  for (auto next = segments.begin(); next != segments.end();) {
+    batch.push_back(std::move(*next));
+    bytes += batch.back().segment.size;
+    if (++next != segments.end() && batch.size() < kSegmentsInTask && bytes < kSegmentBytesInTask) continue;
+    tasks.push_back(makeTask(kVerifySegments, std::exchange(batch, {}), kPackWeight));
+    bytes = 0;
+  }
+  return tasks;
+}
 
 Bytes check::problemKey(std::string_view message, uint32_t place) {
   Bytes key(message);

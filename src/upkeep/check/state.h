@@ -39,6 +39,9 @@ struct HeldSegment {
   std::vector<uint32_t> places;
 };
 
+// The task of a list spawns those of its segments.
+std::vector<Task> verifyingTasks(std::vector<HeldSegment> segments);
+
 enum class Phase : uint8_t { kStart, kCatalogs, kAudit, kMark, kPacks, kBlame };
 
 struct State {

@@ -4,6 +4,7 @@
 #include "base/retry.h"
 #include "repository/listing.h"
 #include "repository/pack_finder.h"
+#include "table/lists.h"
 #include "upkeep/check/pack_reading.h"
 #include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
@@ -118,8 +119,22 @@ class CheckWorker final : public Worker {
       if (kind == PairState::kWithoutTwin && hadTwin(segments[i])) report(step, message, kUnlisted);
       if (kind == PairState::kWithoutTwin) step.count(kWithoutTwin);
       step.count(kSegmentsChecked);
-      step.count("bytes_read", segments[i].segment.size);
+      step.count("bytes_read", segments[i].segment.objectSize());
+      if (kind != PairState::kLost && segments[i].segment.isList()) spawnListed(segments[i], step);
     });
+  }
+
+  void spawnListed(const HeldSegment& list, Step& step) {
+    std::vector<HeldSegment> held;
+    const auto read = [&] {
+      for (Segment& segment : readList(repository_.store(), repository_.sealer(), list.segment)) {
+        if (!segment.object.empty()) held.push_back({std::move(segment), list.places});
+      }
+    };
+    if (const auto damage = damageIn(read)) {
+      for (const uint32_t place : list.places) report(step, *damage, place);
+    }
+    for (Task& task : verifyingTasks(std::move(held))) step.spawn(std::move(task));
   }
 
   Auditor& auditor() {

@@ -8,6 +8,8 @@
 #include "engine/partition.h"
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
+#include "repository/segments.h"
+#include "table/lists.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/scratch.h"
@@ -73,6 +75,9 @@ class CopyProgram final : public Program {
         begin(stage, state);
         break;
       case Phase::kCatalogs:
+        planLists(stage, state);
+        break;
+      case Phase::kLists:
         stage.name = "contents";
         state.phase = Phase::kPacks;
         for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, info, kPackWeight));
@@ -166,7 +171,7 @@ class CopyProgram final : public Program {
     const auto damage = damageIn([&] {
       TableReader manifests(services_.cache, tableOf(stage.tables, kManifests));
       for (const SnapshotInfo& info : state.snapshots)
-        completeSegments(destination_.store(), decode<Snapshot>(manifests.get(info.id).value()));
+        completeSegments(destination_.store(), destination_.sealer(), decode<Snapshot>(manifests.get(info.id).value()));
     });
     stage.last = !damage;
     if (!damage) return;
@@ -186,33 +191,61 @@ class CopyProgram final : public Program {
     return head;
   }
 
+  // Visits each snapshot to copy, with the tables of the destination's head.
+  void forEachDue(const State& state, const std::function<void(size_t place, const Snapshot&, const Tables&)>& visit) {
+    std::map<std::string, Tables> heads;
+    for (size_t place = 0; place < state.snapshots.size(); ++place) {
+      const SnapshotInfo& info = state.snapshots[place];
+      if (!heads.contains(info.source)) heads[info.source] = loadBase(state, info.source).value_or(Snapshot{}).tables;
+      Snapshot snapshot = origin_.load(info);
+      snapshot.info = info;
+      visit(place, snapshot, heads[info.source]);
+    }
+  }
+
+  static Task listTask(TaskKind kind, const Segment& entry, const Table& head) {
+    Table known = overlapping(head, {entry.first_key, entry.last_key + '\0'});
+    // The copy of a segment has its keys, so it lies within one list.
+    std::erase_if(known, [&](const Segment& each) {
+      return !entry.isList() && (each.first_key > entry.first_key || each.last_key < entry.last_key);
+    });
+    return makeTask(kind, ListCopy{entry, std::move(known)}, kPackWeight);
+  }
+
   void planCatalogs(Stage& stage, State& state) {
     stage.name = "catalogs";
     state.phase = Phase::kCatalogs;
     VersionPlanner wanted;
-    std::set<std::string> sources;
-    std::map<std::string, Table> copies;
     std::set<std::string> planned;
-    for (size_t place = 0; place < state.snapshots.size(); ++place) {
-      const SnapshotInfo& info = state.snapshots[place];
-      if (const auto head = sources.insert(info.source).second ? loadBase(state, info.source) : std::nullopt)
-        copies.merge(copiesIn(*head));
-      Snapshot snapshot = origin_.load(info);
-      snapshot.info = info;
+    forEachDue(state, [&](size_t place, const Snapshot& snapshot, const Tables& head) {
       if (!state.catalogs_anew) wanted.add(place, snapshot);
+      std::map<std::string, Table> copies = copiesIn(allEntries(head));
       for (const auto& [id, table] : snapshot.tables) {
-        for (const Segment& segment : table) {
-          if (segment.object.empty() || !planned.insert(segment.object).second) continue;
-          // A copy may have ended in an inlined part, which has no key to be known by.
-          if (const Table& found = copies[originOf(segment)]; rowCount(found) == segment.rows) {
-            stage.tasks.push_back(makeTask(kKeepSegment, std::pair(segment, found), kPackWeight));
-          } else {
-            stage.tasks.push_back(makeTask(kCopySegment, segment, kPackWeight));
-          }
+        const Table known = tableOf(head, id);
+        for (const Segment& entry : table) {
+          if (entry.object.empty() || !planned.insert(entry.object).second) continue;
+          // A merge may have taken a segment out of its list.
+          const bool needs_lists = entry.isList() || (hasList(known) && !copies.contains(originOf(entry)));
+          stage.tasks.push_back(needs_lists ? listTask(kCopyListed, entry, known)
+                                            : copyingTask(entry, copies[originOf(entry)]));
         }
       }
-    }
+    });
     for (const VersionRange& range : wanted.finish()) stage.tasks.push_back(makeTask(kMarkWanted, range, kScanWeight));
+  }
+
+  void planLists(Stage& stage, State& state) {
+    state.phase = Phase::kLists;
+    std::set<std::string> planned;
+    forEachDue(state, [&](size_t /*place*/, const Snapshot& snapshot, const Tables& head) {
+      for (const auto& [id, table] : snapshot.tables) {
+        const Table known = tableOf(head, id);
+        for (const Segment& entry : table) {
+          if (entry.isList() && planned.insert(entry.object).second)
+            stage.tasks.push_back(listTask(kCopyList, entry, known));
+        }
+      }
+    });
   }
 
   Repository& destination_;

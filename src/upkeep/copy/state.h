@@ -20,6 +20,8 @@ enum TaskKind : uint8_t {
   kMarkPresent,
   kCopySegment,
   kKeepSegment,
+  kCopyListed,
+  kCopyList,
   kPlanPacks,
   kCopyPack,
   kTranslate,
@@ -33,7 +35,7 @@ constexpr std::string_view kPacksMended = "packs_mended";
 // Counts the parts of the destination's catalogs that are damaged, and so are missing from kPresent.
 constexpr std::string_view kCatalogsUnread = "catalogs_unread";
 
-enum class Phase : uint8_t { kStart, kCatalogs, kPacks, kListing, kSeal };
+enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal };
 
 struct State {
   Phase phase = Phase::kStart;
@@ -47,8 +49,16 @@ struct State {
 
 // A short name for a segment of the origin, which the keys of its copies start with.
 std::string originOf(const Segment& segment);
-// The copies in a manifest of the destination, by that name.
-std::map<std::string, Table> copiesIn(const Snapshot& snapshot);
+// The copies among entries of the destination, by that name.
+std::map<std::string, Table> copiesIn(const Table& entries);
+// The task that gives a segment of the origin a row in kSegments. `copies` are the destination's, if it has any.
+Task copyingTask(const Segment& segment, const Table& copies);
+
+// The state of the task that plans the copies of an entry's segments, and of that which then writes its list.
+struct ListCopy {
+  Segment entry;
+  Table known;  // the entries of the destination's newest snapshot that may be, or hold, copies of these
+};
 
 std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services,
                                    ObjectSink& sink);

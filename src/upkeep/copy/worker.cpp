@@ -7,6 +7,7 @@
 #include "repository/pack_finder.h"
 #include "store/unserved.h"
 #include "table/buffered_sink.h"
+#include "table/lists.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/state.h"
@@ -29,6 +30,12 @@ class SegmentCopySink final : public BufferedSink {
  private:
   std::string origin_;
 };
+
+// Empty if it is no copy.
+std::string copiedFrom(const Segment& entry) {
+  const std::string name = entry.object.substr(entry.object.rfind('/') + 1);
+  return name.find('.') != std::string::npos ? name.substr(0, name.find('.')) : std::string();
+}
 
 std::optional<std::pair<TableId, Bytes>> rowOfCopy(const std::string& key) {
   const std::optional<PackId> pack = parsePackKey(key);
@@ -84,6 +91,10 @@ class CopyWorker final : public Worker {
         const auto [segment, copies] = decode<std::pair<Segment, Table>>(task.state);
         return keepSegment(segment, copies, step);
       }
+      case kCopyListed:
+        return planListed(decode<ListCopy>(task.state), step);
+      case kCopyList:
+        return copyList(decode<ListCopy>(task.state), step);
       case kPlanPacks:
         return visitPacks(wanted_, task, step, [&](const PackUse& use) { planPack(use, step); });
       case kCopyPack:
@@ -126,7 +137,6 @@ class CopyWorker final : public Worker {
       writer.add(*rows.row());
     }
     Table copies = writer.finish();
-    for (Segment& part : copies) part.layer = segment.layer;
     sink.storeIn(destination_.store());
     return copies;
   }
@@ -137,6 +147,55 @@ class CopyWorker final : public Worker {
     step.count(kSegmentsCopied);
     step.count("bytes_read", segment.size);
     step.count("bytes_stored", storedBytes(copies));
+  }
+
+  Table segmentsOf(const Segment& entry) {
+    return entry.isList() ? readList(origin_.store(), origin_.sealer(), entry) : Table{entry};
+  }
+
+  void planListed(const ListCopy& copy, Step& step) {
+    const Table segments = segmentsOf(copy.entry);
+    std::map<std::string, Table> copies;
+    for (const Segment& segment : segments) copies[originOf(segment)];
+    const auto add = [&](Segment known) {
+      if (const auto found = copies.find(copiedFrom(known)); found != copies.end())
+        found->second.push_back(std::move(known));
+    };
+    damageIn([&] { forEachSegment(destination_.store(), destination_.sealer(), copy.known, add); });
+    for (const Segment& segment : segments) {
+      if (!segment.object.empty()) step.spawn(copyingTask(segment, copies[originOf(segment)]));
+    }
+  }
+
+  // The destination's entries for those of the origin, once kSegments has them.
+  Table translated(const Table& entries) {
+    Table table;
+    for (const Segment& entry : entries) {
+      Table parts = entry.object.empty() ? rewrite(entry) : decode<Table>(segments_.get(originOf(entry)).value());
+      for (Segment& part : parts) {
+        part.layer = entry.layer;
+        if (part.isList()) part.newer_than = entry.newer_than;
+      }
+      append(table, parts);
+    }
+    return table;
+  }
+
+  // Snapshots share the lists of a copy as they do those of its origin.
+  void copyList(const ListCopy& copy, Step& step) {
+    const Table segments = translated(segmentsOf(copy.entry));
+    Table lists = copiesIn(copy.known)[originOf(copy.entry)];
+    std::ranges::sort(lists, {}, &Segment::object);
+    Table held;
+    const auto read = [&] {
+      for (const Segment& list : lists) append(held, readList(destination_.store(), destination_.sealer(), list));
+    };
+    if (damageIn(read) || held != segments) {
+      SegmentCopySink sink(services_.run, originOf(copy.entry));
+      lists = writeLists(segments, 0, destination_.sealer(), sink);
+      sink.storeIn(destination_.store());
+    }
+    step.put(kSegments, originOf(copy.entry), encode(lists));
   }
 
   PackAdmission admit(const PackUse& use) { return admitPack(use, readPackUse(present_, use.pack), all_read_); }
@@ -207,15 +266,7 @@ class CopyWorker final : public Worker {
   void translate(const SnapshotInfo& info, Step& step) {
     Snapshot snapshot = origin_.load(info);
     snapshot.info.manifest.clear();
-    for (auto& [id, table] : snapshot.tables) {
-      Table translated;
-      for (const Segment& segment : table) {
-        const Table parts =
-            segment.object.empty() ? rewrite(segment) : decode<Table>(segments_.get(originOf(segment)).value());
-        translated.insert(translated.end(), parts.begin(), parts.end());
-      }
-      table = std::move(translated);
-    }
+    for (auto& [id, table] : snapshot.tables) table = translated(table);
     step.put(kManifests, info.id, encode(snapshot));
   }
 
@@ -241,15 +292,18 @@ std::string originOf(const Segment& segment) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-std::map<std::string, Table> copiesIn(const Snapshot& snapshot) {
+std::map<std::string, Table> copiesIn(const Table& entries) {
   std::map<std::string, Table> copies;
-  for (const auto& [id, table] : snapshot.tables) {
-    for (const Segment& segment : table) {
-      const std::string name = segment.object.substr(segment.object.rfind('/') + 1);
-      if (const size_t dot = name.find('.'); dot != std::string::npos) copies[name.substr(0, dot)].push_back(segment);
-    }
+  for (const Segment& entry : entries) {
+    if (const std::string origin = copiedFrom(entry); !origin.empty()) copies[origin].push_back(entry);
   }
   return copies;
+}
+
+// A copy may have ended in an inlined part, which has no key to be known by.
+Task copyingTask(const Segment& segment, const Table& copies) {
+  if (rowCount(copies) != segment.rows) return makeTask(kCopySegment, segment, kPackWeight);
+  return makeTask(kKeepSegment, std::pair(segment, copies), kPackWeight);
 }
 
 std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services,

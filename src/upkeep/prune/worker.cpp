@@ -2,6 +2,7 @@
 #include "engine/partition.h"
 #include "repository/bundles.h"
 #include "repository/twins.h"
+#include "table/lists.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/prune/rewriter.h"
 #include "upkeep/scratch.h"
@@ -57,6 +58,8 @@ class PruneWorker final : public Worker {
         return listFolder(task, step);
       case kMarkManifest:
         return noteDamage(step, [&] { markManifest(decode<SnapshotInfo>(task.state), step); });
+      case kMarkList:
+        return noteDamage(step, [&] { markList(decode<Segment>(task.state), step); });
       case kMarkUses:
         return noteDamage(step, [&] { markUses(catalog_cache_, task, step, kPacks); });
       case kPlanPacks:
@@ -120,14 +123,20 @@ class PruneWorker final : public Worker {
     if (!tolerate(Fault::kNotFound, [&] { snapshot = repository_.load(info); })) {
       fail(Fault::kDamaged, "another prune has removed snapshot {} meanwhile", info.id);
     }
-    const auto keep = [&](const std::string& key) {
-      step.erase(kDead, key);
-      step.erase(kDead, twinRow(key));
-    };
-    keep(info.manifest);
-    for (const auto& [id, table] : snapshot.tables) {
-      for (const Segment& segment : table) keep(segment.object);
+    keep(info.manifest, step);
+    for (const Segment& entry : allEntries(snapshot.tables)) {
+      keep(entry.object, step);
+      if (entry.isList()) step.spawn(makeTask(kMarkList, entry));
     }
+  }
+
+  void markList(const Segment& list, Step& step) {
+    for (const Segment& segment : readList(store_, repository_.sealer(), list)) keep(segment.object, step);
+  }
+
+  static void keep(const std::string& key, Step& step) {
+    step.erase(kDead, key);
+    step.erase(kDead, twinRow(key));
   }
 
   void planPack(const PackUse& use, Step& step) {

@@ -8,6 +8,7 @@
 #include "browse/file_reader.h"
 #include "engine/partition.h"
 #include "repository/damage.h"
+#include "table/lists.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/scratch.h"
 
@@ -250,9 +251,12 @@ class Verify final : public Program {
     };
     tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
     TableReader failed(services_.cache, tableOf(last.tables, kFailedSegments));
-    const auto hasFailed = [&](const Segment& segment) { return failed.get(segment.object).has_value(); };
-    return std::ranges::any_of(newest.tables,
-                               [&](const auto& table) { return std::ranges::any_of(table.second, hasFailed); });
+    bool has_failed = false;
+    const auto look = [&] {
+      forEachObject(repository_.store(), repository_.sealer(), allEntries(newest.tables),
+                    [&](const Segment& segment) { has_failed = failed.get(segment.object) || has_failed; });
+    };
+    return damageIn(look) || has_failed;
   }
 
   void tellChecks(const Stage& last) {

@@ -1,0 +1,181 @@
+#include "engine/merge_task.h"
+
+#include <algorithm>
+
+#include "engine/layers.h"
+#include "engine/partition.h"
+#include "table/lists.h"
+#include "table/segment_cache.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kFanOut = 64;
+// A segment is too small to stay if it is less than this part of a whole one.
+constexpr uint64_t kStayingShare = 32;
+// What one task opens: in lengths of a list, and in layers.
+constexpr size_t kMostOpenedLists = 64;
+constexpr size_t kMostOpenedDepth = 1024;
+constexpr size_t kSamplesInPart = 64;
+
+uint64_t layerOf(const Merge& merge, size_t number) {
+  return number == 0 ? merge.layer : merge.more_layers + 2 * number;
+}
+
+// Large entries that overlap no other stay, and each stretch between them is a task.
+void addStretches(std::vector<Task>& tasks, Merge stretch, Table inputs) {
+  Merge staying = stretch;
+  staying.action = Merge::kPassOn;
+  const auto finish = [&](Merge& merge) {
+    if (!merge.inputs.empty()) tasks.push_back(makeTask(kMergeKind, merge));
+    merge.inputs.clear();
+  };
+
+  std::ranges::sort(inputs, {}, &Segment::first_key);
+  ByteView reach;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    const Segment& entry = inputs[i];
+    const bool alone = (i == 0 || reach < entry.first_key) && entry.lanes() == 1 &&
+                       (i + 1 == inputs.size() || entry.last_key < inputs[i + 1].first_key);
+    const bool stays = alone && stretch.range.covers(entry) &&
+                       mergeWork(entry) >= tableShape().segment_bytes / kStayingShare &&
+                       (!stretch.hidden_stamp || entry.deletions == 0);
+    if (stays) finish(stretch);
+    (stays ? staying : stretch).inputs.push_back(entry);
+    reach = std::max<ByteView>(reach, entry.last_key);
+  }
+  finish(stretch);
+  finish(staying);
+}
+
+// Each is no deeper than the fan-in.
+std::vector<Table> groupSegments(const Table& segments, size_t fan_in) {
+  const std::vector<Chain> chains = splitIntoChains(segments);
+  std::vector<Table> groups(mergesFor(chains.size(), fan_in));
+  for (size_t i = 0; i < chains.size(); ++i) append(groups[i % groups.size()], entriesOf(chains[i]));
+  return groups;
+}
+
+// Each is about as deep as one task may open.
+std::vector<Table> groupLayers(const Table& entries) {
+  std::vector<Layer> layers = layersOf(entries);
+  std::vector<Table> groups(mergesFor(Depths(layers).of(), kMostOpenedDepth));
+  std::ranges::sort(layers, {}, [](const Layer& layer) { return ByteView(layer.entries[0].first_key); });
+  for (size_t i = 0; i < layers.size(); ++i) append(groups[i % groups.size()], layers[i].entries);
+  return groups;
+}
+
+// If the inputs hold too many segments for one task, spawns tasks for parts of the range.
+bool spawnCuts(Merge merge, const Table& inputs, Step& step, SegmentCache::State& cache) {
+  const size_t most = kMostOpenedLists * tableShape().list_length;
+  if (std::exchange(merge.is_cut, true) || segmentCount(inputs) <= most) return false;
+  std::vector<Bytes> samples;
+  size_t seen = 0;
+  forEachSegment(cache.store, cache.sealer, inputs, [&](Segment segment) {
+    if (merge.range.contains(segment.first_key) && ++seen % (most / kSamplesInPart) == 0)
+      samples.push_back(std::move(segment.first_key));
+  });
+  std::ranges::sort(samples);
+  const auto spawnUpTo = [&](const Bytes& to) {
+    merge.range.to = to;
+    merge.inputs = overlapping(inputs, merge.range);
+    step.spawn(makeTask(kMergeKind, merge));
+    merge.range.from = to;
+  };
+  const Bytes end = merge.range.to;
+  for (size_t i = kSamplesInPart; i < samples.size(); i += kSamplesInPart) {
+    if (samples[i] > merge.range.from) spawnUpTo(samples[i]);
+  }
+  spawnUpTo(end);
+  return true;
+}
+
+void openLists(const Merge& merge, const Table& inputs, Step& step, SegmentCache::State& cache) {
+  Table segments;
+  forEachSegment(cache.store, cache.sealer, inputs, [&](Segment segment) {
+    if (merge.range.overlaps(segment)) segments.push_back(std::move(segment));
+  });
+  std::vector<Task> tasks;
+  addMerge(tasks, merge, std::move(segments));
+  for (Task& task : tasks) step.spawn(std::move(task));
+}
+
+void makeLists(const Merge& merge, const Table& inputs, Step& step, SegmentCache::State& cache, ObjectSink& sink) {
+  Table segments;
+  forEachSegment(cache.store, cache.sealer, inputs, [&](Segment segment) {
+    if (merge.range.contains(segment.first_key)) segments.push_back(std::move(segment));
+  });
+  const std::vector<Chain> chains = splitIntoChains(segments);
+  for (size_t i = 0; i < chains.size(); ++i)
+    step.attach(merge.output, writeLists(entriesOf(chains[i]), layerOf(merge, i), cache.sealer, sink));
+}
+
+void passOn(const Merge& merge, Table entries, Step& step) {
+  for (Segment& entry : entries) entry.layer = merge.layer;
+  step.attach(merge.output, entries);
+}
+
+void rewrite(Merge merge, const Table& inputs, Step& step, Services& services, ObjectSink& sink) {
+  if (merge.piece == 0) merge.piece = pieceWork(services.cache, inputs);
+  TableReader reader(services.cache, inputs);
+  const auto stateOf = [&](const KeyRange& range) {
+    Merge part = merge;
+    part.range = range;
+    part.inputs = overlapping(inputs, range);
+    return encode(part);
+  };
+  const Partitioning how{kMergeKind, merge.piece, 0, 1, kFanOut, Partitioning::kMergeWork, stateOf};
+  if (spawnPartitions(reader, merge.range, how, step)) return;
+  const Budget::Lease room = services.cache.holdPiece(inputs, merge.piece);
+  SegmentWriter writer(services.sealer, sink);
+  for (Cursor rows = reader.scanWhole(merge.range, Deletions::kShow); rows.row() != nullptr; rows.next()) {
+    const Row& row = *rows.row();
+    if (!row.deleted || !merge.hidden_stamp || row.stamp > *merge.hidden_stamp) writer.add(row);
+  }
+  passOn(merge, writer.finish(), step);
+}
+
+}  // namespace
+
+void addMerge(std::vector<Task>& tasks, const Merge& how, Table inputs) {
+  const bool opens = hasList(inputs);
+  std::vector<Table> groups = opens ? groupLayers(inputs) : groupSegments(inputs, how.fan_in);
+  inputs = {};
+  for (size_t i = 0; i < groups.size(); ++i) {
+    Merge merge = how;
+    merge.action = opens ? Merge::kOpen : Merge::kRewrite;
+    merge.layer = layerOf(how, i);
+    if (groups.size() > 1) merge.hidden_stamp.reset();
+    if (groups.size() > 1) merge.more_layers = newLayer();
+    addStretches(tasks, std::move(merge), std::move(groups[i]));
+  }
+}
+
+void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink) {
+  auto merge = decode<Merge>(task.state);
+  const Table inputs = std::exchange(merge.inputs, {});
+  SegmentCache::State& cache = services.cache.state();
+  switch (merge.action) {
+    case Merge::kPassOn:
+      return passOn(merge, inputs, step);
+    case Merge::kRewrite:
+      return rewrite(std::move(merge), inputs, step, services, sink);
+    case Merge::kOpen:
+      if (!spawnCuts(merge, inputs, step, cache)) openLists(merge, inputs, step, cache);
+      return;
+    case Merge::kList:
+      if (!spawnCuts(merge, inputs, step, cache)) makeLists(merge, inputs, step, cache, sink);
+      return;
+  }
+  Decoder::malformed();
+}
+
+Table mergedSegments(const std::vector<Task>& tasks) {
+  Table segments;
+  for (const Task& task : tasks) {
+    if (task.kind == kMergeKind) append(segments, decode<Merge>(task.state).inputs);
+  }
+  return segments;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,37 @@
+#pragma once
+
+// The inside of engine/merge.h: the state of a merge's task, and how a merge becomes tasks.
+
+#include "base/fiber.h"
+#include "engine/merge.h"
+
+namespace sheaf {
+
+inline uint64_t newLayer() { return randomNumber() | 1; }
+
+struct Merge {
+  enum Action : uint8_t {
+    kPassOn,   // the inputs stay as they are, in this layer
+    kRewrite,  // they are segments, and no deeper than the fan-in
+    kOpen,     // read their lists, and plan the merge of what those hold
+    kList,     // put their segments into new lists
+  };
+
+  TableId output = 0;
+  std::optional<uint64_t> hidden_stamp;  // deletions up to it are dropped
+  uint64_t fan_in = kLeastFanIn;
+  uint64_t layer = 0;
+  uint64_t more_layers = 0;  // if the result does not fit into one, the others count on from here
+  Action action = kOpen;
+  uint64_t piece = 0;   // of kRewrite; the first step chooses it
+  bool is_cut = false;  // `range` holds few enough segments to open
+  KeyRange range;       // other tasks see to the rest of the inputs
+  Table inputs;
+};
+
+inline size_t mergesFor(size_t depth, size_t fan_in) { return (depth + fan_in - 1) / fan_in; }
+
+// Adds the tasks that merge `inputs` as `how` says, within its range. Deletions are dropped only if one pass takes all.
+void addMerge(std::vector<Task>& tasks, const Merge& how, Table inputs);
+
+}  // namespace sheaf

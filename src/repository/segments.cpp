@@ -1,0 +1,63 @@
+#include "repository/segments.h"
+
+#include "base/budget.h"
+#include "base/retry.h"
+#include "repository/twins.h"
+#include "table/lists.h"
+#include "table/roll.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kCopiesAtOnce = 12;
+constexpr size_t kRemovalsAtOnce = 1000;
+
+}  // namespace
+
+bool writeTwin(Store& store, const Segment& segment) {
+  const auto copy = [&] {
+    store.put(twinKey(segment.object), store.getRange(segment.object, 0, segment.objectSize()));
+  };
+  try {
+    copy();
+    return true;
+  } catch (const Error& error) {
+    const Fault fault = error.fault();
+    if (fault != Fault::kNotFound && fault != Fault::kDamaged && fault != Fault::kUnreadable) throw;
+    return false;
+  }
+}
+
+void completeSegments(Store& store, Sealer& sealer, const Snapshot& snapshot) {
+  Roll roll(store);
+  Budget copies(kCopiesAtOnce);
+  forEachObject(store, sealer, allEntries(snapshot.tables), [&](const Segment& segment) {
+    const uint64_t size = segment.objectSize();
+    if (roll.shows(twinKey(segment.object), size) && roll.shows(segment.object, size)) return;
+    const Budget::Lease turn = copies.take();
+    if (tolerate(Fault::kNotFound, [&] { completePair(store, segment.object, size); })) return;
+    fail(Fault::kDamaged,
+         "{} is missing, so the run cannot become a snapshot. Run `sheaf abort` and `sheaf check`, then back up again",
+         segment.object);
+  });
+}
+
+void removeUnnamedSegments(Store& store, Sealer& sealer, const Snapshot& published) {
+  const std::string& run = published.info.id;
+  NameSet named;
+  const auto collect = [&] {
+    forEachObject(store, sealer, writtenBy(allEntries(published.tables), run),
+                  [&](const Segment& segment) { named.add(segment.object); });
+  };
+  // The snapshot may have been forgotten and pruned since.
+  if (!tolerate(Fault::kDamaged, collect)) return;
+  named.close();
+  std::vector<std::string> unused;
+  store.list(stored::kSegments.folder(run), [&](const Store::Entry& entry) {
+    if (!named.contains(entry.key)) unused.push_back(entry.key);
+    if (unused.size() == kRemovalsAtOnce) store.remove(std::exchange(unused, {}));
+  });
+  store.remove(unused);
+}
+
+}  // namespace sheaf
