@@ -9,6 +9,13 @@ groups:
           or (sheaf_snapshots unless sheaf_last_error_free_snapshot_timestamp_seconds)
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.source }} has had no finished snapshot without errors for 36 hours"}
+      # Where the nights have stopped altogether, the alert above is enough.
+      - alert: SheafProjectLate
+        expr: >
+          time() - sheaf_project_saved_timestamp_seconds > 36 * 3600
+          unless ignoring(project) time() - sheaf_last_snapshot_timestamp_seconds > 36 * 3600
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.project }} of {{ $labels.source }} has not been saved for 36 hours: see sheaf projects"}
       - alert: SheafCannotRead
         expr: sheaf_up == 0 or absent(sheaf_up)
         for: 30m

@@ -15,7 +15,8 @@ BackupResult backupResultOf(ByteView state) {
           .rescan_is_late = own.rolling.is_late,
           .logged = own.logged,
           .restarted = own.restarts > 0,
-          .sealing = own.in("seal")};
+          .sealing = own.in("seal"),
+          .projects = own.projects};
 }
 
 Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std::string& rescan_reason) {

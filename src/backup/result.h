@@ -3,6 +3,7 @@
 // What other folders may know of a backup run. `state` is that of one of its stages, or the result of a closed run.
 
 #include "base/fiber.h"
+#include "format/projects.h"
 #include "format/snapshot.h"
 
 namespace sheaf {
@@ -18,6 +19,7 @@ struct BackupResult {
   bool logged = false;                // a change log covers it
   bool restarted = false;             // its walk, as after a gap in the log
   bool sealing = false;
+  ProjectCounts projects;  // once the run has ended
 };
 
 BackupResult backupResultOf(ByteView state);

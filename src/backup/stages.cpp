@@ -19,6 +19,7 @@
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
 #include "backup/open.h"
+#include "backup/projects/rows.h"
 #include "backup/relist/passes.h"
 #include "backup/relist/proof.h"
 #include "backup/rolling/rolling.h"
@@ -280,7 +281,8 @@ const Row kStages[] = {
   {.id = "seal/survivors",      .shown = "seal", .due = mayHaveSurvivors, .reads = {kCatalog, kNotesTable},
                                 .plan = planSurvivors},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
-  {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit, .finish = endAudit,
+  {.id = "seal/audit",          .shown = "seal", .reads = {kStirsTable, kStillTable}, .drains = {kNotesTable},
+                                .plan = planAudit, .finish = endAudit,
                                 .jumps = {{sealFailed, "open/after the seal"}, {needsRepair, "seal/repair"},
                                           {nullptr, "seal/reach"}}},
   {.id = "seal/repair",         .shown = "seal", .plan = planRepair, .chores = kReadingAndTidying,
@@ -288,7 +290,10 @@ const Row kStages[] = {
   {.id = "seal/reach",          .shown = "seal", .plan = planCycleCheck, .repeats = true, .finish = endCycleCheck,
                                 .jumps = {{sealFailed, "open/after the seal"}}},
   {.id = "seal/links",          .shown = "seal", .due = hasBlindPlaces, .plan = planFindingLinkedDrops},
-  {.id = "seal/packs",          .shown = "seal", .drains = {kPackUsesTable}, .plan = planPackCheck},
+  {.id = "seal/sums",           .shown = "seal", .due = hasManyPostings, .reads = {kNewSumsTable},
+                                .drains = {kPostingsTable}, .plan = planClimbing, .repeats = true},
+  {.id = "seal/packs",          .shown = "seal", .reads = {kNewSumsTable}, .drains = {kPackUsesTable, kPostingsTable},
+                                .plan = planPacksAndProjects},
   {.id = "seal/older uses",     .shown = "seal", .due = mustFindOlderPacks, .reads = {kGoneTable},
                                 .plan = planListingOlderPacks},
   {.id = "seal/older packs",    .shown = "seal", .due = has<kPackUsesTable>, .reads = {kNeededTable},

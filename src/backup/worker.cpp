@@ -46,7 +46,7 @@ class BackupWorker final : public Worker {
     addWriterTasks(kinds_, walk_);
     if (state_.in("catch-up") || state_.in("writers"))
       addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));
-    if (state_.in("seal")) sealing_.emplace(context, stage, state_, walk_.catalog).addTasks(kinds_);
+    if (state_.in("seal")) sealing_.emplace(context, stage, walk_).addTasks(kinds_);
   }
 
   size_t width() const override { return source_.info().width; }

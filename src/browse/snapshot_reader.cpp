@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "format/projects.h"
 
 namespace sheaf {
 namespace {
@@ -64,7 +65,8 @@ SnapshotReader::SnapshotReader(SegmentCache& cache, Snapshot snapshot)
     : snapshot_(std::move(snapshot)),
       names_(cache, snapshot_.tables[kNamesTable]),
       objects_(cache, snapshot_.tables[kObjectsTable]),
-      notes_(cache, snapshot_.tables[kNotesTable]) {}
+      notes_(cache, snapshot_.tables[kNotesTable]),
+      projects_(cache, snapshot_.tables[kProjectsTable]) {}
 
 std::optional<ObjectRecord> SnapshotReader::record(ObjectId id) {
   const std::optional<Bytes> value = objects_.get(recordKey(id));

@@ -43,6 +43,7 @@ class SnapshotReader {
   TableReader& names() { return names_; }
   TableReader& objects() { return objects_; }
   TableReader& notes() { return notes_; }
+  TableReader& projects() { return projects_; }
 
   // These two also show files that were never read.
   std::optional<ObjectRecord> record(ObjectId id);
@@ -77,6 +78,7 @@ class SnapshotReader {
   TableReader names_;
   TableReader objects_;
   TableReader notes_;
+  TableReader projects_;
   std::unordered_map<ObjectId, Place, IdHash> first_places_;  // zero for an object without a name
 };
 

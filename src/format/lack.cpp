@@ -115,7 +115,9 @@ void applyTag(const Note& note, Lack& lack) {
   } else if (is(Note::kUnproved, ENOENT)) {
     lack.meaning = "was not found, and is kept as it was, since it may only have moved";
     lack.extent = Lack::kBelow;
-    lack.kept_unproved = true;
+    lack.kept_unproved = lack.is_lost = true;
+  } else if (is(Note::kHidden, ENOENT)) {
+    lack.is_lost = true;
   } else if (is(Note::kUnproved, Note::kLateRescanErrno)) {
     lack.meaning = "is late for the rolling rescan, so changes that left no record may be missing";
   } else if (lack.why != Lack::kOutOfReach && lack.why != Lack::kUnproved) {

@@ -42,6 +42,8 @@ struct Lack {
   bool leaves_tree_stale = false;      // what lies below the directory or the name may be as an earlier run left it
   bool not_in_view = false;            // a subvolume that the view lacks
   bool kept_unproved = false;          // no listing showed it, and it is kept since nothing proves its removal
+  bool is_lost =
+      false;  // it has left that place, and stays for that reason, or since it may be where the run cannot see
   bool was_covered = false;  // a crossed mount came to this name during the run, over what may never have been saved
   bool is_error = false;     // its run took it for a reason to call the snapshot partial
   int error = 0;             // the note's errno, unless that only tells which kind of note it is

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "backup/log_lag.h"
+#include "browse/projects.h"
 #include "engine/survey.h"
 #include "monitor/pending.h"
 #include "repository/config.h"
@@ -88,6 +89,27 @@ void describePending(Gauges& gauges, Repository& repository, const SnapshotInfo&
       gauges.set(name + "bytes", "Their size, as far as it is known", labels, share.bytes);
       gauges.set(name + "age_seconds", "For how long the oldest of them has waited", labels, age(share.since));
     }
+  }
+}
+
+void describeProjects(Gauges& gauges, Repository& repository, const SnapshotInfo& last) {
+  constexpr size_t kNamed = 20;
+  const Labels source{{"source", last.source}};
+  gauges.set("last_snapshot_timestamp_seconds", "The time of the newest snapshot's night", source,
+             last.nightTime().seconds);
+  std::vector<Project> projects = readProjects(repository, last);
+  const ProjectCounts counts = countProjects(projects, usualDueTime());
+  for (size_t state = 0; state < kProjectStates; ++state) {
+    gauges.set("projects", "In each state; a project is late after 36 hours",
+               {source.front(), {"state", projectStateName(static_cast<ProjectState>(state))}},
+               counts.by_state.at(state));
+  }
+  std::erase_if(projects, [](const Project& project) { return project.row.gone; });
+  std::ranges::sort(projects, {}, [](const Project& project) { return std::tie(project.row.saved, project.path); });
+  projects.resize(std::min(projects.size(), kNamed));
+  for (const auto& [path, row] : projects) {
+    gauges.set("project_saved_timestamp_seconds", "Of the few that were saved longest ago; 0 for never",
+               {source.front(), {"project", absl::CHexEscape('/' + path)}}, row.saved.value_or(Time{}).seconds);
   }
 }
 
@@ -195,6 +217,7 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
       describeCheck(gauges, *check);
     for (const auto& [source, snapshots] : sources) {
       describePending(gauges, repository, snapshots.back());
+      describeProjects(gauges, repository, snapshots.back());
       if (const std::optional<DrillRecord> drill = loadDrillRecord(repository, source))
         describeDrill(gauges, source, *drill);
     }

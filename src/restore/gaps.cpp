@@ -32,6 +32,9 @@ RestoreRemark staleTree(const Note& note, const Place& place, const std::string&
 
 // The top also answers for the directories above it, which are no part of the restore.
 void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCursor& notes, Step& step) {
+  const bool is_proved = context.parameters.places.is_proved;
+  // What lies above a project is none of its concern.
+  if (is_proved && !directory.whole && !context.parameters.wishes.projects.empty()) return;
   std::optional<RestoreRemark> stale;
   forEachNote(notes, idKey(directory.id), [&](const Note& note) {
     if (directory.whole) remarkIfAltered(note, directory.place, step);
@@ -43,7 +46,8 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
   });
   std::ignore = catchTrouble({}, [&] {
     if (!stale && directory.id == context.parameters.places.top) {
-      const std::optional<Note> above = staleNoteAbove(context.snapshot, directory.id);
+      std::optional<Note> above = staleNoteAbove(context.snapshot, directory.id);
+      if (above && is_proved && lackOf(*above).extent == Lack::kAnywhere) above.reset();
       if (above) stale = staleTree(*above, directory.place, "what is in a directory above it");
     }
     if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, directory.id, directory.place)) {
@@ -54,7 +58,7 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
       return directory.id == context.parameters.places.top ||
              context.table(kChosen).get(nameKey(directory.place.parent, directory.place.name));
     };
-    if (!stale && context.parameters.snapshot.unproved > 0 && directory.whole && wasAskedFor())
+    if (!stale && !is_proved && context.parameters.snapshot.unproved > 0 && directory.whole && wasAskedFor())
       stale = {RestoreRemark::kMissing, directory.place, "perhaps what moved during the run, whose tree is unproved"};
   });
   if (stale) remark(step, *stale);

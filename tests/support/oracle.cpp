@@ -7,6 +7,7 @@
 #include "base/fiber.h"
 #include "format/lack.h"
 #include "repository/contents.h"
+#include "support/project_oracle.h"
 #include "table/reader.h"
 
 namespace sheaf {
@@ -271,6 +272,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
     return "the verdict does not fit the notes";
   std::string broken = checkShape(rows, info);
   if (broken.empty()) broken = checkInheritedCopies(repository, info, rows);
+  if (broken.empty()) broken = checkSums(repository, info, rows);
   if (const ObjectId doubled = undoMigrations(rows); doubled && broken.empty()) {
     return complete ? about(doubled, "appears under two ids") : "";
   }

@@ -130,7 +130,7 @@ void Inquiry::putBack(const Link& link, bool is_top, Step& step) {
     record.old = true;
     putBackFile(id, record, place, step);
   }
-  if (is_top || record.old) putNote(step, {.reason = Note::kHidden, .id = id});
+  if (is_top || record.old) putNote(step, {.reason = Note::kHidden, .id = id, .error = ENOENT});
   if (!is_top) return;
   step.put(kUnseenTable, unseenObjectKey(id), {});
   oweLookup(step, walk_.state, place);
@@ -151,7 +151,7 @@ void Inquiry::keepIfInside(ObjectId id, Step& step) {
       putBack(link, &link == &way.back(), step);
     }
     if (directory && way.size() > 1 && !directoryMayBeInside(way[1].row.id))
-      putNote(step, {.reason = Note::kHidden, .id = id});
+      putNote(step, {.reason = Note::kHidden, .id = id, .error = ENOENT});
   }
 }
 

@@ -127,9 +127,10 @@ void countLastPlace(const BackupState& state, Step& step) {
 
 bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkCounter) > 0; }
 
+bool droppedTasks(const Planner& run) { return counter(run.stage.counters, kDroppedCounter) > 0; }
+
 bool leftTreeUnproved(Planner& run) {
-  return run.state.closing.lost_log || counter(run.stage.counters, kDroppedCounter) > 0 || leftFullUnfinished(run) ||
-         (goesOn(run) && leftWork(run));
+  return run.state.closing.lost_log || droppedTasks(run) || leftFullUnfinished(run) || (goesOn(run) && leftWork(run));
 }
 
 void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTask::kMarkTree, true)); }

@@ -48,6 +48,8 @@ void countUnwalked(Step& step);
 void countLastPlace(const BackupState& state, Step& step);
 // Whether it began to close before it had come to the end of what is owed.
 bool leftWork(const Planner& run);
+// Whether it has left out work that could concern any object.
+bool droppedTasks(const Planner& run);
 bool leftTreeUnproved(Planner& run);
 void planMarkingTree(Planner& run);
 

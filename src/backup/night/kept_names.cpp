@@ -15,7 +15,7 @@ void askFor(Walk& walk, PathFinder& finder, const Place& place, Step& step) {
   if (!kept || kept->excluded || walk.catalog.name(place) || !walk.catalog.path(place.parent)) return;
   if (finder.find(kept->id, place)) {
     putName(step, place, *kept);
-    return noteDisturbed(walk, step);
+    return noteDisturbed(walk, place.parent, step);
   }
   if (walk.source.allows(ClosingSource::Calls::kAll) || !walk.catalog.places(kept->id, 1).empty()) return;
   // This hides no other name, so those that have been asked for still go tonight.

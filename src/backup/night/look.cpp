@@ -50,6 +50,7 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
     putUnlisted(step, task.id, kPostponed.error);
     return leaveListing(walk, node, step);
   }
+  if (!found && !finder.failure().ok()) return putUnlisted(step, task.id, finder.failure().error);
   if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id)) {
     // To be moved or removed is no error. The look is unproved for it.
     putNote(step, {.reason = Note::kUnlisted, .id = task.id, .error = ENOENT, .is_error = false});
@@ -124,8 +125,9 @@ void findSlipped(Walk& walk, const KeyRange& range, Step& step) {
   TableReader notes(walk.cache, tonightsNotes(walk.tables, walk.state));
   if (spawnPartitions(notes, range, findingSlipped(walk.source.info().width), step)) return;
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
-    if (decode<Note>(rows.row()->value).reason != Note::kSlipped) continue;
-    noteDisturbed(walk, step);
+    const auto note = decode<Note>(rows.row()->value);
+    if (note.reason != Note::kSlipped) continue;
+    noteDisturbed(walk, note.place.parent, step);
     return markLook(walk, false, step);
   }
 }
@@ -149,11 +151,11 @@ bool hasFollowedChanges(const Planner& run) {
   return false;
 }
 
+}  // namespace
+
 bool isDisturbed(const Planner& run) {
   return run.state.closing.look.disturbed || counter(run.stage.counters, kDisturbedLookCounter) > 0;
 }
-
-}  // namespace
 
 void resumeLook(Planner& run) {
   ClosingState& closing = run.state.closing;
@@ -200,7 +202,9 @@ bool mayHavePassedUnseen(Planner& run) { return run.state.closing.look.marked &&
 void endWalking(Planner& run) { run.state.closing.walk_stamp = run.stage.stamp - 1; }
 
 void endFollowingChanges(Planner& run) {
-  run.state.closing.look.disturbed |= keepsPlace(run.state) && hasFollowedChanges(run);
+  if (!keepsPlace(run.state) || !hasFollowedChanges(run)) return;
+  run.state.closing.look.disturbed = true;
+  run.state.closing.look.followed_log |= run.state.logged;
 }
 
 bool closesAfterStillLook(Planner& run) {

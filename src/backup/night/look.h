@@ -21,6 +21,9 @@ void resumeLook(Planner& run);
 // For a run that starts at the root.
 void beginLook(Planner& run);
 
+// Whether some directory has changed between the beginning of the look and its listing.
+bool isDisturbed(const Planner& run);
+
 // For the table of stages.
 bool goesOn(Planner& run);
 void planLookingOn(Planner& run);

@@ -14,6 +14,7 @@
 #include "backup/keep/names.h"
 #include "backup/relist/tasks.h"
 #include "backup/run/orphans.h"
+#include "backup/run/stirs.h"
 #include "backup/walk/shared_ids.h"
 
 namespace sheaf {
@@ -80,13 +81,15 @@ void arbitrateDirectory(Walk& walk, NameJudge& judge, ObjectId id, std::span<con
     sightings.push_back({place, 0, hasName(walk, place, id)});
   }
   for (const Sighting& each : sightings) {
+    if (sightings.size() > 1 || !each.current) stir(step, each.place.parent, Stir::kMoved);
     if (home != nullptr && each.place == home->place) continue;
     giveUp(id, each, step);
     // It may be the true one, which no later list would name. The next run looks at what is listed.
     if (walk.state.mode == BackupMode::kList) putNote(step, {.reason = Note::kSlipped, .place = each.place});
   }
-  if (home != nullptr && !home->current)
-    putClaim({Claim::kDirectory, home->stamp, id, FileType::kDirectory, home->place}, step);
+  if (home == nullptr || home->current) return;
+  stir(step, id, Stir::kLeft);
+  putClaim({Claim::kDirectory, home->stamp, id, FileType::kDirectory, home->place}, step);
 }
 
 // Looks up each current name, and returns how many names the file may keep. It may have gained links since it was read.

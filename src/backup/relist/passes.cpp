@@ -50,6 +50,7 @@ bool passesAreOver(Planner& run) {
 
 void planPass(Planner& run) {
   ++run.state.relist.pass;
+  run.state.relist.last_pass_stamp = std::exchange(run.state.relist.pass_stamp, run.stage.stamp);
   run.state.relist.changes_before = counter(run.stage.counters, kChangesCounter);
   run.state.relist.unmet_before = unmetOf(run.stage.counters);
   if (std::exchange(run.state.relist.crowded, false)) run.stage.tables.erase(kRestlessTable);

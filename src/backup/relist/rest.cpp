@@ -16,6 +16,7 @@ constexpr Duration kLongestTick = 2100ms;
 struct Young {
   DirectoryVisit listed;
   Settling settling;
+  bool changed = false;
 };
 
 }  // namespace
@@ -39,7 +40,7 @@ void runOutlastCache(Walk& walk, const RootTask& /*task*/, Step& /*step*/) {
   while (now() < end && walk.source.allows(ClosingSource::Calls::kListings)) sleepFor(100ms);
 }
 
-// It ends at the first change, since the wait is of use only on a still tree.
+// One that changes is not waited for. The others may lie in projects that are still.
 void runRest(Walk& walk, const KeyRange& range, Step& step) {
   std::vector<Young> young;
   forEachId(walk, walk.table(kRestlessTable), BackupTask::kRest, range, step, [&](ObjectId id, auto) {
@@ -47,18 +48,18 @@ void runRest(Walk& walk, const KeyRange& range, Step& step) {
     if (visits.size() == 1 && visits[0].stamp && !visits[0].settled) young.push_back({visits[0]});
   });
   const Instant began = now();
-  for (bool changed = false; !young.empty();) {
+  while (!young.empty()) {
     parallelFor(young.size(), kRelistConcurrency, [&](size_t i) {
       Young& each = young[i];
       const Instant asked = now();
       DirectoryVisit met;
-      changed |= !meet(walk, each.listed.node, met).ok() || met.stamp != each.listed.stamp;
-      if (met.stamp != each.listed.stamp) return;
+      each.changed = !meet(walk, each.listed.node, met).ok() || met.stamp != each.listed.stamp;
+      if (each.changed) return;
       each.settling.observe(met, asked);
       if (each.settling.settled()) step.put(kRestedTable, idKey(met.node.handle.id), encode(*met.stamp));
     });
-    std::erase_if(young, [](const Young& each) { return each.settling.settled(); });
-    if (changed || young.empty()) return;
+    std::erase_if(young, [](const Young& each) { return each.changed || each.settling.settled(); });
+    if (young.empty()) return;
     sleepFor(pauseAfter(now() - began));
   }
 }

@@ -47,6 +47,7 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
   }
   noteCaught(walk, id, step);
   step.count(kFoundStillCounter);
+  step.put(kStillTable, idKey(id), {});
   if (!visits.back().node.policy.replace_names) step.erase(kNotesTable, noteKey(still_changing));
   if (walk.source.info().trust.opensById()) return;
   node.listed_before = true;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "backup/relist/proof_tasks.h"
+#include "backup/run/stirs.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -197,8 +198,12 @@ void runCheckPinned(Walk& walk, const KeyRange& range, Step& step) {
     if (!isEntered(walk, directory.handle.id)) return step.count(kSpoiledCounter);
     // A file that keeps moving can have dodged every lookup, but not the instant.
     for (const auto& [place, entry] : pinned) {
-      if (entry.type == FileType::kDirectory || isHeld(walk, walk.catalog.name(place), entry)) continue;
-      putNote(step, {.reason = Note::kSlipped, .place = place});
+      if (isHeld(walk, walk.catalog.name(place), entry)) continue;
+      if (entry.type == FileType::kDirectory) {
+        stir(step, place.parent, Stir::kMoved);
+      } else {
+        putNote(step, {.reason = Note::kSlipped, .place = place});
+      }
     }
   });
 }

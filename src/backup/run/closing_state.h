@@ -27,6 +27,7 @@ struct Look {
   uint32_t gaps = 0;           // in a lasting log, that have made it begin anew
   bool lost_reader = false;    // of that log, again
   bool missed_name = false;    // the night before it has ended for a change that the log lacked
+  bool followed_log = false;   // so it is disturbed, and nothing tells where
   bool operator==(const Look&) const = default;
 };
 

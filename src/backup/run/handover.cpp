@@ -22,6 +22,7 @@ struct tagged::Schema<Handover> {
     visit(required(11), &Handover::holes_until);
     visit(required(12), &Handover::stores_again);
     visit(required(13), &Handover::writers_counted);
+    visit(required(20), &Handover::projects);
   }
 };
 
@@ -75,6 +76,7 @@ constexpr CarriedTable kCarriedTables[] = {
     {kUnlookedTable, &Handover::Carried::unlooked, CarriedTable::kAll},
     {kKeptTable, &Handover::Carried::kept, CarriedTable::kAll},
     {kNeededTable, &Handover::Carried::needed, CarriedTable::kAll},
+    {kSumsTable, &Handover::Carried::sums, CarriedTable::kAll},
 };
 
 // Any id may have had the oldest look. Release 0.2.0 kept none.

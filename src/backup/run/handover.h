@@ -8,9 +8,10 @@
 namespace sheaf {
 
 struct Handover {
-  Bytes identity;  // SourceInfo::identity
-  Bytes rules;     // the parameters that decide what is left out (backup/saved_rules.h)
-  ByteSum bytes;   // of which SnapshotInfo::bytes is the value
+  Bytes identity;               // SourceInfo::identity
+  Bytes rules;                  // the parameters that decide what is left out (backup/saved_rules.h)
+  std::vector<Bytes> projects;  // the patterns that its rows go by
+  ByteSum bytes;                // of which SnapshotInfo::bytes is the value
 
   // Where the next night may start.
   std::optional<LogsResume> logs;
@@ -42,6 +43,7 @@ struct Handover {
     Table unlooked;
     Table kept;
     Table needed;
+    Table sums;
   };
   Carried tables;
 

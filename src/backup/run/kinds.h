@@ -95,6 +95,12 @@ enum class BackupTask : uint8_t {
   kJudgeShare,
   kCheckShare,
 
+  // projects/
+  kPostMarks = 168,
+  kPostAll,
+  kClimb,
+  kWriteProjects,
+
   // list/
   kCarryHints = 176,
   kResolveHints,

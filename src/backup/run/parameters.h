@@ -39,6 +39,7 @@ struct BackupParameters {
   Bytes vantage;                // what the opening command saw (runner/vantage.h)
   Bytes landmarks;              // Source::landmarks()
   bool in_joiner = false;       // only in the processes of `join`
+  std::vector<Bytes> projects;  // patterns for their top directories; none for each directory in the root
 };
 
 }  // namespace sheaf

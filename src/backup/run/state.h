@@ -12,6 +12,7 @@
 #include "catalog/byte_sum.h"
 #include "engine/stage_table.h"
 #include "format/catalog.h"
+#include "format/projects.h"
 #include "format/snapshot.h"
 
 namespace sheaf {
@@ -45,6 +46,8 @@ struct BackupState {
   uint32_t repairs = 0;
   bool gave_up_contents = false;  // that the store has lost
   Counters before_audit;
+  uint32_t climbs = 0;  // stages that have passed the sums on, since the last audit
+  ProjectCounts projects;
   SnapshotInfo result;  // in the last stage
 
   // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".

@@ -5,6 +5,7 @@
 
 #include "catalog/reach.h"
 #include "engine/stage_table.h"
+#include "format/projects.h"
 #include "repository/bundles.h"
 
 namespace sheaf {
@@ -20,13 +21,15 @@ enum : TableId {
   kUnseenTable,
   // The hints of a list that may be younger than the view that was read (list/following.h).
   kLateHintsTable,
-  kFreeTable6,
+  // id -> encode(DirectorySums): what lies below each directory (projects/sums.h).
+  kSumsTable,
   // id -> encode(Pending): objects that a run closed before it had read or listed them.
   kPendingTable,
   // Rows of kDirtyPlaces and kDirtyObjects, for the next run.
   kCarriedPlaces,
   kCarriedWriters,
-  kFreeTable10,
+  // The rows of format/projects.h.
+  kTakenByProjects,
   kFreeTable11,
   // nameKey() -> (empty): the names that a look without a lasting log has seen gone, and that objects have kept
   // (keep/last_places.h).
@@ -166,13 +169,25 @@ enum : TableId {
   // The base's rows of what the catch-up has refreshed, for the audit (catalog/base_rows.h).
   kBaseNamesTable = kEndOfCatchUpTables,
   kBaseObjectsTable,
+
+  // What speaks against a project's proof (run/stirs.h).
+  kStirsTable,
+  // id -> (empty): directories that a pass has found as they were listed. The row's stamp tells which pass.
+  kStillTable,
+  // On their way up the tree, and tonight's rows for kSumsTable (projects/sums.h).
+  kPostingsTable,
+  kNewSumsTable,
+  // One row, with the totals of all projects (projects/rows.cpp).
+  kProjectCountsTable,
+  kEndOfTables,
 };
 
 constexpr TableId kFirstCatchUpTable = kMovedDirectories;
 
 static_assert(kDeferredTable == kFirstScratchTable);
 static_assert(kTakenByParents == kParentsTable && kTakenByParentsInput == kParentsInput);
+static_assert(kTakenByProjects == kProjectsTable);
 static_assert(kTakenByPackPlaces == kPackPlacesTable);
-static_assert(kBaseObjectsTable < kFirstInputTable);
+static_assert(kEndOfTables <= kFirstInputTable);
 
 }  // namespace sheaf

@@ -9,8 +9,10 @@
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
 #include "backup/night/reread.h"
+#include "backup/projects/rows.h"
 #include "backup/rolling/rolling.h"
 #include "backup/run/filter.h"
+#include "backup/run/project_patterns.h"
 #include "backup/seal/blind_places.h"
 #include "backup/seal/dating.h"
 #include "backup/walk/sightings.h"
@@ -91,6 +93,7 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
   run.state.rolling.rescan_was_cut = run.state.base && cutRescanShort(run);
   Handover next{.identity = parameters.identity,
                 .rules = describeRules(parameters),
+                .projects = projectPatterns(parameters.projects),
                 .bytes = bytesAfter(run),
                 .full_goes_on = parameters.full && info.pending > 0,
                 .rota = rotaAfter(run.state)};
@@ -113,6 +116,7 @@ void mergeForSnapshot(Planner& run) {
   run.stage.tables.erase(kSummaryTable);
   carryNeededObjects(run);
   run.mergeCatalog(kSnapshotDepth);
+  mergeSums(run);
   for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) planMerges(run.stage, {id}, kWorkingDepth);
   planMerges(run.stage, {kPackPlacesTable}, kWorkingDepth);
   planMerges(run.stage, {kBaseNamesTable, kBaseObjectsTable}, kWorkingDepth);
@@ -125,6 +129,7 @@ void planAudit(Planner& run) {
   run.state.before_audit = run.stage.counters;
   run.stage.tasks = makeAuditor(run.context, run.stage, run.state).tasks();
   run.partition(inputOf(kNotesTable), sifting(run.context));
+  planPostings(run);
 }
 
 void endAudit(Planner& run) {
@@ -162,6 +167,14 @@ void endCycleCheck(Planner& run) {
 }
 
 bool sealFailed(Planner& run) { return !run.state.seal_failure.empty(); }
+
+void planPacksAndProjects(Planner& run) {
+  planPackCheck(run);
+  const BackupParameters& parameters = run.context.parameters;
+  const ClosingState& closing = run.state.closing;
+  planProjectRows(
+      run, closing.goes_on ? closing.look.date : timeOfContents(parameters, run.state).value_or(parameters.started));
+}
 
 void stageSnapshot(Planner& run) {
   BackupContext& context = run.context;
@@ -204,7 +217,9 @@ void stageSnapshot(Planner& run) {
   if (state.base && !saw_all) snapshot.facts.trust.all_xattrs &= context.base(state).facts.trust.all_xattrs;
   describeLook(run, snapshot);
   snapshot.facts.doubts = doubtsAfter(run, snapshot.info);
-  for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) snapshot.tables[id] = tableOf(stage.tables, id);
+  takeProjectRows(run, {snapshot.info.files, snapshot.info.directories, bytesAfter(run)});
+  for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable, kProjectsTable})
+    snapshot.tables[id] = tableOf(stage.tables, id);
   const Handover next = handoverAfter(run, snapshot.info);
   snapshot.facts.oldest_review = next.rota.oldestReview();
   snapshot.facts.rescan_is_late = state.rolling.is_late;
@@ -218,22 +233,24 @@ void stageSnapshot(Planner& run) {
   stage.last = true;
 }
 
-Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog)
+Sealing::Sealing(BackupContext& context, const Stage& stage, Walk& walk)
     : context_(context),
-      state_(state),
-      catalog_(catalog),
-      judge_(context.services.cache, stage.tables, catalog, state.base_stamp),
-      auditor_(makeAuditor(context, stage, state)),
+      walk_(walk),
+      state_(walk.state),
+      catalog_(walk.catalog),
+      judge_(context.services.cache, stage.tables, catalog_, state_.base_stamp),
+      auditor_(makeAuditor(context, stage, state_)),
       reach_(context.services.cache, stage.tables),
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       counter_(context, stage),
-      left_unproved_(state.closing.lost_log || windDownOf(stage.counters) != WindDown::kNone),
-      packs_(context, stage, state, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
+      left_unproved_(state_.closing.lost_log || windDownOf(stage.counters) != WindDown::kNone),
+      packs_(context, stage, state_, catalog_, left_unproved_ || state_.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
   kinds.add(BackupTask::kSiftNotes, *this, &Sealing::siftNotes);
   kinds.add(BackupTask::kWeighHidden, catalog_, &weighHidden);
   packs_.addTasks(kinds);
+  addProjectTasks(kinds, context_, walk_);
   for (const AuditTask kind : {AuditTask::kNames, AuditTask::kObjects})
     kinds.add(kind, std::bind_front(&Sealing::audit, this));
   for (const AuditTask kind : {AuditTask::kDropLeaves, AuditTask::kFollowParents})
@@ -267,8 +284,11 @@ void Sealing::audit(const Task& task, Step& step) {
   const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
   PackUses packs;
   const auto content = [&](ObjectId, const ContentRef& used) { packs.add(used); };
-  auditor_.run(task, step,
-               {.defect = defect, .content = content, .doubtful = doubtful, .unused_chunks = unused_chunks});
+  AuditHooks hooks{.defect = defect, .content = content, .doubtful = doubtful, .unused_chunks = unused_chunks};
+  Postings postings(catalog_.root);
+  if (auditPosts(context_, state_)) hooks.changed = std::bind_front(&Postings::addChange, &postings);
+  auditor_.run(task, step, hooks);
+  postings.write("audit" + task.state, step);
   packs.write(step);
 }
 
@@ -297,6 +317,7 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
   for (Cursor rows = notes_.scan(range); rows.row(); rows.next()) {
     stamped.emplace_back(decode<Note>(rows.row()->value), rows.row()->stamp);
   }
+  Postings postings(catalog_.root);
   parallelFor(stamped.size(), kNotesAtOnce, [&](size_t i) {
     auto& [note, stamp] = stamped[i];
     const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
@@ -315,6 +336,7 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
     if (lackOf(note).why == Lack::kOutOfReach) note.is_error.reset();
     putNote(step, note);
     markIfBlind(note, record, context_.source.info().trust, step);
+    postNote(walk_, note, record, postings);
     counter_.add(note, record ? record->attributes.size : 0, step);
     if (const Lack lack = lackOf(note); !record || lack.isPending() || !lack.explains_skip) return;
     countSkippedBytes(*record, step);
@@ -322,6 +344,7 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
       step.spawn(makeTask(BackupTask::kWeighHidden, HiddenNames{note.id, prefixRange(idKey(note.id))}));
     }
   });
+  postings.write("notes" + encode(range), step);
 }
 
 }  // namespace sheaf

@@ -6,6 +6,7 @@
 #include "backup/run/planner.h"
 #include "backup/seal/stored_objects.h"
 #include "backup/seal/tally.h"
+#include "backup/walk/walk.h"
 #include "catalog/audit.h"
 #include "engine/task_kinds.h"
 
@@ -21,13 +22,15 @@ void planCycleCheck(Planner& run);
 void endCycleCheck(Planner& run);
 // Whether one of those has found what no repair can mend.
 bool sealFailed(Planner& run);
+// Once the audit has passed, neither needs the other, so they share a stage.
+void planPacksAndProjects(Planner& run);
 // Stores the manifest, sets `state.result`, and ends the run.
 void stageSnapshot(Planner& run);
 
 // Runs the tasks of planAudit().
 class Sealing {
  public:
-  Sealing(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog);
+  Sealing(BackupContext& context, const Stage& stage, Walk& walk);
   void addTasks(TaskKinds& kinds);
 
  private:
@@ -36,6 +39,7 @@ class Sealing {
   bool holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record);
 
   BackupContext& context_;
+  Walk& walk_;
   const BackupState& state_;
   CatalogView& catalog_;
   NameJudge judge_;

@@ -132,7 +132,7 @@ void failBatch(Walk& walk, const BatchTask& batch, Outcome outcome, Step& step) 
   if (isPostponed(outcome)) leaveEntries(walk, batch, step);
   oweListingIfCut(walk, batch.directory, outcome, step);
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
-  noteDisturbed(walk, step);
+  noteDisturbed(walk, id, step);
   loseListing(walk, batch.directory, outcome, step);
   const Policy& policy = batch.directory.policy;
   for (const Entry& entry : batch.entries) {

@@ -64,7 +64,7 @@ class Listing {
       entries_.clear();
       // A pass has the names from a listing that was better than this one.
       shows_all_ = policy().replace_names && !policy().only_compare && task_.directory.takes == Node::kAll;
-      noteDisturbed(walk_, step_);
+      noteDisturbed(walk_, id_, step_);
     } else if (outcome.code == Outcome::kHidden) {
       hideEntries(id_, outcome, step_);
       shows_all_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/run/stirs.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/postpone.h"
@@ -164,7 +165,7 @@ Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
     const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
     still = rows.row()->stamp <= look.stamp ? still || (same && (last.settled || frozen)) : still && same;
   }
-  if (!still) noteDisturbed(walk, step);
+  if (!still) noteDisturbed(walk, directory.id, step);
   return {};
 }
 
@@ -181,11 +182,13 @@ void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) 
   const uint64_t number = facts.captured->ok() ? walk.source.numberOf(facts.id) : 0;
   const bool replaced = number != 0 && entry.listed.number != 0 && number != entry.listed.number && facts.id &&
                         facts.type != FileType::kDirectory;
-  if (facts.captured->gone() || replaced) noteDisturbed(walk, step);
+  if (facts.captured->gone() || replaced) noteDisturbed(walk, id, step);
 }
 
-void noteDisturbed(const Walk& walk, Step& step) {
-  if (keepsPlace(walk.state)) step.count(kDisturbedLookCounter);
+void noteDisturbed(const Walk& walk, ObjectId id, Step& step) {
+  if (!keepsPlace(walk.state)) return;
+  step.count(kDisturbedLookCounter);
+  stir(step, id, Stir::kSinceLook);
 }
 
 void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step) {
@@ -243,11 +246,15 @@ bool locateFile(Walk& walk, FileTask& file, Step& step) {
     if (!found) found = std::move(handle);
   }
   has_lost_name &= walk.source.allows(ClosingSource::Calls::kAll);
+  if (!found && has_lost_name && !finder.failure().ok()) {
+    skipObject(walk, file, finder.failure(), {}, step);
+    return false;
+  }
   if (!found) {
     if (has_lost_name) loseInLook(walk, id, step);
     return false;
   }
-  if (has_lost_name && asks_all) noteDisturbed(walk, step);
+  if (has_lost_name && asks_all) noteDisturbed(walk, id, step);
   file.node.handle = std::move(*found);
   file.unlocated = false;
   return true;
@@ -255,7 +262,7 @@ bool locateFile(Walk& walk, FileTask& file, Step& step) {
 
 void loseInLook(Walk& walk, ObjectId id, Step& step) {
   putNote(step, {.reason = Note::kVanished, .id = id});
-  noteDisturbed(walk, step);
+  noteDisturbed(walk, id, step);
 }
 
 }  // namespace sheaf

@@ -24,7 +24,8 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
 // After a listing. Fails only if the run is closing.
 Outcome checkStillness(Walk& walk, const Handle& directory, Step& step);
 void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step);
-void noteDisturbed(const Walk& walk, Step& step);
+// `id` is the directory or the file that has shown it.
+void noteDisturbed(const Walk& walk, ObjectId id, Step& step);
 // The directory has left its path before the listing for what it is owed. A pass would take those files for saved.
 void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step);
 // The run has closed before a listing, or before the entries of one.

@@ -277,7 +277,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
   oweVisit(step, id, file.type);
-  if (outcome.gone()) noteDisturbed(walk, step);
+  if (outcome.gone()) noteDisturbed(walk, id, step);
   if (!directory) {
     if (walk.relists && outcome.code == Outcome::kAbsent) oweFile(id, step);
     // It has moved, and the audit does not count the names of a skipped file.

@@ -44,10 +44,14 @@ sheaf explain /home/alice/thesis/thesis.tex)"},
 sheaf ls latest alice -l)"},
     {"mount", R"(# Browse all snapshots.
 sheaf mount /mnt/backups)"},
+    {"projects", R"(# The morning check: it lists what is late or lacks something, and then exits with 3.
+sheaf projects --max-age 36h)"},
     {"prune", R"(# See how much space would come back.
 sheaf prune --dry-run)"},
     {"restore", R"(# One directory, into a new place.
 sheaf restore latest:/home/alice/thesis /tmp/thesis
+# One project, from the newest snapshot that has it proved.
+sheaf restore last-proved /tmp/out --project p017
 # Tuesday's file, beside today's.
 sheaf restore 2026-03-03 /home --path /home/alice/thesis/thesis.tex --suffix .tue
 # A lost filesystem, the urgent projects first.

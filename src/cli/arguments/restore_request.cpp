@@ -6,6 +6,7 @@
 #include "cli/arguments/exclude_advice.h"
 #include "cli/arguments/id_map.h"
 #include "cli/arguments/path_list.h"
+#include "cli/arguments/project_choice.h"
 #include "runner/scratch_run.h"
 
 namespace sheaf {
@@ -160,7 +161,9 @@ void checkChoice(Session& session, const RestoreRequest& request, ByteView hint)
 
 RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& options) {
   PathList typed = typedPaths(options);
-  const ChosenPath top = options.snapshot.findTop(session, typed.first());
+  const ChosenProjects chosen = chooseProjects(session, options.snapshot, options.projects);
+  const ChosenPath top =
+      options.projects.empty() ? options.snapshot.findTop(session, typed.first()) : ChosenPath{chosen.snapshot};
   const bool names_link = namesLink(session, top, options.target);
   const std::string location = resolveTarget(options.target, names_link ? LastLink::kKept : LastLink::kFollowed);
   RestoreRequest request{
@@ -173,7 +176,10 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
   RestoreParameters& parameters = request.parameters;
   RestoreWishes& wishes = parameters.wishes;
   wishes.top = top.path;
-  request.any_source = options.snapshot.isAmbiguous(session, typed.first());
+  wishes.projects = chosen.paths;
+  wishes.with_lost = options.with_lost;
+  for (const Bytes& path : chosen.paths) paths->add(path);
+  request.any_source = options.projects.empty() && options.snapshot.isAmbiguous(session, typed.first());
   checkChoice(session, request, typed.first());
   PathsInSource in_source(session, top.snapshot);
   typed.forEach([&](ByteView path) {

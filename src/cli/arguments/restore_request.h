@@ -13,6 +13,8 @@ struct RestoreOptions {
   std::vector<std::string> paths;
   std::vector<std::string> path_files;
   std::string order_file;
+  std::vector<std::string> projects;
+  bool with_lost = false;
   std::vector<std::string> excludes;
   std::vector<std::string> exclude_files;
   std::vector<std::string> users;

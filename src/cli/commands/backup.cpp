@@ -4,6 +4,7 @@
 
 #include "backup/program.h"
 #include "backup/result.h"
+#include "backup/run/project_patterns.h"
 #include "backup/saved_rules.h"
 #include "base/location.h"
 #include "base/retry.h"
@@ -168,10 +169,12 @@ void completeParameters(Session& session, Options& options) {
   parameters.location = normalLocation(typed);
   for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
   for (const std::string& root : {parameters.location, typed}) {
-    refuseAbsolutePatterns(parameters.excludes, root, {}, [&](ByteView path) {
-      std::error_code error;
-      return fs::exists(parameters.location + Bytes(path), error);
-    });
+    for (const std::vector<Bytes>& given : {parameters.excludes, parameters.projects}) {
+      refuseAbsolutePatterns(given, root, {}, [&](ByteView path) {
+        std::error_code error;
+        return fs::exists(parameters.location + Bytes(path), error);
+      });
+    }
   }
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
 }
@@ -242,6 +245,11 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
       ->allow_extra_args(false);
   app.add_option("--exclude-file", options->exclude_files, "Read such patterns from a file")
       ->type_name("FILE")
+      ->allow_extra_args(false);
+  app.add_option("--projects", parameters.projects,
+                 "The directories that get a restore point each, as in '/home/*' (default: '/*')")
+      ->type_name("PATTERN")
+      ->each([](const std::string& pattern) { projectRules({pattern}); })
       ->allow_extra_args(false);
   app.add_option("--first", parameters.first,
                  "Save this ahead of the rest: a path from the source's root, or an absolute one")

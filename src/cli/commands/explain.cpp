@@ -10,6 +10,7 @@
 #include "browse/lacking.h"
 #include "cli/arguments/source_roots.h"
 #include "cli/output/browsing.h"
+#include "cli/output/project_output.h"
 #include "exclude/exclude.h"
 #include "upkeep/check/notes.h"
 
@@ -25,6 +26,7 @@ struct Explanation {
   std::string_view state;
   std::string text;  // it follows the path
   Json details = Json::object();
+  std::optional<Project> project;  // that the path lies in
 };
 
 // Where a path leaves what the snapshot has.
@@ -120,7 +122,8 @@ Explanation explainDirectory(SnapshotReader& snapshot, const Way& way, const Obj
     explanation = hasSavedFiles(snapshot, way.reached)
                       ? Explanation{"in_part", "is backed up only in part"}
                       : Explanation{"skipped", "is NOT backed up: no file in it is saved"};
-  } else if (explanation.state == "saved" && lacking.unproved) {
+  } else if (explanation.state == "saved" && lacking.unproved &&
+             !projectAt(snapshot, way.path).value_or(Project{}).row.proved) {
     explanation =
         skippedAs("in_part", "may be backed up only in part: " + shownPath(lacking.unproved->path), *lacking.unproved);
   }
@@ -269,8 +272,11 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
   OpenSnapshot open(session.repository(), latest);
   const Rules rules(open.reader.snapshot());
   const Way way = follow(open.reader, rules.compiled, *path);
-  if (way.missing.empty())
-    return withDamage(explainPresent(open.reader, way), isDamaged(session.repository(), latest, way.reached));
+  if (way.missing.empty()) {
+    Explanation present = explainPresent(open.reader, way);
+    present.project = projectAt(open.reader, *path);
+    return withDamage(std::move(present), isDamaged(session.repository(), latest, way.reached));
+  }
   const SourceRoots roots = readRoots();
   const std::optional<LastSeen> seen = lastToHave(session.repository(), all, roots);
   const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };
@@ -297,10 +303,13 @@ void print(const Session& session, const ExplainOptions& options, const Snapshot
     setBytes(line, "text", explanation.text);
     line.update({{"source", latest.source}, {"snapshot", latest.id}, {"time", formatTime(latest.time())}});
     line.update(explanation.details);
+    if (explanation.project) line["project"] = projectJson(*explanation.project, usualDueTime());
     printJson(line);
   } else {
     writeOutput(fmt::format("{} {}.\nThe latest snapshot of {} is {}, of {}.\n", shownPath(options.path),
                             explanation.text, latest.source, latest.id, formatTime(latest.time())));
+    if (const std::optional<Project>& project = explanation.project)
+      writeOutput(fmt::format("The project {} is {}.\n", shownProject(project->path), projectSentence(project->row)));
   }
 }
 

@@ -8,12 +8,15 @@
 #include "browse/usage.h"
 #include "cli/output/browsing.h"
 #include "cli/output/pending_output.h"
+#include "cli/output/project_output.h"
 #include "monitor/charts.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kDirectoryRows = 12;
+constexpr size_t kProjectRows = 200;
+constexpr size_t kSafeProjectRows = 10;
 constexpr size_t kSkippedRows = 200;
 
 constexpr const char* kHead = R"(<!DOCTYPE html>
@@ -32,6 +35,10 @@ table { border-collapse: collapse; width: 100% } th { color: #566173; font-weigh
 th, td { text-align: right; padding: .15em .5em; border-bottom: 1px solid #e4e8ee; white-space: nowrap }
 th:first-child, td:first-child { text-align: left; white-space: pre-wrap; overflow-wrap: anywhere; width: 55% }
 #stages th:first-child, #stages td:first-child { width: 30% } tfoot { font-weight: 600 }
+#projects th:first-child, #projects td:first-child { width: auto; min-width: 9em } .wide { overflow-x: auto }
+#projects :is(th, td):is(:nth-child(-n+4), :last-child) { text-align: left } #projects td { vertical-align: top }
+#projects :is(.unsaved, .late) td:nth-child(2) { color: #b3261e; font-weight: 600 }
+#projects .in_part td:nth-child(2) { color: #9a5b00; font-weight: 600 } #projects .proved td:nth-child(2) { color: #13753a }
 </style>
 )";
 
@@ -46,8 +53,8 @@ std::string grouped(uint64_t number) {
   return digits;
 }
 
-std::string row(const char* cell, std::initializer_list<std::string> texts) {
-  std::string html = "<tr>";
+std::string row(const char* cell, std::initializer_list<std::string> texts, std::string_view kind = {}) {
+  std::string html = kind.empty() ? "<tr>" : fmt::format("<tr class=\"{}\">", kind);
   for (const std::string& text : texts) html += fmt::format("<{0}>{1}</{0}>", cell, escapeMarkup(text));
   return html + "</tr>\n";
 }
@@ -135,6 +142,29 @@ std::string largestDirectories(const Origin& origin, SnapshotReader& snapshot) {
   return html + "</table>\n";
 }
 
+// The page stays true, since a project is late by the snapshot's own night.
+std::string projects(SnapshotReader& snapshot) {
+  const Time due{snapshot.snapshot().info.nightTime().seconds - int64_t{kUsualMaxAgeHours} * 3600};
+  std::vector<Project> all = readProjects(snapshot);
+  if (all.size() == 1) return "";
+  const ProjectCounts counts = countProjects(all, due);
+  sortWorstFirst(all, due);
+  const size_t shown = std::min({all.size(), kProjectRows, counts.unsafe() + kSafeProjectRows});
+  std::string html = "<h2>Projects</h2><p>" + countsText(counts) + ".</p><div class=\"wide\"><table id=\"projects\">" +
+                     row("th", {"Project", "State", "Saved as of", "Last proved", "Files", "Size", "Lacks"});
+  const auto time = [](const std::optional<Time>& known) { return known ? formatTime(*known) : "never"; };
+  for (const auto& [path, each] : std::span(all).first(shown)) {
+    const ProjectState state = stateOf(each, due);
+    html += row("td",
+                {shownProject(path), projectStateText(state), time(each.saved), time(each.last_proved),
+                 grouped(each.files), formatBytes(each.bytes), lacksText(each)},
+                projectStateName(state));
+  }
+  html += "</table></div>\n";
+  if (shown < all.size()) html += "<p>These are the worst. <code>sheaf projects --all</code> lists them all.</p>\n";
+  return html;
+}
+
 std::string pending(Repository& repository, const SnapshotInfo& info) {
   if (info.pending == 0) return "";
   const PendingWork work = describePendingWork(repository, info);
@@ -172,9 +202,9 @@ Exit writeReport(Session& session, const Options& options) {
   if (!tolerate(Fault::kDamaged, [&] { history = loadHistory(repository.store(), repository.sealer(), info.id); })) {
     warn("the run's timeline is damaged, so the report has no charts");
   }
-  const std::string page = kHead + overview(info) + pending(repository, info) + charts(history.periods) +
-                           stages(history.costs) + largestDirectories(open.origin(session), open.reader) +
-                           skipped(open.reader) + "</html>\n";
+  const std::string page = kHead + overview(info) + projects(open.reader) + pending(repository, info) +
+                           charts(history.periods) + stages(history.costs) +
+                           largestDirectories(open.origin(session), open.reader) + skipped(open.reader) + "</html>\n";
   const std::string path = options.output.empty() ? fmt::format("sheaf-{}.html", info.id) : options.output;
   if (path == "-") {
     writeOutput(page);

@@ -5,8 +5,15 @@
 namespace sheaf {
 namespace {
 
-void warnIfLacking(const SnapshotInfo& snapshot) {
-  if (snapshot.verdict == Verdict::kComplete) return;
+void warnIfLacking(const RestoreParameters& parameters) {
+  const SnapshotInfo& snapshot = parameters.snapshot;
+  if (const size_t lost = parameters.places.lost.size(); lost > 0) {
+    warn(
+        fmt::format("{} names are left out, which had gone from the project, and are kept only since they may have "
+                    "moved. --with-lost restores them too",
+                    lost));
+  }
+  if (snapshot.verdict == Verdict::kComplete || parameters.places.is_proved) return;
   warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks", verdictName(snapshot.verdict),
                    snapshot.id));
 }
@@ -23,7 +30,7 @@ Exit showPlan(Session& session, const RestoreRequest& request) {
       session, request, [&](const RestoreParameters& resumed) { parameters = resumed; },
       [&](const PlannedAction& action) { printer.print(action); });
   printer.finish();
-  warnIfLacking(parameters.snapshot);
+  warnIfLacking(parameters);
   return Exit::kComplete;
 }
 
@@ -32,7 +39,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
   if (options.dry_run) return showPlan(session, request);
   const std::optional<RestoreOutcome> outcome = runRestore(session, request, {remarkPrinter(session), warnOfRoom});
   if (!outcome) return Exit::kIncomplete;
-  warnIfLacking(outcome->parameters.snapshot);
+  warnIfLacking(outcome->parameters);
   return printOutcome(session, *outcome);
 }
 
@@ -49,10 +56,14 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
       add_list("--path", options->paths, "PATH", "Restore only this, at its place below TARGET; may be repeated");
   CLI::Option* paths =
       add_list("--paths-from", options->path_files, "FILE", "Likewise for each line, or NUL-ended path ('-': input)");
+  CLI::Option* project =
+      add_list("--project", options->projects, "NAME", "Likewise this project; SNAPSHOT may then be 'last-proved'")
+          ->excludes(path, paths);
+  app.add_flag("--with-lost", options->with_lost, "Also what had gone from a proved project, and may only have moved")
+      ->needs(project);
   app.add_option("--in-order", options->order_file, "Finish and open each listed path in turn, and then the rest")
       ->type_name("FILE")
-      ->excludes(path)
-      ->excludes(paths);
+      ->excludes(path, paths, project);
   add_list("-e,--exclude", options->excludes, "PATTERN", "Leave out what matches this gitignore pattern");
   add_list("--exclude-file", options->exclude_files, "FILE", "Read such patterns from a file");
   CLI::Option* overwrite = app.add_option("--overwrite", options->overwrite,

@@ -7,6 +7,7 @@
 #include "cli/output/output.h"
 #include "cli/output/pending_output.h"
 #include "cli/output/progress.h"
+#include "cli/output/project_output.h"
 #include "engine/survey.h"
 #include "monitor/standing.h"
 #include "restore/restore.h"
@@ -169,10 +170,24 @@ std::string newestText(const SnapshotInfo& info) {
                      formatDuration(age * 1s));
 }
 
-void printStanding(const SourceStanding& standing, bool json) {
-  if (json) return printJson(standingJson(standing));
+// Nothing if its source has been removed since, or its manifest is damaged.
+std::optional<ProjectCounts> projectsOf(Repository& repository, const SourceStanding& standing) {
+  std::optional<ProjectCounts> counts;
+  const auto count = [&] { counts = countProjects(readProjects(repository, *standing.newest), usualDueTime()); };
+  if (standing.newest) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, count); });
+  return counts;
+}
+
+void printStanding(const SourceStanding& standing, const std::optional<ProjectCounts>& projects, bool json) {
+  if (json) {
+    Json line = standingJson(standing);
+    line["projects"] = projects ? countsJson(*projects) : Json();
+    return printJson(line);
+  }
   const auto& [name, newest, failure] = standing;
   fmt::print("{}: {}.", name, newest ? newestText(*newest) : "it has NO snapshot");
+  if (projects && projects->safe() + projects->unsafe() > 0)
+    fmt::print(" {}{}.", countsText(*projects), projects->unsafe() > 0 ? ": see `sheaf projects`" : "");
   if (failure)
     fmt::print(" A backup FAILED at {}: {}", formatLocalTime(failure->time), sheaf::quoted(failure->message));
   fmt::print("\n");
@@ -183,7 +198,7 @@ void printSources(Session& session, const RunChoice& choice, const std::vector<S
     const std::string run_name = backupRunName(standing.name);
     const auto isItsRun = [&](const Status& status) { return status.run.name == run_name; };
     if (!choice.names({.name = run_name}) && std::ranges::none_of(runs, isItsRun)) continue;
-    printStanding(standing, session.json);
+    printStanding(standing, projectsOf(session.repository(), standing), session.json);
     if (!standing.newest || standing.newest->pending == 0) continue;
     // Its source may have been removed since.
     tolerate(Fault::kNotFound, [&] {

@@ -6,6 +6,7 @@
 #include "cli/output/costs_output.h"
 #include "cli/output/output.h"
 #include "cli/output/pending_output.h"
+#include "cli/output/project_output.h"
 
 namespace sheaf {
 namespace {
@@ -130,6 +131,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     }
     line["leads"] = counter(report.run.counters, kLeadsCounter);
     if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
+    if (finished) line["projects"] = countsJson(result.projects);
     line["missed_changes"] = missed;
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
@@ -138,6 +140,8 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     printJson(line);
   } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
     printForPeople(info, report, result.rescan_is_late);
+    if (const ProjectCounts& counts = result.projects; counts.safe() + counts.unsafe() > 0)
+      fmt::print("{}{}\n", countsText(counts), counts.unsafe() > 0 ? ": see `sheaf projects`" : "");
   }
   if (!session.json && !session.quiet && !report.run.id.empty()) {
     if (!result.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", result.rescan_reason);

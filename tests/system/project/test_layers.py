@@ -5,7 +5,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
 # The files at the top of src/backup/ come last.
-BACKUP_FOLDERS = ["run", "walk", "night", "keep", "relist", "catchup", "list", "rolling", "seal"]
+BACKUP_FOLDERS = ["run", "walk", "night", "keep", "relist", "catchup", "list", "rolling", "projects", "seal"]
 
 
 def includes_of(folder):

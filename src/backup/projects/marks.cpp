@@ -1,0 +1,158 @@
+#include "backup/projects/marks.h"
+
+#include "backup/night/closing.h"
+#include "backup/night/look.h"
+#include "backup/run/stirs.h"
+#include "backup/walk/look_entries.h"
+#include "backup/walk/plan.h"
+#include "backup/walk/sightings.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kLookupsAtOnce = 16;
+
+struct MarkTask {
+  TableId table = 0;
+  KeyRange range;
+  uint64_t pass_stamp = 0;  // of the pass that proves
+};
+
+Partitioning marking(const MarkTask& task, size_t width) {
+  const auto state = [task](const KeyRange& part) { return encode(MarkTask{task.table, part, task.pass_stamp}); };
+  return {.kind = BackupTask::kPostMarks,
+          .rows = 16384,
+          .group_bytes = kIdBytes,
+          .weight = shareOf(width, 8),
+          .state = state};
+}
+
+bool goesByPath(const Planner& run) {
+  return run.context.source.info().trust.ids == Trust::Ids::kByPath || counter(run.stage.counters, kByPathCounter) > 0;
+}
+
+// A pass that finds all directories of one project still is a proof for that one, whatever the others do.
+// By path it would also take the ways to them.
+bool provesByPass(const Planner& run) {
+  const RelistState& relist = run.state.relist;
+  return !run.state.logged && relist.pass > 1 && !relist.proved && !goesByPath(run);
+}
+
+void postToHolders(Walk& walk, ObjectId id, const std::optional<ObjectRecord>& record, const Marks& marks,
+                   Postings& postings) {
+  if (!record) return;
+  if (record->attributes.type == FileType::kDirectory) return postings.add(id, {.marks = marks});
+  for (const Place& place : walk.catalog.places(id, SIZE_MAX)) postings.add(place.parent, {.marks = marks});
+}
+
+// Those that the pass has listed again, or has not met.
+void postRestless(Walk& walk, const MarkTask& task, Postings& postings) {
+  Cursor still = walk.table(kStillTable).scan(task.range);
+  for (Cursor visits = walk.table(kVisitsTable).scan(task.range); visits.row(); visits.next()) {
+    const ByteView key = visits.row()->key.substr(0, kIdBytes);
+    still.seek(key);
+    const bool was_met = still.row() && still.row()->key == key && still.row()->stamp >= task.pass_stamp;
+    if (!was_met || visits.row()->stamp >= task.pass_stamp) postings.add(keyId(key), {.marks = {.restless = 1}});
+  }
+}
+
+Marks marksOfRow(TableId table, ByteView key) {
+  if (table == kUnseenTable) return {.pending = 1};
+  if (table == kStirsTable) return {.restless = static_cast<Stir>(key[kIdBytes]) != Stir::kSinceLook, .disturbed = 1};
+  const auto loss = static_cast<LossRow>(key[kIdBytes]);
+  return {.restless = loss == LossRow::kOwedListing || loss == LossRow::kOwedFile};
+}
+
+void postRows(Walk& walk, const MarkTask& task, Postings& postings) {
+  std::vector<std::pair<ObjectId, Marks>> marked;
+  for (Cursor rows = walk.table(task.table).scan(task.range); rows.row(); rows.next()) {
+    const ByteView key = rows.row()->key;
+    const Marks marks = marksOfRow(task.table, key);
+    // That is a directory's.
+    if (key.size() == kIdBytes) {
+      postings.add(keyId(key), {.marks = marks});
+    } else if (marks != Marks{}) {
+      marked.emplace_back(keyId(key), marks);
+    }
+  }
+  parallelFor(marked.size(), kLookupsAtOnce, [&](size_t i) {
+    const auto& [id, marks] = marked[i];
+    postToHolders(walk, id, walk.catalog.record(id), marks, postings);
+  });
+}
+
+void runMarks(Walk& walk, const MarkTask& task, Step& step) {
+  if (spawnPartitions(walk.table(task.table), task.range, marking(task, walk.source.info().width), step)) return;
+  Postings postings(walk.catalog.root);
+  (task.table == kVisitsTable ? postRestless : postRows)(walk, task, postings);
+  postings.write("marks" + encode(task), step);
+}
+
+// A look has seen the name gone. It is pending only as a place for what may have moved (backup/keep/last_places.h).
+bool isAtKeptName(Walk& walk, const Note& note) {
+  if (!hasRows(walk.tables, kKeptNamesTable)) return false;
+  if (note.id && note.reason != Note::kUnlisted) return false;
+  const Place place = note.id ? walk.catalog.placeOf(note.id).value_or(Place{}) : note.place;
+  return hasRow(walk, kKeptNamesTable, nameKey(place.parent, place.name));
+}
+
+}  // namespace
+
+NightClaim claimOf(Planner& run, Time time) {
+  const BackupState& state = run.state;
+  const Look& look = state.closing.look;
+  const bool follows = state.mode == BackupMode::kLog || state.mode == BackupMode::kList;
+  // No notes tell what these have left.
+  if (state.closing.lost_log || (follows ? droppedTasks(run) : cutRescanShort(run) && rescansById(run))) return {};
+  NightClaim claim{time};
+  if (state.rolling.is_late) return claim;
+  if (state.logged) {
+    // What it has not looked at may have moved to where it has, so the log does not bring that up to its cut.
+    if (!follows && (cutRescanShort(run) || droppedTasks(run))) return {look.date};
+    claim.by_instant = true;
+    return claim;
+  }
+  const bool is_one_view = run.context.source.info().trust.frozen() && !state.closing.goes_on;
+  claim.by_instant = is_one_view || state.relist.proved || provesByPass(run);
+  claim.by_stillness = keepsPlace(state) && !look.followed_log && !(goesByPath(run) && isDisturbed(run));
+  return claim;
+}
+
+Marks marksOf(Walk& walk, const Note& note) {
+  const Lack lack = lackOf(note);
+  // The night's claim answers for these.
+  if (note.id == walk.catalog.root && lack.extent == Lack::kAnywhere) return {};
+  if (lack.is_lost) return {.kept = 1};
+  if (lack.isPending())
+    return isAtKeptName(walk, note) ? Marks{.kept = 1, .restless = 1, .disturbed = 1} : Marks{.pending = 1};
+  // A pass is a proof whatever came before it. A look is not (backup/night/look.cpp).
+  if (lack.why == Lack::kUnproved || note.reason == Note::kSlipped) return {.disturbed = 1};
+  // It was sought under one name. Only the passes try the others, which may have stood still.
+  if (note.reason == Note::kVanished && note.id && !walk.relists && !walk.state.logged &&
+      walk.catalog.places(note.id, 2).size() > 1)
+    return {.pending = 1};
+  return {.errors = lack.why != Lack::kSkipped};
+}
+
+void postNote(Walk& walk, const Note& note, const std::optional<ObjectRecord>& record, Postings& postings) {
+  const Marks marks = marksOf(walk, note);
+  if (marks == Marks{}) return;
+  if (record) return postToHolders(walk, note.id, record, marks, postings);
+  postings.add(note.place.parent ? note.place.parent : walk.catalog.root, {.marks = marks});
+}
+
+void planMarks(Planner& run) {
+  const RelistState& relist = run.state.relist;
+  // One that was cut short has not met them all.
+  const uint64_t pass_stamp = droppedTasks(run) && relist.pass > 2 ? relist.last_pass_stamp : relist.pass_stamp;
+  const auto plan = [&](TableId table) { run.partition(table, marking({table, {}, pass_stamp}, run.width)); };
+  plan(kStirsTable);
+  if (run.state.closing.look.marked) plan(kUnseenTable);
+  if (!provesByPass(run)) return;
+  plan(kVisitsTable);
+  plan(kLossesTable);
+}
+
+void addMarkTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kPostMarks, walk, runMarks); }
+
+}  // namespace sheaf

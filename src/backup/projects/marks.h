@@ -1,0 +1,30 @@
+#pragma once
+
+// What a night can say of its projects, and the marks that take that away from some of them (docs/projects.md).
+
+#include "backup/projects/sums.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+// It holds for each project that has no mark against it.
+struct NightClaim {
+  std::optional<Time> saved;  // unless something in it is pending
+  bool by_instant = false;    // it is then proved unless it is restless,
+  bool by_stillness = false;  // or unless it is disturbed
+};
+
+// `time` is the snapshot's.
+NightClaim claimOf(Planner& run, Time time);
+
+// What a note of the snapshot means for the project that it lies in.
+Marks marksOf(Walk& walk, const Note& note);
+// Posts that to each directory that the note concerns. `record` is that of its object.
+void postNote(Walk& walk, const Note& note, const std::optional<ObjectRecord>& record, Postings& postings);
+
+// Beside the audit: tasks that post the marks which are no notes.
+void planMarks(Planner& run);
+void addMarkTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

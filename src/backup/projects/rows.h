@@ -1,0 +1,25 @@
+#pragma once
+
+// The seal's part in the projects: it passes the audit's postings up the tree, and writes each project's row.
+
+#include "backup/projects/marks.h"
+
+namespace sheaf {
+
+// With the merges before the audit.
+void mergeSums(Planner& run);
+// Beside the audit. If the last snapshot has no sums, these tasks post the whole catalog, and the audit nothing.
+void planPostings(Planner& run);
+bool auditPosts(BackupContext& context, const BackupState& state);
+
+// A row in the table of stages. It ends once one task can do the rest.
+bool hasManyPostings(Planner& run);
+void planClimbing(Planner& run);
+// That task, which also writes the rows. It needs no stage of its own. `time` is the snapshot's.
+void planProjectRows(Planner& run, Time time);
+// Gives the run's tables and state what that has written. `totals` are the snapshot's.
+void takeProjectRows(Planner& run, const Sums& totals);
+
+void addProjectTasks(TaskKinds& kinds, BackupContext& context, Walk& walk);
+
+}  // namespace sheaf

@@ -1,0 +1,200 @@
+#include "backup/projects/sums.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/fiber.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kRowsPerCursor = 256;
+constexpr size_t kCursorsAtOnce = 16;
+
+// Zero if it is no directory of that catalog.
+ObjectId parentAsDirectory(const AuditedObject& object, ObjectId root) {
+  if (!object.record || object.record->attributes.type != FileType::kDirectory) return {};
+  if (object.id == root) return root;
+  return object.parents.empty() ? ObjectId{} : object.parents[0];
+}
+
+}  // namespace
+
+Sums Sums::operator+(const Sums& more) const {
+  return {files + more.files, directories + more.directories, bytes + more.bytes};
+}
+
+Sums Sums::operator-(const Sums& less) const {
+  return {files - less.files, directories - less.directories, bytes - less.bytes};
+}
+
+Marks Marks::operator+(const Marks& more) const {
+  return {pending + more.pending, errors + more.errors, kept + more.kept, restless + more.restless,
+          disturbed + more.disturbed};
+}
+
+Marks Marks::operator-(const Marks& less) const {
+  return {pending - less.pending, errors - less.errors, kept - less.kept, restless - less.restless,
+          disturbed - less.disturbed};
+}
+
+// There is one for each directory, and few have marks.
+void DirectorySums::encodeTo(Encoder& out) const {
+  for (const uint64_t number : {parent.high, parent.low, sums.files, sums.directories, sums.bytes.low, sums.bytes.high})
+    out.varint(number);
+  if (marks != Marks{}) out.put(marks);
+}
+
+void DirectorySums::decodeFrom(Decoder& in) {
+  for (uint64_t* number :
+       {&parent.high, &parent.low, &sums.files, &sums.directories, &sums.bytes.low, &sums.bytes.high})
+    *number = in.varint();
+  if (!in.done()) in.get(marks);
+}
+
+void Posting::add(const Posting& more) {
+  sums = sums + more.sums;
+  marks = marks + more.marks;
+  if (more.parent) parent = more.parent;
+}
+
+// It counts as the audit's totals do.
+void Postings::addSide(const AuditedObject& object, bool is_new) {
+  if (!object.record || object.record->data == ObjectRecord::kMissing) return;
+  const bool directory = object.record->attributes.type == FileType::kDirectory;
+  ByteSum bytes = ByteSum::of(object.record->attributes.size);
+  const auto post = [&](ObjectId to, Sums sums) {
+    sums.bytes = std::exchange(bytes, {});
+    Sums& posted = postings_[to].sums;
+    posted = is_new ? posted + sums : posted - sums;
+  };
+  if (object.id == root_) return post(root_, {});
+  for (const ObjectId parent : object.parents) post(parent, {.files = directory ? 0U : 1U, .directories = directory});
+}
+
+void Postings::addChange(const AuditedObject& before, const AuditedObject& after) {
+  addSide(before, /*is_new=*/false);
+  addSide(after, /*is_new=*/true);
+  const ObjectId parent = parentAsDirectory(after, root_);
+  if (parent != parentAsDirectory(before, root_)) postings_[after.id].parent = parent;
+}
+
+void Postings::write(ByteView task, Step& step) const {
+  Bytes number;
+  Encoder(number).fixed64(XXH3_64bits(task.data(), task.size()));
+  for (const auto& [id, posting] : postings_) {
+    if (posting != Posting{}) step.put(kPostingsTable, idKey(id) + number, encode(posting));
+  }
+}
+
+Table allSums(const Tables& tables) {
+  Tables both{{kSumsTable, tableOf(tables, kSumsTable)}};
+  addTables(both, {{kSumsTable, tableOf(tables, kNewSumsTable)}});
+  return both[kSumsTable];
+}
+
+Climb::Climb(SegmentCache& cache, const Tables& tables, const BackupState& state, ObjectId root, KeyRange range)
+    : postings_(cache, tableOf(tables, inputOf(kPostingsTable))),
+      sums_(cache, allSums(tables)),
+      base_stamp_(state.base_stamp),
+      range_(std::move(range)),
+      onward_(root) {}
+
+void Climb::post(ObjectId id, const Posting& posting) {
+  if (!owns(id)) return onward_.add(id, posting);
+  const auto [directory, is_new] = directories_.try_emplace(id);
+  if (is_new) unloaded_.push_back(id);
+  directory->second.posting.add(posting);
+}
+
+void Climb::loadRows(std::vector<ObjectId> ids) {
+  std::ranges::sort(ids);
+  const size_t cursors = std::min(kCursorsAtOnce, (ids.size() + kRowsPerCursor - 1) / kRowsPerCursor);
+  parallelFor(cursors, kCursorsAtOnce, [&](size_t cursor) {
+    const size_t first = ids.size() * cursor / cursors;
+    const size_t end = ids.size() * (cursor + 1) / cursors;
+    Cursor rows = sums_.scan({idKey(ids[first]), idKey(ids[end - 1]) + '\0'});
+    for (size_t i = first; i < end; ++i, yieldIfBusy()) {
+      const Bytes key = idKey(ids[i]);
+      rows.seek(key);
+      if (!rows.row() || rows.row()->key != key) continue;
+      auto row = decode<DirectorySums>(rows.row()->value);
+      if (rows.row()->stamp <= base_stamp_) row.marks = {};
+      directories_.at(ids[i]).row = row;
+    }
+  });
+}
+
+// All that the audit has posted is in the first stage's input, so the row still has the last snapshot's sums.
+void Climb::place(ObjectId id, Directory& directory, Step& step) {
+  const ObjectId parent = *directory.posting.parent;
+  if (directory.row) {
+    post(directory.row->parent, {.sums = Sums{} - directory.row->sums});
+    if (parent) post(parent, {.sums = directory.row->sums});
+  }
+  if (!parent) {
+    step.erase(kNewSumsTable, idKey(id));
+    return directory.row.reset();
+  }
+  if (!directory.row) directory.row.emplace();
+  directory.row->parent = parent;
+  directory.placed = true;
+}
+
+// What is posted to a directory that is gone goes no further: its parent has lost all of it at once.
+std::optional<ObjectId> Climb::parentOf(ObjectId id, const Directory& directory) const {
+  return directory.row && directory.row->parent != id ? std::optional(directory.row->parent) : std::nullopt;
+}
+
+// Each directory once, after all below it.
+void Climb::passUp(Step& step) {
+  std::vector<ObjectId> ready;
+  for (const auto& [id, directory] : directories_) {
+    if (directory.waits_for == 0) ready.push_back(id);
+  }
+  for (; !ready.empty(); yieldIfBusy()) {
+    const ObjectId id = ready.back();
+    ready.pop_back();
+    Directory& directory = directories_.at(id);
+    if (!directory.row) continue;
+    const Posting posting{directory.posting.sums, directory.posting.marks};
+    directory.row->sums = directory.row->sums + posting.sums;
+    directory.row->marks = directory.row->marks + posting.marks;
+    if (directory.placed || posting != Posting{}) step.put(kNewSumsTable, idKey(id), encode(*directory.row));
+    const std::optional<ObjectId> parent = parentOf(id, directory);
+    if (!parent) continue;
+    post(*parent, posting);
+    if (owns(*parent) && --directories_.at(*parent).waits_for == 0) ready.push_back(*parent);
+  }
+}
+
+void Climb::run(Step& step) {
+  for (Cursor rows = postings_.scan(range_); rows.row(); rows.next(), yieldIfBusy())
+    post(keyId(rows.row()->key), decode<Posting>(rows.row()->value));
+  while (!unloaded_.empty()) {
+    const std::vector<ObjectId> level = std::exchange(unloaded_, {});
+    loadRows(level);
+    for (const ObjectId id : level) {
+      Directory& directory = directories_.at(id);
+      if (directory.posting.parent) place(id, directory, step);
+      const std::optional<ObjectId> parent = parentOf(id, directory);
+      if (!parent || !owns(*parent)) continue;
+      post(*parent, {});
+      ++directories_.at(*parent).waits_for;
+    }
+  }
+  passUp(step);
+  onward_.write(encode(range_), step);
+}
+
+std::vector<DirectorySums> Climb::sumsOf(const std::vector<ObjectId>& directories) {
+  for (const ObjectId id : directories) post(id, {});
+  loadRows(std::exchange(unloaded_, {}));
+  std::vector<DirectorySums> all;
+  all.reserve(directories.size());
+  for (const ObjectId id : directories) all.push_back(directories_.at(id).row.value_or(DirectorySums{}));
+  return all;
+}
+
+}  // namespace sheaf

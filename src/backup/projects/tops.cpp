@@ -1,0 +1,77 @@
+#include "backup/projects/tops.h"
+
+#include <algorithm>
+
+#include "backup/run/stirs.h"
+#include "backup/walk/look_entries.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostNames = 1'000'000;
+constexpr size_t kMostProjects = 250'000;
+
+void addNote(Walk& walk, const Note& note, ProjectTop& top) {
+  if (!lackOf(note).leaves_tree_stale) return;
+  Marks marks = marksOf(walk, note);
+  top.is_kept |= marks.kept > 0;
+  // A mount may hide a directory from a snapshot that is complete, but it is not saved any more.
+  if (note.reason == Note::kHidden && marks.kept == 0) marks.errors = 1;
+  top.above = top.above + Marks{.pending = marks.pending, .errors = marks.errors};
+}
+
+// `notes` moves forward only.
+void addNotes(Walk& walk, Cursor& notes, const Bytes& prefix, ProjectTop& top) {
+  for (notes.seek(prefix); notes.row() && notes.row()->key.starts_with(prefix); notes.next())
+    addNote(walk, decode<Note>(notes.row()->value), top);
+}
+
+}  // namespace
+
+std::vector<ProjectTop> findProjects(Walk& walk, const ExcludeRules& rules,
+                                     const std::function<bool(ObjectId)>& has_subdirectories) {
+  TableReader& notes = walk.table(kNotesTable);
+  std::vector<ProjectTop> tops;
+  size_t names = 0;
+  std::vector<std::pair<ProjectTop, Bytes>> open{{{.id = walk.catalog.root}, rules.rootState()}};
+  while (!open.empty()) {
+    auto [directory, state] = std::move(open.back());
+    open.pop_back();
+    if (!has_subdirectories(directory.id)) continue;
+    const Bytes key = idKey(directory.id);
+    Cursor own = notes.scan(prefixRange(key));
+    addNotes(walk, own, key, directory);
+    if (hasRow(walk, kStirsTable, stirKey(directory.id, Stir::kLeft)))
+      directory.above.restless = directory.above.disturbed = 1;
+    Cursor on_names = notes.scan(prefixRange(idKey({}) + key));
+    for (Cursor rows = walk.catalog.names.scan(prefixRange(key)); rows.row(); rows.next(), yieldIfBusy()) {
+      if (++names > kMostNames || tops.size() == kMostProjects) return tops;
+      const NameRow row = decodeName(rows.row()->value);
+      if (row.excluded || row.type != FileType::kDirectory) continue;
+      const ByteView name = rows.row()->key.substr(kIdBytes);
+      ProjectTop below = directory;
+      below.id = row.id;
+      below.path.append(below.path.empty() ? "" : "/").append(name);
+      addNotes(walk, on_names, idKey({}) + Bytes(rows.row()->key) + '\0', below);
+      if (rules.match(state, name, /*is_directory=*/true)) {
+        tops.push_back(std::move(below));
+      } else if (Bytes next = rules.descend(state, name); !next.empty()) {
+        open.emplace_back(std::move(below), std::move(next));
+      }
+    }
+  }
+  return tops;
+}
+
+void addOwnNotes(Walk& walk, std::vector<ProjectTop>& tops) {
+  std::ranges::sort(tops, {}, &ProjectTop::id);
+  Cursor notes = walk.table(kNotesTable).scan({idKey({0, 1})});
+  for (ProjectTop& top : tops) {
+    ProjectTop own;
+    addNotes(walk, notes, idKey(top.id), own);
+    top.is_kept |= own.is_kept;
+    top.is_unlisted = own.above.errors > 0;
+  }
+}
+
+}  // namespace sheaf

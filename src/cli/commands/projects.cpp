@@ -1,0 +1,126 @@
+// The morning check: which projects are safe, and as of when.
+
+#include <algorithm>
+#include <numeric>
+
+#include "cli/arguments/criteria.h"
+#include "cli/output/browsing.h"
+#include "cli/output/project_output.h"
+#include "monitor/standing.h"
+
+namespace sheaf {
+namespace {
+
+// A longer name pushes its own line out, and not all.
+constexpr size_t kWidestName = 40;
+
+struct Options {
+  SnapshotChoice snapshot;
+  std::string max_age = fmt::format("{}h", kUsualMaxAgeHours);
+  bool all = false;
+};
+
+bool isShown(const Options& options, const Project& project, Time due) {
+  return options.all || stateOf(project.row, due) < ProjectState::kSaved;
+}
+
+void printTable(const Options& options, const std::vector<Project>& projects, Time due) {
+  const size_t time_width = formatLocalTime(wallClock()).size();
+  size_t width = 0;
+  for (const Project& project : projects) {
+    if (isShown(options, project, due)) width = std::max(width, shownProject(project.path).size());
+  }
+  if (width == 0) return;
+  width = std::clamp(width, std::string_view("Project").size(), kWidestName);
+  LinePrinter out;
+  const auto print = [&](const auto&... cells) {
+    std::string line =
+        fmt::format("{2:<{0}}  {3:<7}  {4:<{1}}  {5:<{1}}  {6:>11}  {7:>10}  {8}", width, time_width, cells...);
+    line.erase(line.find_last_not_of(' ') + 1);
+    out.print(line);
+  };
+  const auto time = [](const std::optional<Time>& known) { return known ? formatLocalTime(*known) : "never"; };
+  print("Project", "State", "Saved as of", "Last proved", "Files", "Size", "Lacks");
+  for (const Project& project : projects) {
+    if (!isShown(options, project, due)) continue;
+    const ProjectRow& row = project.row;
+    print(shownProject(project.path), projectStateText(stateOf(row, due)), time(row.saved), time(row.last_proved),
+          row.files, formatBytes(row.bytes), lacksText(row));
+  }
+  out.flush();
+}
+
+// That of the safe project that was saved longest ago.
+std::optional<Time> safeSince(const std::vector<Project>& projects, Time due) {
+  const auto oldest = [&](std::optional<Time> since, const Project& project) {
+    const ProjectState state = stateOf(project.row, due);
+    if (state != ProjectState::kSaved && state != ProjectState::kProved) return since;
+    return since ? std::min(since, project.row.saved) : project.row.saved;
+  };
+  return std::accumulate(projects.begin(), projects.end(), std::optional<Time>(), oldest);
+}
+
+// True if all are safe.
+bool showSnapshot(Session& session, const Options& options, const SnapshotInfo& info, Time due) {
+  std::vector<Project> projects = readProjects(session.repository(), info);
+  sortWorstFirst(projects, due);
+  const ProjectCounts counts = countProjects(projects, due);
+  const std::optional<Time> since = safeSince(projects, due);
+  if (session.json) {
+    LinePrinter out;
+    for (const Project& project : projects) {
+      if (!isShown(options, project, due)) continue;
+      Json line = projectJson(project, due);
+      line["source"] = info.source;
+      out.print(line);
+    }
+    out.flush();
+    printJson({{"type", "summary"},
+               {"source", info.source},
+               {"snapshot", info.id},
+               {"projects", countsJson(counts)},
+               {"saved_since", since ? Json(formatTime(*since, /*exact=*/true)) : Json()}});
+  } else if (!session.quiet || counts.unsafe() > 0) {
+    printTable(options, projects, due);
+    writeOutput(fmt::format("{}, snapshot {}: {}.{}{}\n", info.source, info.id, countsText(counts),
+                            since ? fmt::format(" The saved ones are as of {} or later.", formatLocalTime(*since)) : "",
+                            options.all || counts.safe() == 0 ? "" : " --all lists them."));
+  }
+  return counts.unsafe() == 0;
+}
+
+void showUnsavedSource(const Session& session, const std::string& source) {
+  if (session.json) return printJson({{"type", "summary"}, {"source", source}, {"snapshot", nullptr}});
+  writeOutput(fmt::format("{}: it has NO snapshot.\n", source));
+}
+
+Exit showProjects(Session& session, const Options& options) {
+  const Time due = parsePastTime(options.max_age);
+  SnapshotChoice choice = options.snapshot;
+  if (!choice.name.empty() || !choice.source.empty()) {
+    if (choice.name.empty()) choice.name = "latest";
+    return showSnapshot(session, options, choice.find(session), due) ? Exit::kComplete : Exit::kPartial;
+  }
+  const std::vector<SourceStanding> sources = sourceStandings(session.repository(), session.configuredSourceNames());
+  if (sources.empty()) fail(Fault::kNotFound, "the repository has no snapshot, so no project is saved");
+  bool all_safe = true;
+  for (const SourceStanding& source : sources) {
+    if (!source.newest) showUnsavedSource(session, source.name);
+    all_safe &= source.newest && showSnapshot(session, options, *source.newest, due);
+  }
+  return all_safe ? Exit::kComplete : Exit::kPartial;
+}
+
+const Command kCommand("projects", "Show which projects are safe, and as of when", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  addSnapshotChoice(app, options->snapshot)->required(false)->description("By default the latest of each source");
+  app.add_option("--max-age", options->max_age, "A project is late if it was last saved longer ago")
+      ->type_name("AGE")
+      ->each(parsePastTime)
+      ->capture_default_str();
+  app.add_flag("-a,--all", options->all, "Also list those that are safe");
+  return [options](Session& session) { return showProjects(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf

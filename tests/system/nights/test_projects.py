@@ -1,0 +1,101 @@
+"""Which projects are safe, and as of when, through the commands."""
+
+import itertools
+import shutil
+import threading
+
+import pytest
+
+from trees import write
+
+SMALL = ("--jobs", 1, "--walkers", 2)
+# It gives up the log, and opening by id, as a plain user must.
+AS_ANY_USER = "--cross-mounts"
+
+
+def rows(repo, *options, code=0):
+    return {line["path"]: line for line in repo("projects", "--all", "--json", *options, code=code).lines("project")}
+
+
+def names(top):
+    return sorted(str(path.relative_to(top)) for path in top.rglob("*"))
+
+
+@pytest.fixture
+def site(tmp_path):
+    for project in ("quiet", "busy", 'odd "<b>'):
+        for number in range(6):
+            write(tmp_path / "site/p" / project / f"d{number}" / "file", b"x" * 100)
+    write(tmp_path / "site/readme", b"rest")
+    return tmp_path / "site"
+
+
+def back_up_while_busy(repo, site):
+    done = threading.Event()
+
+    def churn():
+        for number in itertools.count():
+            for directory in (site / "p/busy").iterdir():
+                (directory / f"job{number}").mkdir()
+                (directory / f"job{number}").rmdir()
+            if done.is_set():
+                return
+    users = threading.Thread(target=churn)
+    users.start()
+    try:
+        return repo.backup(site, *SMALL, AS_ANY_USER, "--projects", "/p/*", "--max-ops", 100, code=3)
+    finally:
+        done.set()
+        users.join()
+
+
+def test_a_quiet_project_is_proved_and_restored_exactly_beside_a_busy_one(repo, site, tmp_path):
+    first = repo.backup(site, *SMALL, AS_ANY_USER, "--projects", "/p/*")
+    shutil.rmtree(site / "p/quiet/d0")
+    summary = back_up_while_busy(repo, site)
+    assert (summary["projects"]["proved"], summary["projects"]["saved"]) == (2, 1)
+    found = rows(repo)
+    assert (found["p/busy"]["state"], found["p/busy"]["last_proved_in"]) == ("saved", first["snapshot"])
+    assert (found["p/quiet"]["state"], found["p/quiet"]["kept"]) == ("proved", 1)
+    assert "3 projects are saved, 2 with proof" in repo("status").stdout
+    assert "The project p/quiet is saved and proved" in repo("explain", site / "p/quiet/d1").stdout
+
+    assert "--with-lost" in repo("restore", "latest", tmp_path / "a", "--project", "quiet").stderr
+    assert names(tmp_path / "a/p") == sorted(["quiet", *(f"quiet/{name}" for name in names(site / "p/quiet"))])
+    repo("restore", "latest", tmp_path / "b", "--project", site / "p/quiet", "--with-lost", code=3)
+    assert (tmp_path / "b/p/quiet/d0/file").exists()
+    repo("restore", "latest:/p/quiet/d1", tmp_path / "c")
+    repo("restore", "latest", tmp_path / "d", "--project", "busy", code=3)
+    proved = repo("restore", "last-proved", tmp_path / "e", "--project", "busy", "--json")
+    assert proved.summary["snapshot"] == first["snapshot"]
+
+
+def test_a_late_project_is_told_everywhere_and_its_name_stays_text(repo, site, tmp_path):
+    repo.backup(site, *SMALL, "--projects", "/p/*", "--time", "3d")
+    assert "4 late" in repo("projects", code=3).stdout and "4 late" in repo("status").stdout
+    assert "Project" not in repo("projects", "--max-age", "4d").stdout
+    metrics = repo("metrics").stdout
+    assert 'state="late"} 4' in metrics and metrics.count("sheaf_project_saved_timestamp_seconds{") == 4
+    page = repo("report", "latest", "-o", "-").stdout
+    assert "p/odd" in page and "<b>" not in page
+
+
+def test_sizes_by_project_are_those_by_directory(repo, site):
+    repo.backup(site, *SMALL, "--projects", "/p/*")
+    (site / "p/quiet/d0").rename(site / "p/busy/moved")
+    repo.backup(site, *SMALL, "--projects", "/p/*")
+    by_directory = [line for line in repo.json("du", "latest", "p") if line["path"] != "p"]
+    assert repo.json("du", "latest", "p", "--by", "project") == by_directory
+    assert rows(repo)[""]["files"] == 1 and rows(repo)["p/busy"]["files"] == 7
+
+
+def test_mistaken_names_and_patterns_are_refused(repo, site, tmp_path):
+    repo("projects", code=1)
+    for pattern in ("quiet", "/p/**", f"{site}/p/*"):
+        assert "root" in repo("backup", site, "--projects", pattern, code=2).stderr
+    write(site / "q/quiet/file", b"x")
+    repo.backup(site, *SMALL, "--projects", "/*/*")
+    assert "give its path" in repo("restore", "latest", tmp_path / "out", "--project", "quiet", code=2).stderr
+    assert "no project" in repo("restore", "latest", tmp_path / "out", "--project", "p", code=1).stderr
+    assert "needs --project" in repo("restore", "last-proved", tmp_path / "out", code=2).stderr
+    assert not (tmp_path / "out").exists()
