@@ -19,7 +19,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror -fno-o
 add_compile_definitions(SHEAF_VERSION="${PROJECT_VERSION}")
 include_directories(src)
 if(SHEAF_SANITIZE)
-  add_compile_options(-fsanitize=${SHEAF_SANITIZE} -fno-sanitize-recover=all)
+  add_compile_options(-O1 -fsanitize=${SHEAF_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${SHEAF_SANITIZE})
 endif()
 if(SHEAF_LTO)
@@ -32,11 +32,23 @@ find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(COMMON REQUIRED IMPORTED_TARGET fmt libzstd libcrypto libxxhash)
 
+# Only under sanitizers, so that the plain build still notices a missing include (journal/quicker-tests.md).
+function(precompile_common_headers target)
+  get_target_property(sources ${target} SOURCES)
+  list(LENGTH sources count)
+  if(SHEAF_SANITIZE AND count GREATER 4)
+    target_precompile_headers(${target} PRIVATE <algorithm> <chrono> <deque> <filesystem> <functional> <future> <map>
+                              <random> <ranges> <set> <variant> <boost/intrusive/list.hpp> <boost/pfr/core.hpp>
+                              <fmt/format.h> ${ARGN})
+  endif()
+endfunction()
+
 # Each folder of src/ is a library with a CMakeLists.txt of its own, and uses only those before it.
 function(sheaf_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(sheaf_${name} STATIC ${sources})
   target_link_libraries(sheaf_${name} PUBLIC ${ARGN})
+  precompile_common_headers(sheaf_${name})
 endfunction()
 
 # tests/system/project/test_layers.py holds the includes to this order.

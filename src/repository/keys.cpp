@@ -9,7 +9,6 @@
 #include "base/process.h"
 #include "base/retry.h"
 #include "base/warnings.h"
-#include "crypto/password.h"
 #include "format/v1.h"
 #include "repository/config.h"
 #include "repository/reserve.h"
@@ -117,11 +116,10 @@ void requireSoundKey(ByteView bytes) {
   if (file.checksum.value_or(checksumOf(file)) != checksumOf(file)) Decoder::malformed();
 }
 
-std::string addKey(Store& store, const RepositoryAccess& access, ByteView password) {
+std::string addKey(Store& store, const RepositoryAccess& access, ByteView password, const PasswordCost& cost) {
   if (password.empty()) fail(Fault::kUsage, "the password is empty");
   if (listKeys(store, stored::kKeys.folder()).size() >= kMostKeys)
     fail(Fault::kFailed, "a repository has at most {} keys", kMostKeys);
-  const PasswordCost cost;
   const Time time = wallClock();
   KeyFile file{.created = {time.seconds, time.nanoseconds},
                .host = hostName(),

@@ -5,6 +5,7 @@
 // Commands take no lock. Each chooses what it will remove, then adds a key, and only then removes. So nobody has chosen
 // the key that was added last, and one is left whatever commands run side by side, and wherever they are killed.
 
+#include "crypto/password.h"
 #include "repository/repository.h"
 
 namespace sheaf {
@@ -20,7 +21,7 @@ struct KeyInfo {
 // Throws Error(kDamaged) unless the bytes of a key's object fit their checksum.
 void requireSoundKey(ByteView bytes);
 // Returns the new key's id. Refuses an empty password.
-std::string addKey(Store& store, const RepositoryAccess& access, ByteView password);
+std::string addKey(Store& store, const RepositoryAccess& access, ByteView password, const PasswordCost& cost = {});
 // Oldest first. One that is damaged has only its id.
 std::vector<KeyInfo> listPasswordKeys(Store& store);
 // A key is removed with its old versions, and the user is warned if one may be left.

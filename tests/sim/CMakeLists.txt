@@ -3,6 +3,7 @@ list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
 add_library(sheaf_sim STATIC ${sources})
 target_link_libraries(sheaf_sim PUBLIC sheaf_test_support sheaf_runner)
 target_compile_definitions(sheaf_sim PUBLIC SHEAF_FIXTURES="${CMAKE_SOURCE_DIR}/tests/fixtures")
+precompile_common_headers(sheaf_sim)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE sheaf_sim)

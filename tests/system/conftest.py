@@ -32,8 +32,25 @@ def pytest_runtest_makereport(item):
 @pytest.fixture(autouse=True, scope="session")
 def own_mounts():
     """A namespace that another worker's test makes would copy our mounts, and keep them alive past their umount."""
-    if os.geteuid() == 0 and ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
+    is_own = os.geteuid() == 0 and ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+    if is_own:
         run("mount", "--make-rprivate", "/", code=None)
+    return is_own
+
+
+@pytest.fixture(autouse=True, scope="session")
+def own_filesystem(own_mounts, tmp_path_factory):
+    """On a shared one, each sync would wait for what others have written, and their changes would fill fanotify's
+    queue. What failed tests have left is copied out at the end."""
+    base = tmp_path_factory.getbasetemp()
+    image, kept = Path(f"{base}.image"), Path(f"{base}-failed")
+    if own_mounts and "PYTEST_XDIST_WORKER" in os.environ:
+        run("mkfs.ext4", "-q", "-m", 0, "-J", "size=64", "-E", "nodiscard,lazy_journal_init", image, "64G")
+        run("mount", "-o", "loop,discard,nobarrier,noinit_itable", image, base, code=None)
+        image.unlink()
+    yield
+    if base.is_mount() and any(base.glob("*/*")):
+        run("cp", "-a", "--one-file-system", base, kept, code=None)
 
 
 @pytest.fixture(autouse=True)
@@ -66,6 +83,7 @@ def sheaf(owned, tmp_path):
 def repo(sheaf):
     """The command, pointed at a new directory repository."""
     sheaf("init")
+    sheaf.cheapen_key()
     return sheaf
 
 
@@ -121,4 +139,5 @@ def s3_repo(owned, minio, etcd):
     """The command, pointed at a new repository on MinIO, with its ledger in etcd."""
     command = owned(Sheaf, minio.location(), minio.env)
     command("init", "--ledger", etcd.location)
+    command.cheapen_key()
     return command

@@ -157,6 +157,11 @@ class Sheaf:
     def __call__(self, *arguments: object, env: Environment | None = None, **options: Any) -> Result:
         return run(*self.prefix, BIN / "sheaf", *arguments, env={**self.env, **(env or {})}, **options)
 
+    def cheapen_key(self) -> None:
+        """Spares the later commands their 0.4 s in scrypt, if the tests' own programs are built."""
+        if (BIN / "cheap_key").exists():
+            run(*self.prefix, BIN / "cheap_key", env=self.env)
+
     def kept_bytes(self) -> int:
         """Of contents and catalogs. A run's `bytes_stored` also has what it noted of others' work on the same disk."""
         paths = (path for folder in ("packs", "moved", "segments") for path in (self.path / folder).rglob("*"))

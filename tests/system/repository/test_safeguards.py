@@ -168,9 +168,10 @@ def test_a_damaged_file_is_stored_again_also_after_a_night_that_could_not_read_i
     assert (tmp_path / "out" / victim).stat().st_size > 0
 
 
-def test_too_little_memory_is_no_wrong_password(repo):
-    repo.prefix = ("prlimit", "--data=25000000")
-    assert "memory" in repo("snapshots", code=1).stderr
+def test_too_little_memory_is_no_wrong_password(sheaf):
+    sheaf("init")
+    sheaf.prefix = ("prlimit", "--data=25000000")
+    assert "memory" in sheaf("snapshots", code=1).stderr
 
 
 @pytest.mark.parametrize("locked", [False, True])
