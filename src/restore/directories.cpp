@@ -186,12 +186,26 @@ std::optional<Entered> enterExisting(Context& context, const DirectoryTask& task
   return Entered{entered, attributesToReplace(context, directory, saved, rule != Overwrite::kNever)};
 }
 
+// Where to make it: in its parent, or in the veil if it is new in the root.
+TargetDirectory homeOf(Context& context, const DirectoryTask& task) {
+  TargetDirectory home = task.target;
+  if (task.depth > 1 || !context.moment.veils) return home;
+  if (home.origin != Origin::kNew &&
+      openObject(context.target, home.handle, FileType::kDirectory)->lookUp(task.place.name))
+    return home;
+  home.handle = context.staging.openVeil(context.parameters.snapshot.id)->handle();
+  home.origin = Origin::kUnfinished;
+  home.veiled = true;
+  return home;
+}
+
 // Nothing if there is no directory to restore into, with a remark if there was anything to put there.
 std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, const Attributes& saved, Step& step) {
   const RestoreParameters& parameters = context.parameters;
   const Bytes& name = task.place.name;
   OpenDirectory parent(context, Area::kFiles);
-  parent.at(task.target);
+  TargetDirectory made = homeOf(context, task);
+  parent.at(made);
   // The further looks are for another process that replaces the same file.
   for (int look = 0; look < 3; ++look) {
     std::unique_ptr<TargetObject> directory;
@@ -205,7 +219,6 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
       }
     }));
     if (directory && directory->mayBeOwn()) {
-      TargetDirectory made = task.target;
       made.handle = directory->handle();
       made.origin = Origin::kNew;
       return Entered{made};
@@ -213,6 +226,11 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
     if (!directory) directory = parent.object().lookUp(name);
     if (!directory) continue;
     const Attributes found = directory->status();
+    if (found.type == FileType::kDirectory && context.isVeiled(made)) {
+      made.handle = directory->handle();
+      made.origin = Origin::kUnfinished;
+      return Entered{made};
+    }
     if (found.type == FileType::kDirectory)
       return enterExisting(context, task, saved, parent.object(), *directory, found, step);
     const bool is_due = isSelected(parameters, task.whole) && mayReplace(ruleIn(task.target, parameters), saved, found);
@@ -245,6 +263,7 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
   }
   const Handle parent = task.depth > 0 ? task.target.handle : Handle();
   task.target = std::move(entered->target);
+  if (task.depth == 1 && context.isVeiled(task.target)) step.put(kVeiled, idKey(task.id), encode(task));
   step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or(""), entered->before, parent}));
   return true;
 }

@@ -97,6 +97,9 @@ void allotRange(Context& context, const PartTask& task) {
 void attemptOn(Context& context, Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
   const std::optional<RestoreRemark> trouble = catchTrouble(work.place, call);
   if (!trouble || work.mode == FileWork::kAdopt) return;
+  // An earlier run of this task may have left a part of it.
+  if (context.isVeiled(work.directory))
+    std::ignore = catchTrouble({}, [&] { context.staging.removeVeiled(work.directory.handle, work.name()); });
   stopIfQuotaSpoilsPath(context, *trouble);
   remark(step, *trouble);
 }

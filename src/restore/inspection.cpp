@@ -46,6 +46,7 @@ class Inspector {
 
  private:
   std::optional<RestoreRemark> examine(const Place& place, const PlacedName& placed) try {
+    if (isAsItWas(place, placed)) return std::nullopt;
     const std::unique_ptr<TargetObject> object = find(place, placed);
     if (!object) return RestoreRemark{RestoreRemark::kFailed, place, "it has been moved or removed since"};
     const std::vector<std::string> changes = changesIn(context_, *object, placed, step_);
@@ -57,12 +58,26 @@ class Inspector {
     return std::nullopt;
   }
 
+  static const Bytes& nameOf(const Place& place, const PlacedName& placed) {
+    return placed.other_name.empty() ? place.name : placed.other_name;
+  }
+
+  // Nearly every file is, which one call shows.
+  bool isAsItWas(const Place& place, const PlacedName& placed) {
+    if (placed.kind != PlacedName::kFile || !enter(placed.directory)) return false;
+    const std::optional<Attributes> status = directory_->statusOf(nameOf(place, placed));
+    return status && Sighting::of(*status) == placed.seen;
+  }
+
   std::unique_ptr<TargetObject> find(const Place& place, const PlacedName& placed) {
     if (!placed.directory.id) return context_.target.open(context_.target.root(), FileType::kDirectory);
-    if (!directory_ || directory_->handle().id != placed.directory.id) {
-      directory_ = context_.target.open(placed.directory, FileType::kDirectory);
-    }
-    return directory_ ? directory_->lookUp(placed.other_name.empty() ? place.name : placed.other_name) : nullptr;
+    return enter(placed.directory) ? directory_->lookUp(nameOf(place, placed)) : nullptr;
+  }
+
+  bool enter(const Handle& directory) {
+    if (!directory_ || directory_->handle().id != directory.id)
+      directory_ = context_.target.open(directory, FileType::kDirectory);
+    return directory_ != nullptr;
   }
 
   Context& context_;

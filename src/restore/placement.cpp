@@ -363,9 +363,34 @@ void Placement::spawnParts(TaskKind kind, const Handle& file) {
   step_.spawn(makeTask(kind, whole, kPartWeight));
 }
 
+// With --overwrite, its other names get it at once, and those may be in sight.
+bool Placement::mayMakeInVeil() const {
+  return context_.isVeiled(work_.directory) && saved_.type == FileType::kRegular && !isLarge() &&
+         (!work_.linked || context_.parameters.overwrite == Overwrite::kNever);
+}
+
+// False if it cannot get its name that way, as when an earlier run of this task has left a part of it there.
+bool Placement::makeInVeil(const Contents& whole) {
+  const std::unique_ptr<TargetObject> file = context_.staging.createVeiled(work_.directory.handle, name(), saved_.mode);
+  if (!file) return false;
+  try {
+    file->write(whole, saved_.size);
+    count(describe(*file, seal(*file)));
+  } catch (const TargetError&) {
+    context_.staging.removeVeiled(work_.directory.handle, name());
+    throw;
+  }
+  step_.count("files_written");
+  return true;
+}
+
 std::optional<StagedFile> Placement::make(IfTaken if_taken) {
   Budget::Lease lease = context_.admit(record_.content.size, step_);
   Contents whole = isLarge() ? Contents{} : readWhole(context_.contents, record_);
+  if (if_taken == IfTaken::kFail && mayMakeInVeil()) {
+    if (makeInVeil(whole)) return std::nullopt;
+    if_taken = IfTaken::kReplace;
+  }
   const Staging::Slot slot = directory_.stage(name());
   std::unique_ptr<TargetObject> file = create(slot);
   StagedFile staged{file->handle(), slot.directory().handle(), slot.name(), if_taken};

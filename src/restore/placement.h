@@ -61,7 +61,9 @@ class Placement {
   Overwrite ruleFor(TargetObject& holder, const Attributes& found) const {
     return context_.ruleFor(work_.directory, holder, found);
   }
-  Overwrite rule() const { return ruleIn(work_.directory, context_.parameters); }
+  Overwrite rule() const {
+    return context_.isVeiled(work_.directory) ? Overwrite::kIfChanged : ruleIn(work_.directory, context_.parameters);
+  }
   bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
 
   std::optional<Occupant> examine(std::unique_ptr<TargetObject> object, std::optional<Match> compared = {});
@@ -80,6 +82,8 @@ class Placement {
   std::unique_ptr<TargetObject> create(const Staging::Slot& slot);
   void spawnParts(TaskKind kind, const Handle& file);
   std::optional<StagedFile> make(TargetObject::IfTaken if_taken);
+  bool mayMakeInVeil() const;
+  bool makeInVeil(const Contents& whole);
   ReadBack seal(TargetObject& file);
   void complete(TargetObject& file, TargetObject& staging, const StagedFile& staged);
   void countMovedIn(TargetObject& file, const ReadBack& read_back);

@@ -32,6 +32,7 @@ enum ScratchTable : TableId {
   kPlaced,                          // parent, name          -> PlacedName
   kEarlierPlaced,                   // those of the pass before
   kWaitingRoot,                     // as kClosed: the root, while it holds the record
+  kVeiled,                          // id                    -> DirectoryTask of one that lies right in the veil
 };
 
 enum class TaskKind : uint8_t {
@@ -58,6 +59,7 @@ enum class TaskKind : uint8_t {
   kClearAllButRecord,
   kInspect,  // RangeTask
   kClearRecord,
+  kUnveil,  // RangeTask
 };
 
 // Without its record, the same command is a new restore, and would overwrite what users have done since. The root can

@@ -70,6 +70,13 @@ Time awaitTick(Staging& staging, Time began) {
 // Likewise where nothing can be made to read the target's clock, which is then taken to be this machine's.
 void outwaitTick(const Attributes& root) { sleepFor(root.ctime.nanoseconds == 0 ? 1010ms : 10ms); }
 
+// What is veiled is of no use before all of it is there, so not if the restore comes in parts, or mends a tree in use.
+bool shouldVeil(Target& target, const RestoreParameters& parameters, bool first_attempt) {
+  if (!target.habits().veils || !parameters.wishes.order.empty() || parameters.wishes.only_file) return false;
+  if (parameters.overwrite != Overwrite::kNever && !isOwn(parameters.root.origin)) return false;
+  return !first_attempt || !tooLittleRoom(target, parameters);
+}
+
 }  // namespace
 
 Staging stagingOf(Target& target, const RestoreParameters& parameters) {
@@ -107,11 +114,13 @@ void identifyTarget(Target& target, RestoreParameters& parameters) {
   restoring::insist(parameters, "examine", [&] { parameters.filesystem = target.filesystem(); });
 }
 
-std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters) {
+std::optional<uint64_t> tooLittleRoom(Target& target, const RestoreParameters& parameters) {
+  const bool whole = !parameters.selective && parameters.wishes.top.empty() && parameters.wishes.excludes.empty();
+  if (!whole) return std::nullopt;
   std::optional<uint64_t> room;
   restoring::insist(parameters, "examine",
                     [&] { room = restoring::openObject(target, target.root(), FileType::kDirectory)->freeBytes(); });
-  return room;
+  return room && *room < parameters.snapshot.bytes ? room : std::nullopt;
 }
 
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
@@ -153,13 +162,15 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
     }
     if (!owner && parameters.overwrite != Overwrite::kNever) outwaitTick(root->status());
     parameters.root = {target.root(), *origin, /*stages_locally=*/!owner, saved.unseen};
+    const bool veils = owner && shouldVeil(target, parameters, first_attempt);
+    parameters.veil = veils ? staging.makeVeil(parameters.snapshot.id) : Handle();
     target.sync();
   });
 }
 
 void removeEarlierStaging(Target& target, const RestoreParameters& parameters) {
   restoring::insist(parameters, "remove old temporary files from",
-                    [&] { restoring::stagingOf(target, parameters).removeOtherAttempts(); });
+                    [&] { restoring::stagingOf(target, parameters).removeOtherAttempts(parameters.snapshot.id); });
 }
 
 }  // namespace sheaf

@@ -22,6 +22,7 @@ struct TargetDirectory {
   bool stages_locally = false;
   bool unseen = false;      // the snapshot's run could not see what it holds, so none of that is replaced
   bool came_later = false;  // it, or one above it, may have come to its place since the restore began; likewise
+  bool veiled = false;      // it was made in the veil, and stays there while Moment::veils
 };
 
 struct RestoreParameters {
@@ -47,6 +48,7 @@ struct RestoreParameters {
   // it.
   std::optional<Time> began;
   Bytes overwrites;  // equal for commands that differ only in their rule and snapshot; empty if the rule is kNever
+  Handle veil;       // zero if there is none; set by prepareTarget()
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {
@@ -61,7 +63,8 @@ std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const Res
 bool hasAnythingFor(Repository& repository, const RestoreParameters& parameters, ByteView path);
 // Sets the root's handle, and the filesystem.
 void identifyTarget(Target& target, RestoreParameters& parameters);
-std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters);
+// The target's free bytes, if the whole snapshot is to go there and is larger.
+std::optional<uint64_t> tooLittleRoom(Target& target, const RestoreParameters& parameters);
 // Once, before a run opens: decides on the root and makes the staging areas. Throws if the root is another user's.
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);
 // The wave that a restore in order is at: an index of `wishes.order`, or its size for the rest.

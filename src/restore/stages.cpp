@@ -189,6 +189,7 @@ const std::vector<StageRow<Planner>> kStages{
      .reads = {kLinks, kMade},
      .plan = cover<kLinks, TaskKind::kSubstitute, kIdBytes>},
     {.id = "clear files", .shown = "clearing", .plan = [](Planner& run) { run.clear(run.area(Area::kFiles)); }},
+    {.id = "unveil", .shown = "publishing", .drains = {kVeiled}, .plan = cover<inputOf(kVeiled), TaskKind::kUnveil>},
     {.id = "links",
      .shown = "links",
      .drains = {kLinks, kMade},
@@ -299,8 +300,9 @@ class RestoreProgram final : public Program {
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
     const Progress progress = progressOf(parameters_, stage);
+    const bool veils = parameters_.veil.id && progress.pass == 0 && isBefore(progress.cursor, "unveil");
     return restoring::makeWorker({repository_, snapshot(), target(), parameters_, services_.cache, stage.tables,
-                                  Moment{progress.wave, progress.pass}, unwritten_notes_});
+                                  Moment{progress.wave, progress.pass, veils}, unwritten_notes_});
   }
 
   void conclude(const Stage& /*last*/) override { releaseForRun(repository_, parameters_.holder); }
@@ -315,7 +317,10 @@ class RestoreProgram final : public Program {
   }
 
   Target& target() {
-    if (!target_) tolerate(Fault::kNotFound, [&] { target_ = open_target_(); });
+    if (!target_) {
+      tolerate(Fault::kNotFound, [&] { target_ = open_target_(); });
+      if (target_ && parameters_.veil.id) target_->forward(parameters_.veil);
+    }
     if (!target_ || target_->root().id != parameters_.root.handle.id) {
       fail(Fault::kAway, "{} is not the directory that this restore began in: is it mounted here?",
            parameters_.target.location);

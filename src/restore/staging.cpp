@@ -12,10 +12,10 @@ namespace sheaf::restoring {
 namespace {
 
 constexpr size_t kRemovedAtOnce = 1024;
-// An area, a process's subdirectory, and a file.
+// An area, a process's subdirectory, and a file. What lies deeper is moved up first.
 constexpr int kMaxDepth = 3;
 // A late process can only put things in as fast as they are taken out.
-constexpr int kMaxRounds = 10'000;
+constexpr int kMaxRounds = 1'000'000;
 // Far less than it takes to lose one's work to another.
 constexpr Duration kLookLasts = 100ms;
 
@@ -33,6 +33,8 @@ struct NotePath {
   Bytes directory;
   Bytes name;
 };
+
+Bytes veilSuffix(ByteView snapshot) { return fmt::format("-veil-{}", snapshot); }
 
 bool isGone(int error) { return error == ENOENT || error == ESTALE; }
 
@@ -77,6 +79,14 @@ std::unique_ptr<TargetObject> Staging::openRoot() {
   std::unique_ptr<TargetObject> root = target_.open(target_.root(), FileType::kDirectory);
   requireSuccess(root ? 0 : ENOENT);
   return root;
+}
+
+TargetObject& Staging::top() {
+  if (!top_) {
+    const Budget::Lease permit = opening_.take();
+    if (!top_) top_ = requireOwn(openRoot()->lookUp(top_name_));
+  }
+  return *top_;
 }
 
 std::unique_ptr<TargetObject> Staging::find(Area area) {
@@ -150,12 +160,16 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record) {
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): at most kMaxDepth deep
-void Staging::removeTree(TargetObject& parent, ByteView name, int depth) {
+void Staging::removeTree(TargetObject& parent, ByteView name, int depth, TargetObject* outermost) {
   for (int round = 0; round < kMaxRounds; ++round) {
     int error = parent.remove(name, FileType::kRegular);
     if (error == EISDIR || error == EPERM) error = parent.remove(name, FileType::kDirectory);
     if (error == 0 || isGone(error)) return;
-    if ((error != ENOTEMPTY && error != EEXIST) || depth >= kMaxDepth) throw TargetError{error};
+    if (error != ENOTEMPTY && error != EEXIST) throw TargetError{error};
+    if (depth >= kMaxDepth) {
+      error = parent.move(name, *outermost, freshName(), TargetObject::IfTaken::kFail);
+      return requireSuccess(isGone(error) ? 0 : error);
+    }
     unlessGone([&] {
       const std::unique_ptr<TargetObject> directory = requireOwn(parent.lookUp(name));
       std::vector<Bytes> names;
@@ -163,7 +177,9 @@ void Staging::removeTree(TargetObject& parent, ByteView name, int depth) {
         names.emplace_back(each);
         return names.size() < kRemovedAtOnce;
       });
-      parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*directory, names[i], depth + 1); });
+      parallelFor(names.size(), target_.habits().width, [&](size_t i) {
+        removeTree(*directory, names[i], depth + 1, outermost != nullptr ? outermost : directory.get());
+      });
     });
   }
   throw TargetError{ENOTEMPTY};
@@ -210,9 +226,38 @@ Time Staging::readClock() {
   return time;
 }
 
-void Staging::removeOtherAttempts() {
-  if (!attempt_.empty())
-    removeAreas([&](ByteView name) { return !name.starts_with(attempt_) && !name.starts_with(kNotes); });
+Handle Staging::makeVeil(ByteView snapshot) { return makePrivate(top(), attempt_ + veilSuffix(snapshot))->handle(); }
+
+std::unique_ptr<TargetObject> Staging::openVeil(ByteView snapshot) {
+  return requireOwn(top().lookUp(attempt_ + veilSuffix(snapshot)));
+}
+
+void Staging::removeOtherAttempts(ByteView snapshot) {
+  if (attempt_.empty()) return;
+  const auto is_others = [&](ByteView name) { return !name.starts_with(attempt_) && !name.starts_with(kNotes); };
+  const Bytes suffix = veilSuffix(snapshot);
+  unlessGone([&] {
+    std::vector<Bytes> veils;
+    top().list([&](ByteView name) {
+      if (is_others(name) && name.ends_with(suffix)) veils.emplace_back(name);
+      return true;
+    });
+    // Only an empty directory can be replaced.
+    for (const Bytes& veil : veils) top().move(veil, top(), attempt_ + suffix, TargetObject::IfTaken::kReplace);
+  });
+  removeAreas(is_others);
+}
+
+std::unique_ptr<TargetObject> Staging::createVeiled(const Handle& directory, ByteView name, uint32_t mode) {
+  // A network client may still know the way there.
+  requireLatelyUncleared({});
+  return top().createBelow(directory, name, mode);
+}
+
+void Staging::discardVeiled(TargetObject& veil, ByteView name) {
+  // Under its own name, another run of this task could move it to the root meanwhile.
+  const Bytes doomed = attempt_ + '-' + freshName();
+  if (veil.move(name, top(), doomed, TargetObject::IfTaken::kFail) == 0) removeTree(top(), doomed, 1);
 }
 
 void Staging::clear(Area area) {
@@ -281,7 +326,7 @@ std::shared_ptr<TargetObject> Staging::makeLocal(Area area, TargetObject& direct
 }
 
 void Staging::removeLocal(Area::Use use, TargetObject& directory) {
-  if (target_.habits().has_borders && directory.lookUp(localName(use))) removeTree(directory, localName(use), 2);
+  if (target_.habits().has_borders && directory.lookUp(localName(use))) removeTree(directory, localName(use), 1);
 }
 
 }  // namespace sheaf::restoring

@@ -8,6 +8,9 @@
 //
 // A directory that was there before may lie beyond a border that no file can be moved across. It, and each one below
 // it, stages locally, in a subdirectory that counts only while the area of the same use stands.
+//
+// A new directory of the root is built in the veil, a private directory beside the areas, where files can have their
+// names from the start. It is moved to the root once all of them are durable (journal/veiled-trees.md).
 
 #include <map>
 
@@ -62,7 +65,17 @@ class Staging {
   bool hasNote(ByteView note);
   // The time by the target's clock, once make() has succeeded.
   Time readClock();
-  void removeOtherAttempts();
+  // Once make() has succeeded.
+  Handle makeVeil(ByteView snapshot);
+  // By its name, since another attempt's may have taken its place.
+  std::unique_ptr<TargetObject> openVeil(ByteView snapshot);
+  // It first takes over what one of them has built of this snapshot in its veil.
+  void removeOtherAttempts(ByteView snapshot);
+  // As TargetObject::createBelow() and removeBelow(), for a directory in the veil.
+  std::unique_ptr<TargetObject> createVeiled(const Handle& directory, ByteView name, uint32_t mode);
+  void removeVeiled(const Handle& directory, ByteView name) { top().removeBelow(directory, name); }
+  // Removes a whole tree that cannot be moved to the root.
+  void discardVeiled(TargetObject& veil, ByteView name);
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
   // The same, but a look that has only just been made is not repeated.
@@ -112,9 +125,10 @@ class Staging {
   Bytes localName(Area::Use use) const { return top_name_ + (use == Area::kFiles ? "-here" : "-links"); }
   Bytes freshName();
   std::unique_ptr<TargetObject> openRoot();
+  TargetObject& top();
   std::unique_ptr<TargetObject> find(Area area);
   std::unique_ptr<TargetObject> findNotes();
-  void removeTree(TargetObject& parent, ByteView name, int depth);
+  void removeTree(TargetObject& parent, ByteView name, int depth, TargetObject* outermost = nullptr);
   void removeAreas(const std::function<bool(ByteView)>& doomed);
   void restoreTime(TargetObject& root, Time mtime) const;
 
@@ -124,6 +138,7 @@ class Staging {
   RootTime root_time_;
   std::string process_ = randomName();
   uint64_t next_name_ = 0;
+  std::unique_ptr<TargetObject> top_;
   std::map<Area, OpenArea> open_;
   Budget opening_{1};
   std::map<Area, Instant> believed_until_;

@@ -46,6 +46,8 @@ class RestoreWorker final : public Worker {
         return separateFiles(context_, range(), step);
       case TaskKind::kSubstitute:
         return substituteNames(context_, range(), step);
+      case TaskKind::kUnveil:
+        return unveilDirectories(context_, range(), step);
       case TaskKind::kLink:
         return linkNames(context_, range(), step);
       case TaskKind::kCheck:
@@ -115,6 +117,7 @@ ObjectRecord Context::wanted(ByteView encoded) const {
 }
 
 Overwrite Context::ruleFor(const TargetDirectory& directory, TargetObject& holder, const Attributes& found) {
+  if (isVeiled(directory)) return Overwrite::kIfChanged;
   return directory.came_later ? Overwrite::kNever : originals.ruleFor(ruleIn(directory, parameters), holder, found);
 }
 

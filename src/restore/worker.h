@@ -18,6 +18,7 @@ struct Moment {
 
   uint32_t wave = 0;
   uint32_t pass = 0;
+  bool veils = false;  // new directories of the root are in the veil
 };
 
 struct WorkerSetting {
@@ -52,6 +53,8 @@ struct Context : WorkerSetting {
   TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
   // A record as it is to be restored.
   ObjectRecord wanted(ByteView encoded) const;
+  // All that is in it is this restore's own, and nobody sees it yet.
+  bool isVeiled(const TargetDirectory& directory) const { return directory.veiled && moment.veils; }
   // The rule for a name that `found` holds. Throws TargetError.
   Overwrite ruleFor(const TargetDirectory& directory, TargetObject& holder, const Attributes& found);
   // How many calls on the target one batch may have in flight.
@@ -168,6 +171,8 @@ void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& s
 void makeLevel(Context& context, const RangeTask& task, Step& step);
 void makeDirectories(Context& context, std::vector<DirectoryTask> directories, Step& step);
 void listDirectory(Context& context, const ListTask& task, Step& step);
+
+void unveilDirectories(Context& context, const RangeTask& task, Step& step);
 
 void planFiles(Context& context, const RangeTask& task, Step& step);
 

@@ -162,11 +162,9 @@ class RestoreRun {
     run.start.counters = handed_over_;
     prepareTarget(repository_, *target_, parameters_);
     run.parameters = encode(parameters_);
-    const bool whole = !parameters_.selective && parameters_.wishes.top.empty() && parameters_.wishes.excludes.empty();
-    if (!whole || parameters_.root.origin != restoring::Origin::kNew) return;
+    if (parameters_.root.origin != restoring::Origin::kNew) return;
     // Holes and compression may yet make it fit, and room can be made while it runs.
-    const std::optional<uint64_t> room = freeBytesOf(*target_, parameters_);
-    if (room && *room < parameters_.snapshot.bytes) display.lack_of_room(*room, parameters_.snapshot);
+    if (const auto room = tooLittleRoom(*target_, parameters_)) display.lack_of_room(*room, parameters_.snapshot);
   }
 
   bool worksIn(ByteView mount) const {

@@ -92,6 +92,11 @@ class TargetObject {
 
   // For directories. Null if there is no such name.
   virtual std::unique_ptr<TargetObject> lookUp(ByteView name) = 0;
+  // The status() of what has that name, if anything does.
+  virtual std::optional<Attributes> statusOf(ByteView name) {
+    const std::unique_ptr<TargetObject> object = lookUp(name);
+    return object ? std::optional(object->status()) : std::nullopt;
+  }
   // Whether it is on another mount or subvolume than the directory that holds it.
   virtual bool liesApartFrom(const TargetObject& /*parent*/) const { return false; }
   // The names as the target spells them, until `visit` returns false.
@@ -110,6 +115,13 @@ class TargetObject {
   virtual int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) = 0;
   // A file, or an empty directory.
   virtual int remove(ByteView name, FileType type) = 0;
+
+  // With Habits::veils, for a regular file. As create() and remove() in `directory`, but they find their way there from
+  // this one in the same call. So they do nothing once it has been moved out. The first gives null for any failure.
+  virtual std::unique_ptr<TargetObject> createBelow(const Handle& /*directory*/, ByteView /*name*/, uint32_t /*mode*/) {
+    return nullptr;
+  }
+  virtual void removeBelow(const Handle& /*directory*/, ByteView /*name*/) {}
 };
 
 class Target {
@@ -122,6 +134,8 @@ class Target {
     uint32_t shared_directory_stripes = 0;
     // A directory may be on another mount, or under another quota or key than the root.
     bool has_borders = true;
+    // A new tree is best built out of sight and then moved: ids last, and a file gains nothing from where it is made.
+    bool veils = false;
   };
 
   virtual ~Target() = default;
@@ -131,6 +145,8 @@ class Target {
   virtual Bytes filesystem() { return {}; }
   // From then on no call leads beneath these mount points, which are paths from the root: it throws MountAway.
   virtual void expectMounts(const std::set<Bytes>& /*points*/) {}
+  // From then on the handles of what was in `veil` also lead to it once it has been moved to the root.
+  virtual void forward(const Handle& /*veil*/) {}
   // Null if the object is not there any more.
   virtual std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) = 0;
   // Makes durable whatever this process has done so far. Once that has failed, or the mount has died, it always throws.

@@ -259,6 +259,7 @@ TEST(RestoreInto, ACallThatIsUnderWayAtTheEndMakesNoDirectory) {
   for (int paused_call = 1; paused_call <= 5; ++paused_call) {
     simulate([&] {
       Scene scene;
+      scene.target->how.veils = false;
       scene.make(kRoot, "d", FileType::kDirectory);
       scene.backUp();
       Signal ended;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "browse/file_reader.h"
@@ -86,7 +87,7 @@ class MemoryTarget final : public Target {
   // Those that were changed in the gap between a look at their last name and the move that replaced them.
   std::set<ObjectId> replaced_unseen;
   std::map<ObjectId, Object> objects{{kRoot, {.attributes = {.type = FileType::kDirectory, .mode = 0755}}}};
-  Habits how;
+  Habits how{.veils = true};
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
   bool folds_case = false;
@@ -189,6 +190,7 @@ class MemoryTarget final : public Target {
       const Bytes taken = spelling(*to, new_name);
       if (const auto holder = to->children.find(taken); holder != to->children.end()) {
         if (if_taken != IfTaken::kReplace) return EEXIST;
+        if (!find(holder->second)->children.empty() && isDirectory(id)) return ENOTEMPTY;
         if (isDirectory(holder->second) != isDirectory(id)) return isDirectory(id) ? ENOTDIR : EISDIR;
         const auto& [looked_at, when] = static_cast<Opened&>(directory).last_look_;
         if (looked_at == new_name && when < target_.ctimes_[holder->second] && find(holder->second)->names == 1)
@@ -211,7 +213,32 @@ class MemoryTarget final : public Target {
       return 0;
     }
 
+    std::unique_ptr<TargetObject> createBelow(const Handle& directory, ByteView name, uint32_t mode) override {
+      target_.before_call();
+      Object* parent = below(handle_.id, directory.id);
+      if (parent == nullptr || parent->children.contains(spelling(*parent, name))) return nullptr;
+      ++parent->attributes.mtime.seconds;
+      return target_.open({target_.add(directory.id, Bytes(name), {{.type = FileType::kRegular, .mode = mode}})}, {});
+    }
+
+    void removeBelow(const Handle& directory, ByteView name) override {
+      target_.before_call();
+      const Object* parent = below(handle_.id, directory.id);
+      if (parent != nullptr && parent->children.contains(name) && !isDirectory(parent->children.find(name)->second))
+        target_.erase(directory.id, name);
+    }
+
    private:
+    Object* below(ObjectId top, ObjectId id) const {
+      for (std::vector<ObjectId> open{top}; !open.empty();) {
+        Object* object = find(open.back());
+        if (open.back() == id) return object;
+        open.pop_back();
+        if (object != nullptr) std::ranges::copy(object->children | std::views::values, std::back_inserter(open));
+      }
+      return nullptr;
+    }
+
     Object* find(ObjectId id) const { return target_.objects.contains(id) ? &target_.objects.at(id) : nullptr; }
     bool isDirectory(ObjectId id) const { return find(id)->attributes.type == FileType::kDirectory; }
 

@@ -245,6 +245,7 @@ class Site {
     parameters.places.top = archive_.rowsOf(snapshot).root;
     parameters.holder = kRestoreKind;
     target_.how = {.width = world_.between(1, 64), .shared_directory_stripes = world_.chance(0.5) ? 1U : 0U};
+    target_.how.veils = world_.chance(0.6);
     target_.before_call = [] {};
     const SnapshotRows rows = archive_.rowsOf(snapshot);
     TargetUsers users(world_, target_, rows);

@@ -25,9 +25,6 @@ constexpr uint64_t kMostCopiedBytes = 2 * kGiB;
 // The kernel drops from its cache only the folios that a range covers whole.
 constexpr uint64_t kLargestFolio = 2 * kMiB;
 
-// Others number an object anew whenever the kernel has forgotten it.
-bool keepsIds(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
-
 ObjectId idByPath(const Volume& volume, ByteView location, ByteView path) {
   static const std::string host = hostName();
   const Mount& mount = volume.mount();
@@ -215,6 +212,19 @@ class PosixObject final : public TargetObject {
     return found;
   }
 
+  std::optional<Attributes> statusOf(ByteView name) override {
+    const Bytes plain = plainName(name);
+    std::optional<Attributes> attributes;
+    mounts_.run(1, [&] {
+      constexpr int kFlags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_FORCE_SYNC;
+      Status status;
+      if (::statx(node_.fd(), plain.c_str(), kFlags, STATX_BASIC_STATS, &status) == 0)
+        return copyStatus(status, attributes.emplace());
+      if (errno != ENOENT) refuseErrno();
+    });
+    return attributes;
+  }
+
   bool liesApartFrom(const TargetObject& parent) const override {
     const auto where = [](const Status& s) { return std::tie(s.stx_mnt_id, s.stx_dev_major, s.stx_dev_minor); };
     return where(status_) != where(static_cast<const PosixObject&>(parent).status_);
@@ -285,9 +295,42 @@ class PosixObject final : public TargetObject {
     return changeNames([&] { return errorOf(::unlinkat(node_.fd(), plain.c_str(), flags)); });
   }
 
+  std::unique_ptr<TargetObject> createBelow(const Handle& directory, ByteView name, uint32_t mode) override {
+    Bytes path = joinPath(directory.hint, plainName(name));
+    std::unique_ptr<PosixObject> made;
+    mounts_.run(1, [&] {
+      constexpr int kFlags = O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC;
+      Node node(::openat(node_.fd(), wayTo(path), kFlags, modeToMake(mode)), kFlags);
+      if (!node) return;
+      made = std::make_unique<PosixObject>(mounts_, std::move(node), std::move(path));
+      made->noteMade(mode);
+    });
+    return made;
+  }
+
+  void removeBelow(const Handle& directory, ByteView name) override {
+    const Bytes path = joinPath(directory.hint, plainName(name));
+    changeNames([&] { return errorOf(::unlinkat(node_.fd(), wayTo(path), 0)); });
+  }
+
  private:
   void beginWriting() {
     if (!writable_) node_ = checked(regular().reopen(O_WRONLY));
+    writable_ = changed_ = true;
+  }
+
+  // Nobody else can reach it yet, and the right mode at once saves a request.
+  static mode_t modeToMake(uint32_t saved) { return (saved & ACCESSPERMS) | S_IRUSR | S_IWUSR; }
+
+  // Only this user can put a link on that way, so the kernel may follow it in one go.
+  const char* wayTo(const Bytes& path) const {
+    SHEAF_ASSERT(path.starts_with(handle_.hint + '/'));
+    return path.c_str() + handle_.hint.size() + 1;
+  }
+
+  void noteMade(uint32_t mode) {
+    // The umask or a default ACL may have shut its owner out.
+    if ((~status_.stx_mode & (S_IRUSR | S_IWUSR)) != 0) node_.setMode(modeToMake(mode));
     writable_ = changed_ = true;
   }
 
@@ -379,8 +422,7 @@ class PosixObject final : public TargetObject {
     const LayoutFormat* format = volume_.traits().layouts;
     const bool is_regular = attributes.type == FileType::kRegular;
     const bool laid_out = is_regular && attributes.layout != Layout{} && format != nullptr;
-    // It is made where nobody else can reach it, and the right mode at once saves a request.
-    const mode_t mode = (attributes.mode & ACCESSPERMS) | S_IRUSR | S_IWUSR;
+    const mode_t mode = modeToMake(attributes.mode);
     const bool inherits = is_regular && destination.made_alone && format != nullptr && format->inheritsExactly() &&
                           offerDefault(attributes.layout);
     Node node;
@@ -402,9 +444,7 @@ class PosixObject final : public TargetObject {
     }
     if (!node && errno == EEXIST) return nullptr;
     std::unique_ptr<PosixObject> made = child(checked(std::move(node)), name);
-    // The umask or a default ACL may have shut its owner out.
-    if (is_regular && (~made->status_.stx_mode & (S_IRUSR | S_IWUSR)) != 0) made->node_.setMode(mode);
-    made->writable_ = made->changed_ = is_regular;
+    if (is_regular) made->noteMade(attributes.mode);
     made->layout_error_ = layout_error;
     made->bare_ = inherits && passesOnNothing();
     return made;

@@ -56,6 +56,9 @@ class TargetMounts {
   Dispatcher dispatcher_;
 };
 
+// Others number an object anew whenever the kernel has forgotten it.
+inline bool keepsIds(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
+
 // It blocks. The handle's hint is `path`, which leads to it from the root.
 std::unique_ptr<TargetObject> makeObject(TargetMounts& mounts, Node node, Bytes path);
 

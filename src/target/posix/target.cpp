@@ -40,9 +40,14 @@ class PosixTarget final : public Target {
   PosixTarget(const TargetOptions& options, Node root, const Traits* traits)
       : root_(std::move(root)),
         mounts_(options, root_, traits),
-        handle_(makeObject(mounts_, checked(root_.openBeneath("", O_PATH)), "")->handle()) {}
+        handle_(makeObject(mounts_, checked(root_.openBeneath("", O_PATH)), "")->handle()) {
+    const TargetMounts::Mounted& mounted = mounts_.of(root_, root_.status());
+    const Traits& own = mounted.volume.traits();
+    veils_ = keepsIds(own) && own.layouts == nullptr && !mounted.durability->syncsEachFile();
+  }
 
-  Habits habits() const override { return {.width = mounts_.width()}; }
+  Habits habits() const override { return {.width = mounts_.width(), .veils = veils_}; }
+  void forward(const Handle& veil) override { veil_ = veil.hint + '/'; }
   Handle root() const override { return handle_; }
   void expectMounts(const std::set<Bytes>& points) override { mounts_.expect(points); }
   Throttle& throttle() override { return mounts_.throttle; }
@@ -70,8 +75,13 @@ class PosixTarget final : public Target {
         const bool same = object && (object->handle().id == handle.id || !object->hasLastingId());
         if (!same || object->type() != type) object.reset();
       };
-      if (handle.hint.size() > 2 * kShortcutBytes) take(openByShortcut(handle.hint));
-      if (!object) take(mounts_.follow(root_, handle.hint, O_PATH));
+      const auto follow = [&](ByteView path) {
+        if (path.size() > 2 * kShortcutBytes) take(openByShortcut(path));
+        if (!object) take(mounts_.follow(root_, path, O_PATH));
+      };
+      follow(handle.hint);
+      if (!object && !veil_.empty() && handle.hint.starts_with(veil_))
+        follow(ByteView(handle.hint).substr(veil_.size()));
     });
     return object;
   }
@@ -112,6 +122,8 @@ class PosixTarget final : public Target {
   Node root_;
   TargetMounts mounts_;
   Handle handle_;
+  bool veils_ = false;
+  Bytes veil_;  // its path, with a slash
   size_t most_shortcuts_ = mostHeldDirectories();
   std::mutex mutex_;
   std::map<Bytes, std::shared_ptr<Node>, std::less<>> shortcuts_;

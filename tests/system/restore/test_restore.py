@@ -170,8 +170,8 @@ def test_another_filesystem_may_be_mounted_inside_the_target(repo, owned, tmp_pa
 
 
 def start_and_freeze(repo, out, *options):
-    """A restore that has committed some files, and has more to do."""
-    command = repo.start("restore", "latest", out, *options, "--jobs", 1, "--walkers", 1,
+    """A restore that has committed some files, and has more to do. Without the cap it could end first."""
+    command = repo.start("restore", "latest", out, *options, "--jobs", 1, "--walkers", 1, "--max-ops", 10000,
                          "--checkpoint-interval", 0.05)
     saved = command.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
     command.signal_all(signal.SIGSTOP)

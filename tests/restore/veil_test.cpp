@@ -1,0 +1,141 @@
+// A new tree is built out of sight, under its real names, and then moved to the root.
+
+#include "restore/scene.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kFiles = 5;
+
+void withTree(const std::function<void(Scene&)>& test) {
+  simulate([&] {
+    Scene scene;
+    const ObjectId below = scene.make(scene.make(kRoot, "top", FileType::kDirectory), "d", FileType::kDirectory);
+    for (int i = 0; i < kFiles; ++i) scene.make(below, std::to_string(i));
+    scene.backUp();
+    test(scene);
+  });
+}
+
+// Stops the restore before that stage, and loses its checkpoints.
+void stopBefore(Scene& scene, const std::string& stage) {
+  scene.before_stage = [&](Repeating&, const std::string& name) {
+    if (name == stage) fail(Fault::kFailed, "stopped");
+  };
+  EXPECT_THROW(scene.restore(), Error);
+  scene.before_stage = [](Repeating&, const std::string&) {};
+}
+
+std::vector<Bytes> pathOfVeil(const Scene& scene) {
+  const Bytes top = scene.namesIn().at(0);
+  const std::vector<Bytes> names = scene.namesIn({top});
+  return {top, *std::ranges::find_if(names, [](const Bytes& name) { return name.find("-veil-") != Bytes::npos; })};
+}
+
+TEST(Veil, NoNameInSightLeadsToWhatALossOfPowerWouldTake) {
+  withTree([](Scene& scene) {
+    int looks = 0;
+    scene.target->before_call = [&] {
+      if (!scene.at({}).children.contains("top")) return;
+      ++looks;
+      const auto after = scene.target->afterLosingOnlyData();
+      EXPECT_EQ(scene.at({"top", "d"}).children.size(), kFiles);
+      for (const auto& [name, id] : scene.at({"top", "d"}).children)
+        EXPECT_TRUE(after.at(id).data == scene.target->objects.at(id).data) << name;
+    };
+    scene.restore();
+    scene.expectEqual();
+    EXPECT_GT(looks, 0);
+  });
+}
+
+TEST(Veil, ATaskThatIsPausedInAnyCallChangesNothingAfterTheEnd) {
+  for (int paused_call = 1; paused_call <= 40; ++paused_call) {
+    withTree([&](Scene& scene) {
+      Signal ended;
+      Group late;
+      int calls = 0;
+      std::map<ObjectId, MemoryTarget::Object> as_left;
+      scene.before_stage = [&](Repeating& program, const std::string& name) {
+        if (name == "clearing" && calls == 0) {
+          scene.target->before_call = [&] { ++calls == paused_call ? ended.wait() : void(); };
+          late.spawn([&] { program.repeatLate("files"); });
+          sleepFor(1s);
+          calls = paused_call;
+        }
+        if (name != "end") return;
+        for (int i = 1; i < kFiles; ++i) scene.target->erase(scene.idOf({"top", "d"}), std::to_string(i));
+        scene.at({"top", "d", "0"}).data = {{0, "a user's"}};
+        as_left = scene.target->objects;
+        ended.notifyAll();
+        late.wait();
+      };
+      scene.restore();
+      EXPECT_THAT(scene.remarks, IsEmpty());
+      EXPECT_TRUE(scene.target->objects == as_left) << paused_call;
+      EXPECT_GT(calls, paused_call);
+    });
+  }
+}
+
+TEST(Veil, ADirectoryThatAUserMakesMeanwhileIsEnteredAsAnyOther) {
+  withTree([](Scene& scene) {
+    scene.before_stage = [&](Repeating&, const std::string& name) {
+      if (name != "clearing" || scene.at({}).children.contains("top")) return;
+      const Attributes saved = scene.site.filesystem.find(scene.site.filesystem.at({kRoot, "top"}))->attributes;
+      scene.target->add(scene.target->add(MemoryTarget::kRoot, "top", {saved}), "own", {{.type = FileType::kRegular}});
+    };
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    EXPECT_THAT(scene.namesIn(), ElementsAre("top"));
+    EXPECT_THAT(scene.namesIn({"top"}), ElementsAre("d", "own"));
+    EXPECT_EQ(scene.namesIn({"top", "d"}).size(), kFiles);
+  });
+}
+
+TEST(Veil, ARestoreThatStartsAnewKeepsWhatIsWholeAndReplacesTheRest) {
+  withTree([](Scene& scene) {
+    stopBefore(scene, "clearing");
+    std::vector<Bytes> path = pathOfVeil(scene);
+    path.insert(path.end(), {"top", "d", "0"});
+    const ObjectId whole = scene.idOf(path);
+    path.back() = "1";
+    scene.at(path).data.clear();
+    path.back() = "2";
+    scene.at(path).attributes.mtime = {};
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    scene.expectEqual();
+    EXPECT_EQ(scene.idOf({"top", "d", "0"}), whole);
+  });
+}
+
+TEST(Veil, ThatOfAnotherSnapshotIsRemovedHoweverDeepItIs) {
+  withTree([](Scene& scene) {
+    ObjectId deep = scene.make(kRoot, "gone", FileType::kDirectory);
+    for (int level = 0; level < 30; ++level) deep = scene.make(deep, "d", FileType::kDirectory);
+    scene.backUp();
+    stopBefore(scene, "clearing");
+    scene.site.filesystem.rename({kRoot, "gone"}, {MemoryFilesystem::kTop, "gone"});
+    scene.backUp();
+    scene.restore();
+    scene.expectEqual();
+    EXPECT_EQ(scene.target->objects.size(), 3 + kFiles);
+  });
+}
+
+TEST(Veil, APartOfAFileThatCannotBeMadeAgainDoesNotComeIntoSight) {
+  withTree([](Scene& scene) {
+    stopBefore(scene, "clearing");
+    std::vector<Bytes> path = pathOfVeil(scene);
+    path.insert(path.end(), {"top", "d", "0"});
+    scene.at(path).data.clear();
+    scene.target->write_error = EIO;
+    scene.restore();
+    EXPECT_THAT(scene.remarks, ElementsAre(Pair(RestoreRemark::kFailed, "0")));
+    EXPECT_THAT(scene.namesIn({"top", "d"}), ElementsAre("1", "2", "3", "4"));
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
