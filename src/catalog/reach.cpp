@@ -14,9 +14,9 @@ constexpr uint64_t kRowsPerTask = 65536;
 Bytes isParentKey(ObjectId id) { return idKey(id) + '\0'; }
 Bytes parentKey(ObjectId id) { return idKey(id) + '\1'; }
 
-Partitioning partitioning(AuditTask kind) { return {kind, kRowsPerTask, kIdBytes, UINT16_MAX}; }
-
 }  // namespace
+
+Partitioning reachPartitioning(AuditTask kind) { return {kind, kRowsPerTask, kIdBytes, UINT16_MAX}; }
 
 void CycleFinder::follow(ObjectId from, Step& step) {
   std::set<ObjectId> passed;
@@ -50,7 +50,7 @@ bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_followed) {
   if (!hasRows(stage.tables, kParentsTable)) return false;
   moveTable(stage.tables, kParentsTable, kParentsInput);
   const Table& input = stage.tables[kParentsInput];
-  planPartitions(cache, input, partitioning(drop_leaves ? AuditTask::kDropLeaves : AuditTask::kFollowParents),
+  planPartitions(cache, input, reachPartitioning(drop_leaves ? AuditTask::kDropLeaves : AuditTask::kFollowParents),
                  stage.tasks);
   return true;
 }
@@ -69,7 +69,7 @@ bool Reach::runs(const Task& task) {
 void Reach::run(const Task& task, Step& step) {
   const auto kind = static_cast<AuditTask>(task.kind);
   const auto range = decode<KeyRange>(task.state);
-  if (spawnPartitions(parents_, range, partitioning(kind), step)) return;
+  if (spawnPartitions(parents_, range, reachPartitioning(kind), step)) return;
   std::optional<ObjectId> last_parent;
   for (Cursor rows = parents_.scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);

@@ -41,6 +41,8 @@ void noteParent(Step& step, ObjectId directory, ObjectId parent);
 // For advance(), after the audit's stage and after each that this plans. False when it is over.
 bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_followed = 1'000'000);
 
+Partitioning reachPartitioning(AuditTask kind);
+
 // Runs the tasks of such a stage, whose kinds are AuditTask::kDropLeaves and kFollowParents.
 class Reach {
  public:

@@ -4,7 +4,6 @@
 
 #include "base/budget.h"
 #include "engine/partition.h"
-#include "upkeep/versions.h"
 
 namespace sheaf {
 namespace {
@@ -73,10 +72,13 @@ Bytes copyKey(const PackId& pack, const std::string& object) {
 }
 
 void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table,
-              const std::function<void(const Chunk&)>& visit) {
+              const std::function<void(const Chunk&)>& visit, const RowVisitor& every_row) {
   // Files with close ids were mostly stored together, so few rows come of many files.
   std::map<std::pair<PackId, uint32_t>, std::vector<Extent>> blocks;
-  scanVersions(cache, task, step, [&](ByteView, const Chunk& piece, const SnapshotSet&) {
+  scanVersionRows(cache, task, every_row ? kIdBytes : 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
+    if (every_row) every_row(row, snapshots);
+    const Chunk piece = pieceOf(row);
+    if (piece.content.size == 0) return;
     if (visit) visit(piece);
     const ContentRef& content = piece.content;
     blocks[{content.pack, content.block}].push_back({content.offset, content.size});

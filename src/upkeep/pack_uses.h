@@ -5,6 +5,7 @@
 #include "engine/program.h"
 #include "format/catalog.h"
 #include "repository/pack.h"
+#include "upkeep/versions.h"
 
 namespace sheaf {
 
@@ -21,9 +22,10 @@ Bytes blockKey(const PackId& pack, uint32_t block);
 Bytes copyKey(const PackId& pack, const std::string& object);
 PackId packOfKey(ByteView key);
 
-// Runs a task whose state is a VersionRange, and writes the bytes that its rows use to `table`.
+// Runs a task whose state is a VersionRange, and writes the bytes that its rows use to `table`. `every_row` gets all
+// rows of each id in one task.
 void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table,
-              const std::function<void(const Chunk&)>& visit = {});
+              const std::function<void(const Chunk&)>& visit = {}, const RowVisitor& every_row = {});
 
 // Runs a task whose state is a KeyRange: spawns its pieces, or visits its packs, several at a time.
 void visitPacks(TableReader& table, const Task& task, Step& step, const std::function<void(const PackUse&)>& visit);

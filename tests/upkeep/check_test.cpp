@@ -11,7 +11,7 @@ namespace {
 
 using testing::HasSubstr;
 
-// The fault is in the middle snapshot alone, which is audited by its changes.
+// The fault is in the middle snapshot alone.
 void expectFound(const std::function<void(Site&)>& plant, const char* message) {
   simulate(1, [&] {
     Site site;

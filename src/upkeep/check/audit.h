@@ -1,20 +1,88 @@
 #pragma once
 
-// Check's audit of one snapshot.
+// Check's audit: what catalog/audit.h asks of a catalog, of all snapshots of a source in one pass. It trusts no earlier
+// audit and no list of changes. The snapshots in which an object has the same rows are judged together.
+//
+// What must be true of other keys is written to kParentsTable as claims, each of a set of snapshots. The stages of
+// planReach() follow, and join those.
 
-#include "catalog/audit.h"
-#include "repository/repository.h"
+#include "catalog/object_rows.h"
+#include "catalog/reach.h"
+#include "upkeep/check/state.h"
+#include "upkeep/versions.h"
 
 namespace sheaf::check {
 
-// Whether it is enough to audit what has changed since `base`, once that has passed.
-bool buildsOn(const Snapshot& snapshot, const Snapshot& base);
+// Modulo 2^64.
+struct Totals {
+  uint64_t files = 0;
+  uint64_t directories = 0;
+  uint64_t roots = 0;
+  uint64_t unmatched_names = 0;  // a sum of hashes
+  uint64_t cut_off = 0;
 
-// What is wrong with the snapshot as a whole, if anything. `base` is empty after an audit of all of it.
-std::string judgeTotals(const AuditTotals& totals, const SnapshotInfo& info, const SnapshotInfo& base);
+  Totals& operator+=(const Totals& more);
+};
 
-// A stage costs more than a small audit, and a repository may have thousands of small snapshots. So this runs such
-// an audit in the calling process. False if it is too large for that, or does not pass.
-bool passesSmallAudit(Repository& repository, SegmentCache& cache, const Snapshot& snapshot, const Snapshot& base);
+// What one task finds, for kProblems and kTotals.
+class AuditReport {
+ public:
+  explicit AuditReport(Step& step) : step_(step) {}
+
+  void defect(ObjectId id, std::string_view what, const SnapshotSet& snapshots);
+  Totals& totals(const SnapshotSet& snapshots) { return totals_[snapshots.words()]; }
+  void finish();
+
+ private:
+  Step& step_;
+  std::map<size_t, size_t> defects_;
+  std::map<std::vector<uint64_t>, Totals> totals_;
+};
+
+// Takes the rows of one task of scanVersionRows() over the objects, which must keep each id's rows together.
+class ObjectsAudit {
+ public:
+  ObjectsAudit(const State& state, Step& step);
+
+  void add(const Row& row, const SnapshotSet& snapshots);
+  void finish();
+
+ private:
+  struct Version {
+    SnapshotSet snapshots;
+    ObjectRows rows;
+  };
+
+  void divideBy(const SnapshotSet& snapshots);
+  void endObject();
+
+  Step& step_;
+  AuditReport report_{step_};
+  std::map<ObjectId, SnapshotSet> roots_;
+  std::vector<Version> versions_;  // of the present id
+  SnapshotSet others_;
+};
+
+// These run tasks whose state is a VersionRange.
+void auditNames(SegmentCache& cache, const Task& task, Step& step);
+void auditNotes(SegmentCache& cache, const Task& task, Step& step);
+
+// Runs the tasks of planReach().
+class Claims {
+ public:
+  Claims(SegmentCache& cache, const Tables& tables);
+  void run(const Task& task, Step& step);
+
+ private:
+  void follow(ObjectId from, const SnapshotSet& snapshots, AuditReport& report);
+
+  TableReader claims_;
+  std::map<ObjectId, SnapshotSet> reached_;  // some directories from which the way up is known to end
+};
+
+// By place.
+std::map<uint32_t, Totals> readTotals(SegmentCache& cache, const Tables& tables);
+// What is wrong with the snapshot as a whole, if anything.
+std::string judgeTotals(const Totals& totals, const SnapshotInfo& info);
 
 }  // namespace sheaf::check

@@ -20,12 +20,6 @@ using namespace check;
 constexpr size_t kSegmentsInTask = 16;
 constexpr uint64_t kSegmentBytesInTask = 4 * kMiB;
 
-// False if it met damage, or a snapshot that has been forgotten.
-bool succeeds(const std::function<void()>& call) {
-  bool found = false;
-  return !damageIn([&] { found = tolerate(Fault::kNotFound, call); }) && found;
-}
-
 // One call of Program::advance().
 class Planner {
  public:
@@ -36,18 +30,19 @@ class Planner {
     if (state_.phase == Phase::kStart) return verifyCatalogs();
     if (state_.phase == Phase::kCatalogs) {
       noteUnreadable();
-      return audit(0);
+      return audit();
     }
-    if (state_.phase == Phase::kAudit) return endAudit();
-    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected, kBundles, kDigests})
+    const bool reaching = state_.phase == Phase::kAudit && planReach(services_.cache, stage_);
+    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected, kTotals, kBundles, kDigests})
       planMerge(stage_, table, kMostScratchDepth);
-    if (!stage_.tasks.empty()) return;
-    if (state_.phase == Phase::kMark) {
+    if (reaching || !stage_.tasks.empty()) return;
+    if (state_.phase == Phase::kAudit) {
+      judgeSnapshots();
       enter(Phase::kPacks, "packs");
       if (hasRows(stage_.tables, kPacks)) stage_.tasks.push_back(makeTask(kCheckPacks, KeyRange(), kPackWeight));
     } else if (state_.phase == Phase::kPacks && hasRows(stage_.tables, kLostBlocks)) {
       enter(Phase::kBlame, "find damaged files");
-      scanVersions(kBlame);
+      scanVersions({{kBlame, kObjectsTable}});
     } else {
       for (const TableId table : {kProblems, kLostBlocks, kAffected})
         state_.findings[table] = tableOf(stage_.tables, table);
@@ -108,68 +103,36 @@ class Planner {
       markUnreadable(parseProblemKey(rows.row()->key).second);
   }
 
-  // The first and the newest of a source are audited whole, and those between by their changes.
-  bool mayAuditChanges(uint32_t place) {
-    const std::vector<SnapshotInfo>& all = state_.snapshots;
-    if (place == 0 || place + 1 == all.size() || all[place - 1].source != all[place + 1].source) return false;
-    bool builds = false;
-    return !state_.unsound.contains(place - 1) && !state_.unsound.contains(place) &&
-           succeeds([&] { builds = buildsOn(repository_.load(all[place]), repository_.load(all[place - 1])); }) &&
-           builds;
-  }
-
-  enum class Scope : uint8_t { kAny, kWhole };
-
-  bool passesHere(SegmentCache& cache, uint32_t place) {
-    bool passes = false;
-    succeeds([&] {
-      const Snapshot base = state_.has_base ? repository_.load(state_.snapshots[place - 1]) : Snapshot{};
-      passes = passesSmallAudit(repository_, cache, repository_.load(state_.snapshots[place]), base);
-    });
-    return passes;
-  }
-
-  void audit(uint32_t place, Scope scope = Scope::kAny) {
-    SegmentCache cache(repository_.store(), repository_.sealer(), kCatalogCacheBytes);
-    for (; place < state_.snapshots.size(); ++place) {
-      enter(Phase::kAudit, "audit");
-      stage_.tables.erase(kParentsTable);
-      state_.audited = place;
-      state_.has_base = scope == Scope::kAny && mayAuditChanges(place);
-      scope = Scope::kAny;
-      if (!state_.unreadable.contains(place) && passesHere(cache, place)) continue;
-      state_.counted = stage_.counters;
-      const auto plan = [&] { stage_.tasks = makeAuditor(repository_, cache, state_)->tasks(); };
-      if (state_.has_base && succeeds(plan)) return;
-      state_.has_base = false;
-      if (reading(place, plan)) return;
-    }
-    enter(Phase::kMark, "list contents");
-    scanVersions(kMarkUses);
+  // The same pass lists the contents that are in use.
+  void audit() {
+    enter(Phase::kAudit, "audit");
+    scanVersions({{kAuditNames, kNamesTable}, {kAuditNotes, kNotesTable}, {kAuditObjects, kObjectsTable}});
     stage_.tasks.push_back(makeTask(kListBundles, FolderPart{stored::kPacks.folder()}, kPackWeight));
   }
 
-  void endAudit() {
-    const uint32_t place = state_.audited;
-    const bool defects = counter(stage_.counters, kDefects) != counter(state_.counted, kDefects);
-    const SnapshotInfo base = state_.has_base ? state_.snapshots[place - 1] : SnapshotInfo{};
-    const AuditTotals totals = auditTotals(stage_.counters, state_.counted);
-    const std::string wrong = defects ? "" : judgeTotals(totals, state_.snapshots[place], base);
-    if (!defects && wrong.empty() && planReach(services_.cache, stage_)) return;
-    stage_.tables.erase(kParentsInput);
-    if (!defects && wrong.empty()) return audit(place + 1);
-    // An audit of changes can only acquit: the fault may be that its base has just been pruned.
-    if (state_.has_base) return audit(place, Scope::kWhole);
-    if (!defects)
-      state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", state_.snapshots[place].id, wrong), place);
-    state_.unsound.insert(place);
-    audit(place + 1);
+  void judgeSnapshots() {
+    TableReader problems(services_.cache, tableOf(stage_.tables, kProblems));
+    for (Cursor rows = problems.scan({}); rows.row() != nullptr; rows.next())
+      state_.unsound.insert(parseProblemKey(rows.row()->key).second);
+    std::map<uint32_t, Totals> totals = readTotals(services_.cache, stage_.tables);
+    for (uint32_t place = 0; place < state_.snapshots.size(); ++place) {
+      const SnapshotInfo& info = state_.snapshots[place];
+      const std::string wrong = judgeTotals(totals[place], info);
+      if (!wrong.empty() && state_.unsound.insert(place).second)
+        state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", info.id, wrong), place);
+    }
+    stage_.tables.erase(kTotals);
   }
 
-  void scanVersions(TaskKind kind) {
-    VersionPlanner versions;
-    forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) { versions.add(place, snapshot); });
-    for (const VersionRange& range : versions.finish()) stage_.tasks.push_back(makeTask(kind, range, kScanWeight));
+  void scanVersions(const std::map<TaskKind, TableId>& tables) {
+    std::map<TaskKind, VersionPlanner> planners;
+    forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) {
+      state_.roots[place] = snapshot.root;
+      for (const auto& [kind, table] : tables) planners[kind].add(place, snapshot, table);
+    });
+    for (const auto& [kind, planner] : planners) {
+      for (const VersionRange& range : planner.finish()) stage_.tasks.push_back(makeTask(kind, range, kScanWeight));
+    }
   }
 
   Repository& repository_;
@@ -254,12 +217,6 @@ std::pair<std::string_view, uint32_t> check::parseProblemKey(ByteView key) {
   const std::string_view message = in.raw(key.size() - 1 - sizeof(uint32_t));
   in.byte();
   return {message, in.fixed32()};
-}
-
-std::unique_ptr<Auditor> check::makeAuditor(Repository& repository, SegmentCache& cache, const State& state) {
-  const Snapshot snapshot = repository.load(state.snapshots.at(state.audited));
-  const Snapshot base = state.has_base ? repository.load(state.snapshots.at(state.audited - 1)) : Snapshot{};
-  return std::make_unique<Auditor>(cache, snapshot.tables, snapshot.root, base, kPackWeight / 2);
 }
 
 std::unique_ptr<Program> makeCheck(Repository& repository, ByteView parameters, Services& services) {

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "catalog/audit.h"
+#include "engine/partition.h"
 #include "upkeep/check/check.h"
 
 namespace sheaf::check {
@@ -14,16 +14,24 @@ enum : TableId {
   kProblems,                    // problemKey() -> kUnservedMark, or nothing
   kLostBlocks,                  // blockKey() -> Loss
   kAffected,                    // source, a zero byte, an id, a random number, perhaps kUnservedMark -> SnapshotSet
+  kTotals,                      // a random key -> the Totals of some snapshots, by their places
   kBundles,                     // key -> size
   kDigests,                     // blockKey(), a random number -> its Chunks that have digests, if the pack may be read
 };
 
-// The Auditor's kinds are below these.
-enum TaskKind : uint8_t { kVerifySegments = 128, kMarkUses, kCheckPacks, kReadPack, kBlame, kListBundles };
+// The kinds of catalog/reach.h are below these.
+enum TaskKind : uint8_t {
+  kVerifySegments = 128,
+  kAuditObjects,
+  kAuditNames,
+  kAuditNotes,
+  kCheckPacks,
+  kReadPack,
+  kBlame,
+  kListBundles
+};
 
 constexpr ByteView kUnservedMark = "?";
-
-constexpr std::string_view kDefects = "defects";
 
 // The places of a problem that touches no snapshot, and of one that touches a snapshot which cannot be listed.
 constexpr uint32_t kNoSnapshot = UINT32_MAX;
@@ -42,7 +50,7 @@ struct HeldSegment {
 // The task of a list spawns those of its segments.
 std::vector<Task> verifyingTasks(std::vector<HeldSegment> segments);
 
-enum class Phase : uint8_t { kStart, kCatalogs, kAudit, kMark, kPacks, kBlame };
+enum class Phase : uint8_t { kStart, kCatalogs, kAudit, kPacks, kBlame };
 
 struct State {
   Phase phase = Phase::kStart;
@@ -50,14 +58,9 @@ struct State {
   std::set<uint32_t> unreadable;                        // whose manifest or segments are damaged
   std::set<uint32_t> unsound;                           // those, and the ones that failed their audit
   std::set<std::pair<std::string, uint32_t>> problems;  // that the lead found
-  uint32_t audited = 0;                                 // the place of the snapshot in this stage
-  bool has_base = false;                                // the one before has passed, so only the changes are audited
-  Counters counted;                                     // before this stage
+  std::map<uint32_t, ObjectId> roots;                   // by place
   Tables findings;                                      // in the result
 };
-
-// For State::audited.
-std::unique_ptr<Auditor> makeAuditor(Repository& repository, SegmentCache& cache, const State& state);
 
 std::unique_ptr<Worker> makeWorker(Repository& repository, const CheckParameters& parameters, const Stage& stage,
                                    Services& services, ObjectSink& sink);

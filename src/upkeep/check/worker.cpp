@@ -1,10 +1,10 @@
 #include <xxhash.h>
 
-#include "base/budget.h"
 #include "base/retry.h"
 #include "repository/listing.h"
 #include "repository/pack_finder.h"
 #include "table/lists.h"
+#include "upkeep/check/audit.h"
 #include "upkeep/check/pack_reading.h"
 #include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
@@ -15,9 +15,6 @@
 
 namespace sheaf::check {
 namespace {
-
-// More than this from one task tell nothing new.
-constexpr size_t kMostDefectsShown = 16;
 
 std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
   if (!isBundleKey(key)) return std::nullopt;
@@ -48,7 +45,7 @@ class CheckWorker final : public Worker {
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
         digests_(services.cache, tableOf(stage.tables, kDigests)),
-        reach_(services.cache, stage.tables) {
+        claims_(services.cache, stage.tables) {
     store_.readFromDisk(state_.phase == Phase::kCatalogs || state_.phase == Phase::kPacks);
     if (!parameters_.copy.empty())
       copy_.emplace(RepositoryAccess{.location = parameters_.copy, .key = repository.access().key});
@@ -60,8 +57,12 @@ class CheckWorker final : public Worker {
     switch (task.kind) {
       case kVerifySegments:
         return verifySegments(decode<std::vector<HeldSegment>>(task.state), step);
-      case kMarkUses:
-        return scanning(task, step, [&] { mark(task, step); });
+      case kAuditObjects:
+        return scanning(task, step, [&] { auditAndMark(task, step); });
+      case kAuditNames:
+        return scanning(task, step, [&] { auditNames(catalog_cache_, task, step); });
+      case kAuditNotes:
+        return scanning(task, step, [&] { auditNotes(catalog_cache_, task, step); });
       case kCheckPacks:
         return visitPacks(packs_, task, step, [&](const PackUse& use) { checkPack(use, step); });
       case kReadPack:
@@ -71,7 +72,7 @@ class CheckWorker final : public Worker {
       case kBlame:
         return scanning(task, step, [&] { blame(task, step); });
       default:
-        return Reach::runs(task) ? reach_.run(task, step) : audit(task, step);
+        return claims_.run(task, step);
     }
   }
 
@@ -137,26 +138,6 @@ class CheckWorker final : public Worker {
     for (Task& task : verifyingTasks(std::move(held))) step.spawn(std::move(task));
   }
 
-  Auditor& auditor() {
-    const Budget::Lease turn = opening_.take();
-    if (!auditor_) auditor_ = makeAuditor(repository_, catalog_cache_, state_);
-    return *auditor_;
-  }
-
-  void audit(const Task& task, Step& step) {
-    size_t defects = 0;
-    const auto found = [&](const std::string& message) {
-      if (++defects <= kMostDefectsShown && !state_.has_base) report(step, message, state_.audited);
-      step.count(kDefects);
-    };
-    const AuditHooks hooks{
-        [&](const Defect& defect) { found(fmt::format("object {} {}", formatId(defect.id), defect.what)); }};
-    const auto damage = damageIn([&] {
-      if (!tolerate(Fault::kNotFound, [&] { auditor().run(task, step, hooks); })) step.count(kDefects);
-    });
-    if (damage) found(*damage);
-  }
-
   // The segments were sound a moment ago, so most likely a prune has taken a forgotten snapshot's away,
   // and the range is tried again without those.
   void scanning(const Task& task, Step& step, const std::function<void()>& scan) {
@@ -198,15 +179,18 @@ class CheckWorker final : public Worker {
   }
 
   // A repair may read any pack.
-  void mark(const Task& task, Step& step) {
+  void auditAndMark(const Task& task, Step& step) {
     std::map<PackId, PackDigests> packs;
     std::optional<PackId> last;
     bool wanted = false;
-    markUses(catalog_cache_, task, step, kPacks, [&](const Chunk& piece) {
+    const auto keepDigest = [&](const Chunk& piece) {
       const PackId& pack = piece.content.pack;
       if (std::exchange(last, pack) != pack) wanted = copy_ || isToBeRead(pack);
       if (wanted && !piece.digest.empty()) packs[pack][piece.content.block].push_back(piece);
-    });
+    };
+    ObjectsAudit audit(state_, step);
+    markUses(catalog_cache_, task, step, kPacks, keepDigest, std::bind_front(&ObjectsAudit::add, &audit));
+    audit.finish();
     for (const auto& [pack, digests] : packs) {
       for (const auto& [number, pieces] : digests) {
         Bytes key = blockKey(pack, number);
@@ -300,10 +284,8 @@ class CheckWorker final : public Worker {
   TableReader packs_;
   TableReader lost_;
   TableReader digests_;
-  Reach reach_;
+  Claims claims_;
   std::optional<OpenCopy> copy_;
-  Budget opening_{1};
-  std::unique_ptr<Auditor> auditor_;
 };
 
 }  // namespace
