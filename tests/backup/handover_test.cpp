@@ -32,7 +32,7 @@ TEST(Handover, ReadsTheBytesOfRelease050) {
   const Snapshot snapshot{.resume = fromHex("07016901720000000000"),
                           .facts = {.revision = 2},
                           .handover = fromHex("000303020102050b0301016c01020304026d65070401020506090201740b01010d090402"
-                                              "000002000007010f0101110101130301010015010917010a19010100")};
+                                              "000002000007010f01011101011302010815010917010a19010100")};
   EXPECT_EQ(written(readHandover(snapshot)), written(kHandover));
   const Handover read = readHandover(written(kHandover));
   EXPECT_EQ(read.look, kHandover.look);

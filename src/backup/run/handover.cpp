@@ -17,11 +17,12 @@ struct tagged::Schema<Handover> {
     visit(required(6), &Handover::look);
     visit(required(7), &Handover::rescan_cut_short);
     visit(required(8), &Handover::full_goes_on);
-    visit(required(9), &Handover::rota);
+    visit(required(9), &Handover::older_rota);
     visit(required(10), &Handover::reread_until);
     visit(required(11), &Handover::holes_until);
     visit(required(12), &Handover::stores_again);
     visit(required(13), &Handover::writers_counted);
+    visit(required(14), &Handover::rota);
     visit(required(20), &Handover::projects);
   }
 };
@@ -32,18 +33,6 @@ namespace {
 constexpr uint64_t kNamesRevision = 1;
 // Up to release 0.4.0, a hole was stored on the word of seeking alone.
 constexpr uint64_t kHolesRevision = 2;
-
-// Up to release 0.4.0 a directory's turn was a hash of its id.
-struct OlderRota {
-  struct Review {
-    uint64_t length = 0;
-    Time time;
-  };
-  uint64_t cursor = 0;
-  std::vector<Review> reviews;  // the oldest first
-  Time moved;
-  Time counted_from;
-};
 
 // Snapshot::resume. Up to release 0.4.0 it held the handover, with RunFacts. Now only its first two fields are set.
 struct BackupResume {
@@ -100,7 +89,7 @@ Handover olderHandover(const Snapshot& snapshot) {
           .look = facts.look.empty() ? Look{} : decode<Look>(facts.look),
           .rescan_cut_short = resume.rescan_cut_short,
           .full_goes_on = resume.full_goes_on,
-          .rota = rotaOf(resume.rota, snapshot.info),
+          .older_rota = resume.rota,
           .reread_until = facts.reread_until,
 
           .stores_again = facts.stores_again,
@@ -122,6 +111,7 @@ Handover storedHandover(const Snapshot& snapshot) {
 
 Handover readHandover(const Snapshot& snapshot) {
   Handover handover = storedHandover(snapshot);
+  if (handover.rota.stretches.empty()) handover.rota = rotaOf(std::exchange(handover.older_rota, {}), snapshot.info);
   for (const CarriedTable& each : kCarriedTables) handover.tables.*each.field = tableOf(snapshot.tables, each.id);
   handover.saw_all_xattrs = snapshot.facts.trust.all_xattrs;
   if (snapshot.facts.revision < kNamesRevision) {

@@ -7,6 +7,20 @@
 
 namespace sheaf {
 
+// Up to release 0.4.0 a directory's turn was a hash of its id.
+struct OlderRota {
+  struct Review {
+    uint64_t length = 0;
+    Time time;
+    bool operator==(const Review&) const = default;
+  };
+  uint64_t cursor = 0;
+  std::vector<Review> reviews;  // the oldest first
+  Time moved;
+  Time counted_from;
+  bool operator==(const OlderRota&) const = default;
+};
+
 struct Handover {
   Bytes identity;               // SourceInfo::identity
   Bytes rules;                  // the parameters that decide what is left out (backup/saved_rules.h)
@@ -26,6 +40,7 @@ struct Handover {
   bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
   bool full_goes_on = false;      // the run was a --full one, and has left work for the next
   Rota rota;
+  std::optional<OlderRota> older_rota;  // readHandover() makes `rota` of it
   // A file whose record has no higher stamp than one of these is to be read again (backup/night/reread.h).
   uint64_t reread_until = 0;
   uint64_t holes_until = 0;   // if it has holes

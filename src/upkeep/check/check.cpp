@@ -93,6 +93,7 @@ class Planner {
       }
     });
     std::vector<HeldSegment> held;
+    held.reserve(segments.size());
     for (auto& [object, segment] : segments) held.push_back(std::move(segment));
     stage_.tasks = verifyingTasks(std::move(held));
   }
