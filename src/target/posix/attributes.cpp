@@ -30,7 +30,12 @@ bool hasDefaults(const Layout& now, const Layout& wanted) {
 class Applier {
  public:
   Applier(const Node& node, const Before& before, const Volume& volume, const Attributes& wanted)
-      : node_(node), status_(before.status), bare_(before.bare), volume_(volume), wanted_(wanted) {}
+      : node_(node),
+        status_(before.status),
+        bare_(before.bare),
+        has_only_acl_(before.has_only_acl),
+        volume_(volume),
+        wanted_(wanted) {}
 
   // It comes first, since it clears setuid and capabilities.
   void setOwner() {
@@ -62,7 +67,7 @@ class Applier {
 
   // All but the ACLs that govern access.
   void setXattrs() {
-    for (const Bytes& name : bare_ ? std::vector<Bytes>() : node_.xattrNames()) {
+    for (const Bytes& name : bare_ || has_only_acl_ ? std::vector<Bytes>() : node_.xattrNames()) {
       if (findXattr(wanted_, name) != nullptr || isBookkeeping(name) || isSecurityLabel(name)) continue;
       // The mark goes last, unless that would be too late to find room, or to be allowed.
       if (name == kUnfinishedMark && wanted_.xattrs.empty() && (wanted_.mode & S_IWUSR) != 0) {
@@ -96,6 +101,8 @@ class Applier {
     // The group's bits were only the ACL's mask, and without it might grant more.
     if (posix_acl != nullptr && note(node_.setXattr(kAccessAcl, posix_acl->value)) != 0) mode_ &= ~S_IRWXG;
     const bool has_mode = (status_.stx_mode & ALLPERMS) == mode_ && (mode_ & (S_ISUID | S_ISGID)) == 0;
+    if (has_only_acl_ && has_mode && posix_acl == nullptr && hasAclAlready(nfs4_acl)) return;
+    shows_nfs4_acl_ |= has_only_acl_;
     if (!has_mode || posix_acl != nullptr || shows_nfs4_acl_) note(node_.setMode(mode_));
     const int refused = nfs4_acl != nullptr ? node_.setXattr(kNfs4Acl, nfs4_acl->value) : 0;
     if (refused != 0 && !onlyRestatesMode(*nfs4_acl)) {
@@ -132,6 +139,17 @@ class Applier {
   }
 
  private:
+  // Most have, and to ask is one request, where to set it and read it back are four.
+  bool hasAclAlready(const Xattr* wanted) {
+    std::vector<Xattr>& now = result_.attributes.xattrs;
+    const size_t before = now.size();
+    readBack(kNfs4Acl);
+    if (now.size() == before) return wanted == nullptr;
+    if (wanted != nullptr ? now.back() == *wanted : onlyRestatesMode(now.back())) return true;
+    now.pop_back();
+    return false;
+  }
+
   void setProjectOfSpecial() {
     if (volume_.traits().handles != Traits::kLustre) return;
     uint32_t& now = result_.attributes.project = lustre::projectOfSpecial(node_);
@@ -154,6 +172,7 @@ class Applier {
   const Node& node_;
   const Status& status_;
   bool bare_;
+  bool has_only_acl_;
   const Volume& volume_;
   const Attributes& wanted_;
   uint32_t mode_ = wanted_.mode;

@@ -21,6 +21,8 @@ struct Before {
   Status status;
   // A new file on Lustre, known to have neither xattrs nor a project. The answer to each change brings its status.
   bool bare = false;
+  // A new file on NFSv4, which has no xattr but the ACL that the server has given it.
+  bool has_only_acl = false;
 };
 
 // All but a file's layout, in the one order in which nothing undoes what came before.

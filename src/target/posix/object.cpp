@@ -125,8 +125,9 @@ class PosixObject final : public TargetObject {
     mounts_.run(3 + wanted.xattrs.size(), [&] {
       completeCopies(wanted);
       change([&](const Node& node) {
-        result = applyAttributes(node, {node.status(AT_STATX_DONT_SYNC), std::exchange(bare_, false)}, volume_, wanted,
-                                 mounts_.options);
+        result = applyAttributes(
+            node, {node.status(AT_STATX_DONT_SYNC), std::exchange(bare_, false), std::exchange(has_only_acl_, false)},
+            volume_, wanted, mounts_.options);
       });
       markStaleCopies(result.attributes);
     });
@@ -331,6 +332,7 @@ class PosixObject final : public TargetObject {
   void noteMade(uint32_t mode) {
     // The umask or a default ACL may have shut its owner out.
     if ((~status_.stx_mode & (S_IRUSR | S_IWUSR)) != 0) node_.setMode(modeToMake(mode));
+    has_only_acl_ = volume_.mount().type == "nfs4";
     writable_ = changed_ = true;
   }
 
@@ -483,6 +485,7 @@ class PosixObject final : public TargetObject {
   bool changed_ = false;
   bool offline_ = false;
   bool bare_ = false;
+  bool has_only_acl_ = false;
   std::optional<bool> passes_on_nothing_;
   int layout_error_ = 0;
   std::optional<Layout> twin_;
