@@ -12,6 +12,8 @@
 namespace sheaf::restoring {
 namespace {
 
+constexpr size_t kLeastRun = 16;
+
 // What has changed in it since it was restored. Harmless things move a ctime too, so that only calls for a comparison.
 std::vector<std::string> changesIn(Context& context, TargetObject& object, const PlacedName& placed, Step& step) {
   const Sighting seen = Sighting::of(object.status());
@@ -37,6 +39,15 @@ std::vector<std::string> changesIn(Context& context, TargetObject& object, const
 class Inspector {
  public:
   Inspector(Context& context, Step& step) : context_(context), step_(step) {}
+
+  // Before the names of one directory. It gives up on one that has many more.
+  void expect(const Handle& directory, size_t names) {
+    constexpr size_t kFewNames = 3;
+    if (!context_.target.habits().listing_saves_lookups || names < kFewNames) return;
+    std::ignore = catchTrouble({}, [&] {
+      if (enter(directory)) directory_->list([left = 2 * names](ByteView) mutable { return --left > 0; });
+    });
+  }
 
   void inspect(const Place& place, const PlacedName& placed) {
     std::optional<RestoreRemark> finding;
@@ -101,12 +112,18 @@ void notePlaced(Step& step, const Place& place, const PlacedName& placed) {
 
 void inspectPlaced(Context& context, const RangeTask& task, Step& step) {
   const std::vector<Batch::Entry> rows = takeBatch(context.table(kPlaced), TaskKind::kInspect, task, step);
-  const size_t lanes = std::min(context.callsAtOnce(), rows.size());
-  parallelFor(lanes, context.callsAtOnce(), [&](size_t lane) {
+  // The names of a directory stay together, unless that would leave calls unused.
+  const size_t longest_run = std::max(rows.size() / context.callsAtOnce(), kLeastRun);
+  std::vector<std::span<const Batch::Entry>> runs;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const bool goes_on = i > 0 && keyId(rows[i].key) == keyId(rows[i - 1].key) && runs.back().size() < longest_run;
+    if (!goes_on) runs.emplace_back(&rows[i], 0);
+    runs.back() = {runs.back().data(), runs.back().size() + 1};
+  }
+  parallelFor(runs.size(), context.callsAtOnce(), [&](size_t i) {
     Inspector inspector(context, step);
-    for (size_t i = rows.size() * lane / lanes; i < rows.size() * (lane + 1) / lanes; ++i) {
-      inspector.inspect(parseNameKey(rows[i].key), decode<PlacedName>(rows[i].value));
-    }
+    inspector.expect(decode<PlacedName>(runs[i].front().value).directory, runs[i].size());
+    for (const Batch::Entry& row : runs[i]) inspector.inspect(parseNameKey(row.key), decode<PlacedName>(row.value));
   });
 }
 

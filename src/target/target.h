@@ -136,6 +136,8 @@ class Target {
     bool has_borders = true;
     // A new tree is best built out of sight and then moved: ids last, and a file gains nothing from where it is made.
     bool veils = false;
+    // A listing tells the client what each name leads to, which saves a request for each one that is looked up next.
+    bool listing_saves_lookups = false;
   };
 
   virtual ~Target() = default;

@@ -44,9 +44,12 @@ class PosixTarget final : public Target {
     const TargetMounts::Mounted& mounted = mounts_.of(root_, root_.status());
     const Traits& own = mounted.volume.traits();
     veils_ = keepsIds(own) && own.layouts == nullptr && !mounted.durability->syncsEachFile();
+    is_nfs4_ = mounted.volume.mount().type == "nfs4";
   }
 
-  Habits habits() const override { return {.width = mounts_.width(), .veils = veils_}; }
+  Habits habits() const override {
+    return {.width = mounts_.width(), .veils = veils_, .listing_saves_lookups = is_nfs4_};
+  }
   void forward(const Handle& veil) override { veil_ = veil.hint + '/'; }
   Handle root() const override { return handle_; }
   void expectMounts(const std::set<Bytes>& points) override { mounts_.expect(points); }
@@ -123,6 +126,7 @@ class PosixTarget final : public Target {
   TargetMounts mounts_;
   Handle handle_;
   bool veils_ = false;
+  bool is_nfs4_ = false;
   Bytes veil_;  // its path, with a slash
   size_t most_shortcuts_ = mostHeldDirectories();
   std::mutex mutex_;
