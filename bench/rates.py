@@ -7,7 +7,6 @@ import ctypes
 import json
 import multiprocessing
 import os
-import random
 import resource
 import subprocess
 import tempfile
@@ -34,7 +33,7 @@ def run_and_count(command: list[str], env: dict[str, str]) -> tuple[Line, float,
         while True:
             os.wait()
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return json.loads(out.splitlines()[-1]), seconds, usage.ru_utime + usage.ru_stime
+    return json.loads(out.splitlines()[-1]) if "--json" in command else {}, seconds, usage.ru_utime + usage.ru_stime
 
 
 class Build:
@@ -138,34 +137,4 @@ def rate_software(bench: Bench) -> Figures:
         return in_turn(bench, source, in_memory, compare_on_disk)
 
 
-@contextmanager
-def random_files(bench: Bench) -> Iterator[Path]:
-    """On the disk, and in its page cache. They are old enough to be read only once."""
-    with bench.scratch() as source:
-        for number in range(bench.scaled(32)):
-            with (source / str(number)).open("wb") as file:
-                generator = random.Random(number)
-                file.writelines(generator.randbytes(4 << 20) for _ in range(64))
-        os.sync()
-        time.sleep(5)
-        yield source
-
-
-def rate_disk(bench: Bench) -> Figures:
-    """8 GiB of random bytes from a mounted path to the disk, and back to it; with the disk's own rate."""
-    with random_files(bench) as source:
-        figures = in_turn(bench, source, bench.scratch, compare_on_disk, bench.scratch)
-    return figures | {"disk_GB/s": bench.disk_rate() / 1e9}
-
-
-def rate_s3(bench: Bench) -> Figures:
-    """The same to MinIO, and back into memory."""
-    with random_files(bench) as source, in_memory() as folder:
-        store = Minio(folder / "minio")
-        try:
-            return in_turn(bench, source, in_memory, compare_on_disk, store=store)
-        finally:
-            store.stop()
-
-
-BENCHMARKS = (rate_real, rate_random, rate_floats, rate_small, rate_huge, rate_tiny, rate_software, rate_disk, rate_s3)
+BENCHMARKS = (rate_real, rate_random, rate_floats, rate_small, rate_huge, rate_tiny, rate_software)

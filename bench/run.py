@@ -10,6 +10,7 @@ import traceback
 from pathlib import Path
 
 import growth
+import large
 import latency
 import mounted
 import peers
@@ -19,7 +20,7 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, simulated, rates, latency, spread, growth, segments, peers)
+MODULES = (mounted, large, simulated, rates, latency, spread, growth, segments, peers)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

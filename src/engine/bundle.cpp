@@ -4,8 +4,8 @@
 
 namespace sheaf {
 
-Bundle::Bundle(Store& store, Reachability& reachability, std::string key)
-    : store_(store), reachability_(reachability), key_(std::move(key)), upload_(store.begin(key_)) {}
+Bundle::Bundle(Store& store, Reachability& reachability, PartWindow& window, std::string key)
+    : store_(store), reachability_(reachability), window_(window), key_(std::move(key)), upload_(store.begin(key_)) {}
 
 void Bundle::add(Object pack, Budget::Lease lease) {
   const ByteView bytes = pack.bytes;
@@ -26,14 +26,18 @@ void Bundle::addPart(Part part, std::vector<BundledPack> packs) {
   }
   size_ = start + part.bytes.size();
   unwritten_bytes_ += part.bytes.size();
-  unwritten_.push_back(std::move(part));
+  unwritten_.push_back(std::make_shared<Part>(std::move(part)));
+  changed_.notifyAll();
+}
+
+void Bundle::end() {
+  if (!gathered_.empty()) addPart({std::exchange(gathered_, {})}, std::exchange(gathered_packs_, {}));
+  ended_ = true;
   changed_.notifyAll();
 }
 
 RowBuffer Bundle::close(Sealer& sealer, uint64_t stamp) {
-  if (!gathered_.empty()) addPart({std::exchange(gathered_, {})}, std::exchange(gathered_packs_, {}));
-  closed_ = true;
-  changed_.notifyAll();
+  end();
   RowBuffer rows;
   for (const BundledPack& pack : packs_) {
     const auto [key, value] = packPlaceRow(sealer, key_, size_, pack);
@@ -44,22 +48,71 @@ RowBuffer Bundle::close(Sealer& sealer, uint64_t stamp) {
 
 void Bundle::write() {
   changed_.await([this] { return !unwritten_.empty(); });
-  if (closed_ && unwritten_.size() == 1) {
-    return reachability_.write([this] { store_.put(key_, unwritten_.front().bytes); });
+  if (ended_ && unwritten_.size() == 1) {
+    reachability_.write([this] { store_.put(key_, unwritten_.front()->bytes); });
+    return unwritten_.clear();
   }
-  while (!unwritten_.empty()) {
-    reachability_.write([this] { upload_->append(unwritten_.front().bytes); });
-    unwritten_bytes_ -= unwritten_.front().bytes.size();
-    unwritten_.pop_front();
-    changed_.await([this] { return !unwritten_.empty() || closed_; });
-  }
+  takesPartsSideBySide() ? writeSideBySide() : writeInTurn();
   reachability_.write([this] { upload_->commit(); });
 }
 
+void Bundle::writeInTurn() {
+  while (!unwritten_.empty()) {
+    reachability_.write([this] { upload_->append(unwritten_.front()->bytes); });
+    unwritten_bytes_ -= unwritten_.front()->bytes.size();
+    unwritten_.pop_front();
+    changed_.await([this] { return !unwritten_.empty() || ended_; });
+  }
+}
+
+void Bundle::writeSideBySide() {
+  const size_t part_bytes = upload_->evenPartBytes();
+  std::exception_ptr failure;
+  size_t sending = 0;
+  const auto send = [&](size_t number, const Cut& part) {
+    const Instant began = now();
+    try {
+      reachability_.write([&] { upload_->putPart(number, part.pieces); });
+      if (part.size == part_bytes) window_.noteTime(now() - began);
+    } catch (const std::exception&) {
+      if (!failure) failure = std::current_exception();
+    }
+    --sending;
+    changed_.notifyAll();
+  };
+  Group senders;
+  for (size_t number = 0;; ++number) {
+    changed_.await([&] { return failure || ended_ || unwritten_bytes_ >= part_bytes; });
+    if (failure || unwritten_bytes_ == 0) break;
+    window_.enter();
+    const std::shared_ptr<PartWindow> place(&window_, [](PartWindow* window) { window->leave(); });
+    ++sending;
+    senders.spawn([&send, number, place, part = cut(part_bytes)] { send(number, part); });
+  }
+  changed_.await([&] { return failure || sending == 0; });
+  if (failure) std::rethrow_exception(failure);
+}
+
+Bundle::Cut Bundle::cut(size_t bytes) {
+  Cut cut;
+  while (cut.size < bytes && !unwritten_.empty()) {
+    const ByteView whole = cut.parts.emplace_back(unwritten_.front())->bytes;
+    const ByteView piece = cut.pieces.emplace_back(whole.substr(cut_bytes_, bytes - cut.size));
+    cut.size += piece.size();
+    cut_bytes_ = (cut_bytes_ + piece.size()) % whole.size();
+    if (cut_bytes_ == 0) unwritten_.pop_front();
+  }
+  unwritten_bytes_ -= cut.size;
+  return cut;
+}
+
+// What it gives up on is left to prune.
 void Bundle::abort() {
+  constexpr int kMostTries = 4;
   try {
-    upload_->abort();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the store drops them in the end
+    for (int tries = 1; !tolerate(Fault::kUnavailable, [this] { upload_->abort(); }) && tries < kMostTries; ++tries)
+      sleepFor(tries * kRetryPause);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
   }
 }
 

@@ -8,9 +8,11 @@ constexpr size_t kMaxBytesOnTheirWay = 192 * kMiB;
 constexpr size_t kPutsForEachWalker = 12;
 constexpr size_t kMaxPuts = 96;
 constexpr uint64_t kMostBundleBytes = 512 * kMiB;
-// A bundle is written by one stream. Another is begun once this much waits for each.
+// Where a bundle is written by one stream, another is begun once this much waits for each.
 constexpr size_t kBusyBundleBytes = 24 * kMiB;
 constexpr size_t kLeastStreams = 3;
+// A quarter of the requests that may be at a store at once is left for checkpoints and catalogs.
+constexpr size_t kMostParts = 24;
 
 }  // namespace
 
@@ -19,7 +21,8 @@ Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers)
       reachability_(reachability),
       bytes_(kMaxBytesOnTheirWay),
       least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)),
-      most_bundles_(std::max(walkers, kLeastStreams)) {
+      most_bundles_(std::max(walkers, kLeastStreams)),
+      parts_(std::min(most_bundles_, kMostParts), kMostParts) {
   store_.leaveBlockedWrites();
 }
 
@@ -52,30 +55,37 @@ void Uploader::start(std::function<void()> write) {
 void Uploader::addPack(Object pack, const std::string& run) {
   Budget::Lease lease = bytes_.take(pack.bytes.size());
   // Nothing will be committed, so the walkers need only be kept going until that is noticed.
-  if (!dropped_) bundleWithRoom(run).add(std::move(pack), std::move(lease));
+  if (dropped_) return;
+  Bundle& bundle = bundleWithRoom(run);
+  bundle.add(std::move(pack), std::move(lease));
+  if (bundle.size() >= kMostBundleBytes) bundle.end();
 }
 
 Bundle& Uploader::bundleWithRoom(const std::string& run) {
   Bundle* idlest = nullptr;
   size_t taking = 0;
   for (const std::shared_ptr<Bundle>& bundle : open_) {
-    if (bundle->size() >= kMostBundleBytes) continue;
+    if (bundle->hasEnded()) continue;
+    if (bundle->takesPartsSideBySide()) return *bundle;
     ++taking;
     if (idlest == nullptr || bundle->unwrittenBytes() < idlest->unwrittenBytes()) idlest = bundle.get();
   }
   if (idlest != nullptr && (idlest->unwrittenBytes() < kBusyBundleBytes || taking >= most_bundles_)) return *idlest;
-  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, newBundleKey(run)));
+  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, parts_, newBundleKey(run)));
   start([this, bundle] {
+    const auto give_up = [&] {
+      bundle->dropParts();
+      aborts_.spawn([bundle] { bundle->abort(); });
+    };
     try {
       bundle->write();
     } catch (const Cancelled&) {
-      bundle->dropParts();
-      aborts_.spawn([bundle] { bundle->abort(); });
+      give_up();
       throw;
     } catch (const Error& error) {
       if (error.fault() != Fault::kNotFound) throw;
       reachability_.noteFailure(error.what());
-      bundle->dropParts();
+      give_up();
       dropped_ = true;
     }
   });

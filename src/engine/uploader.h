@@ -41,6 +41,7 @@ class Uploader {
   Budget bytes_;
   size_t least_charge_;  // bounds the number of puts
   size_t most_bundles_;  // that take packs at once
+  PartWindow parts_;
   uint64_t next_ = 0;
   std::set<uint64_t> pending_;
   std::vector<std::shared_ptr<Bundle>> open_;

@@ -23,6 +23,11 @@ class CountingUpload final : public Upload {
     inner_->append(part);
     untaken.bytes_written += part.size();
   }
+  size_t evenPartBytes() const override { return inner_->evenPartBytes(); }
+  void putPart(size_t number, std::span<const ByteView> pieces) override {
+    inner_->putPart(number, pieces);
+    for (const ByteView piece : pieces) untaken.bytes_written += piece.size();
+  }
   void commit() override {
     inner_->commit();
     ++untaken.writes;

@@ -81,6 +81,26 @@ TEST_P(StoreContract, ShowsAnUploadOnlyOnceItIsCommitted) {
   });
 }
 
+TEST_P(StoreContract, TakesEvenPartsInAnyOrderAndInPieces) {
+  runFibers([&] {
+    store_->put("config", "x");
+    const std::unique_ptr<Upload> upload = store_->begin("packs/run/a");
+    const size_t size = upload->evenPartBytes();
+    const Bytes whole = randomBytes(2 * size + 3 * kMiB);
+    if (size == 0) store_->put("packs/run/a", whole);
+    parallelFor(size == 0 ? 0 : 3, 3, [&](size_t i) {
+      const ByteView part = ByteView(whole).substr((2 - i) * size, size);
+      upload->putPart(2 - i, std::array{part.substr(0, 7), part.substr(7, kMiB), part.substr(kMiB + 7)});
+    });
+    if (size > 0) upload->commit();
+    EXPECT_TRUE(store_->get("packs/run/a") == whole);
+    for (const size_t offset : {size_t{5}, whole.size() - 2 * kMiB})
+      EXPECT_TRUE(store_->getBulk("packs/run/a", offset, 2 * kMiB).view() == ByteView(whole).substr(offset, 2 * kMiB));
+    EXPECT_EQ(faultOf([&] { store_->getBulk("packs/run/a", whole.size() - kMiB, 2 * kMiB); }), Fault::kDamaged);
+    EXPECT_EQ(faultOf([&] { store_->getBulk("packs/run/b", 0, 2 * kMiB); }), Fault::kNotFound);
+  });
+}
+
 TEST_P(StoreContract, ReturnsObjectsOfEverySize) {
   runFibers([&] {
     for (const size_t size : {size_t{0}, size_t{1}, 64 * kKiB, 8 * kMiB, 11 * kMiB + 4097}) {

@@ -70,6 +70,10 @@ HttpConnection::HttpConnection(const ConnectionOptions& options)
   set(CURLOPT_ERRORBUFFER, error_.data());
   set(CURLOPT_WRITEFUNCTION, &receive);
   set(CURLOPT_WRITEDATA, this);
+  set(CURLOPT_READFUNCTION, &supply);
+  set(CURLOPT_READDATA, this);
+  set(CURLOPT_SEEKFUNCTION, &seek);
+  set(CURLOPT_SEEKDATA, this);
   const auto setIfGiven = [this](CURLoption option, const std::string& value) {
     if (!value.empty()) set(option, value.c_str());
   };
@@ -103,11 +107,41 @@ void HttpConnection::start(const std::string& endpoint, const HttpRequest& reque
   set(CURLOPT_URL, (endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
   set(CURLOPT_NOBODY, 0L);
-  set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
-  set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
+  setBody(request);
   if (request.onlyReads()) set(CURLOPT_HTTPGET, 1L);
   if (request.method == "HEAD") set(CURLOPT_NOBODY, 1L);
   SHEAF_ASSERT(curl_multi_add_handle(multi_.get(), easy_.get()) == CURLM_OK);
+}
+
+void HttpConnection::setBody(const HttpRequest& request) {
+  pieces_ = request.pieces;
+  supplied_ = 0;
+  size_t size = request.body.size();
+  for (const ByteView piece : pieces_) size += piece.size();
+  set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(size));
+  // With null, libcurl calls supply().
+  set(CURLOPT_POSTFIELDS, !pieces_.empty() ? nullptr : request.body.empty() ? "" : request.body.data());
+}
+
+size_t HttpConnection::supply(char* out, size_t /*unit*/, size_t size, void* self) {
+  auto& connection = *static_cast<HttpConnection*>(self);
+  size_t skipped = connection.supplied_;
+  for (const ByteView piece : connection.pieces_) {
+    if (skipped < piece.size()) {
+      const size_t copied = piece.copy(out, size, skipped);
+      connection.supplied_ += copied;
+      return copied;
+    }
+    skipped -= piece.size();
+  }
+  return 0;
+}
+
+// libcurl sends a request again if the connection that it had kept turns out to be closed.
+int HttpConnection::seek(void* self, curl_off_t offset, int origin) {
+  if (origin != SEEK_SET) return CURL_SEEKFUNC_CANTSEEK;
+  static_cast<HttpConnection*>(self)->supplied_ = offset;
+  return CURL_SEEKFUNC_OK;
 }
 
 // libcurl would look the name up for each new connection, within the time that the request is given.

@@ -31,6 +31,9 @@ class HttpConnection {
   template <typename T>
   void set(CURLoption option, T value);
   static size_t receive(char* bytes, size_t, size_t size, void* self);
+  static size_t supply(char* out, size_t, size_t size, void* self);
+  static int seek(void* self, curl_off_t offset, int origin);
+  void setBody(const HttpRequest& request);
   void useKnownAddresses(const std::string& endpoint);
   void finish(CURLcode code);
 
@@ -38,6 +41,8 @@ class HttpConnection {
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> known_addresses_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error_{};
   HttpResponse response_;
+  std::span<const ByteView> pieces_;
+  size_t supplied_ = 0;
   bool direct_;
   std::string proxy_;  // of the present request
   std::unique_ptr<CURL, void (*)(CURL*)> easy_;

@@ -56,8 +56,8 @@ uint64_t wordAt(ByteView bytes, size_t offset) {
   return word;
 }
 
-[[gnu::target(SHEAF_CRC_FEATURE)]] uint32_t sumByInstruction(ByteView bytes) {
-  uint64_t sum = UINT32_MAX;
+[[gnu::target(SHEAF_CRC_FEATURE)]] uint32_t sumByInstruction(ByteView bytes, uint32_t before) {
+  uint64_t sum = ~before;
   for (; bytes.size() >= 3 * kLaneBytes; bytes.remove_prefix(3 * kLaneBytes)) {
     uint64_t second = 0;
     uint64_t third = 0;
@@ -77,11 +77,13 @@ uint64_t wordAt(ByteView bytes, size_t offset) {
 
 }  // namespace
 
-uint32_t crc32c(ByteView bytes) {
+uint32_t crc32c(ByteView bytes, uint32_t before) {
 #ifdef SHEAF_CRC_FEATURE
-  if (hasInstruction()) return sumByInstruction(bytes);
+  if (hasInstruction()) return sumByInstruction(bytes, before);
 #endif
-  return boost::crc<32, 0x1edc6f41, UINT32_MAX, UINT32_MAX, true, true>(bytes.data(), bytes.size());
+  boost::crc_optimal<32, 0x1edc6f41, UINT32_MAX, UINT32_MAX, true, true> sum(__builtin_bitreverse32(~before));
+  sum.process_bytes(bytes.data(), bytes.size());
+  return sum.checksum();
 }
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "base/budget.h"
 #include "base/retry.h"
 #include "store/s3/reply.h"
 #include "store/write_blocked.h"
@@ -10,43 +11,63 @@ namespace sheaf {
 namespace {
 
 constexpr int kMostDroppedUploads = 8;
+constexpr size_t kEvenPartBytes = 8 * kMiB;
 
 // The requests of one upload. Each bears repeating.
 class Multipart {
  public:
   explicit Multipart(S3Object object) : object_(std::move(object)) {}
 
-  void addPart(ByteView part) {
-    if (id_.empty()) create();
-    const std::string checksum = object_.checksum(part);
+  void addPart(ByteView part) { putPart(parts_.size(), {&part, 1}); }
+
+  void putPart(size_t number, std::span<const ByteView> pieces) {
+    if (const Budget::Lease turn = creating_.take(); id_.empty()) create();
+    const std::string checksum = object_.checksum(pieces);
     const HttpResponse response =
-        object_.send("PUT", fmt::format("partNumber={}&uploadId={}", count_ + 1, id_), {checksum}, part, "");
+        object_.send_part(fmt::format("partNumber={}&uploadId={}", number + 1, id_), checksum, pieces);
     failIfDropped(response);
     if (response.status != 200) S3Error(response).raise("write " + object_.key);
-    pugi::xml_node entry = parts_.append_child("Part");
-    if (object_.crc32c) entry.append_child("ChecksumCRC32C").text() = checksum.substr(checksum.rfind(' ') + 1).c_str();
-    entry.append_child("ETag").text() = response.header("etag").c_str();
-    entry.append_child("PartNumber").text() = ++count_;
-    size_ += part.size();
+    Part part{checksum.substr(checksum.rfind(' ') + 1), response.header("etag")};
+    for (const ByteView piece : pieces) part.size += piece.size();
+    parts_[number] = std::move(part);
   }
 
   void complete() {
     const char* result = "CompleteMultipartUploadResult";
+    pugi::xml_document completion;
+    pugi::xml_node list = completion.append_child("CompleteMultipartUpload");
+    uint64_t size = 0;
+    for (const auto& [number, part] : parts_) {
+      SHEAF_ASSERT(number < parts_.size());
+      pugi::xml_node entry = list.append_child("Part");
+      if (object_.crc32c) entry.append_child("ChecksumCRC32C").text() = part.checksum.c_str();
+      entry.append_child("ETag").text() = part.etag.c_str();
+      entry.append_child("PartNumber").text() = number + 1;
+      size += part.size;
+    }
     std::ostringstream text;
-    completion_.save(text, "", pugi::format_raw);
+    completion.save(text, "", pugi::format_raw);
+    completing_ = true;
     const HttpResponse response = object_.send("POST", "uploadId=" + id_, {}, text.view(), result);
     // An earlier attempt may have succeeded, and its answer been lost.
-    if (isDropped(response) && object_.exists(size_)) return;
+    if (isDropped(response) && object_.exists(size)) return;
     failIfDropped(response);
     pugi::xml_document answer;
     parseS3Answer(answer, response, result, "finish writing " + object_.key);
   }
 
+  // On Ceph, an abort that meets a completion can leave an object that is listed and cannot be read.
   void abort() {
-    if (!id_.empty()) object_.send("DELETE", "uploadId=" + id_, {}, {}, "");
+    if (!id_.empty() && !completing_) object_.send("DELETE", "uploadId=" + id_, {}, {}, "");
   }
 
  private:
+  struct Part {
+    std::string checksum;
+    std::string etag;
+    uint64_t size = 0;
+  };
+
   void create() {
     const char* result = "InitiateMultipartUploadResult";
     std::vector<std::string> headers;
@@ -71,13 +92,12 @@ class Multipart {
 
   S3Object object_;
   std::string id_;
-  pugi::xml_document completion_;
-  pugi::xml_node parts_ = completion_.append_child("CompleteMultipartUpload");
-  unsigned count_ = 0;
-  uint64_t size_ = 0;
+  Budget creating_{1};
+  std::map<size_t, Part> parts_;
+  bool completing_ = false;
 };
 
-// Some servers, such as R2, want one size for all parts but the last. So all are cut to that of the first.
+// Some servers, such as R2, want one size for all parts but the last. So append() cuts all to that of the first.
 class S3Upload final : public Upload {
  public:
   explicit S3Upload(S3Object object) : parts_(std::move(object)) {}
@@ -94,6 +114,9 @@ class S3Upload final : public Upload {
     }
     taken_ = 0;
   }
+
+  size_t evenPartBytes() const override { return kEvenPartBytes; }
+  void putPart(size_t number, std::span<const ByteView> pieces) override { parts_.putPart(number, pieces); }
 
   void commit() override {
     if (!rest_.empty()) sendRest();

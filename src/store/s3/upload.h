@@ -17,8 +17,10 @@ struct S3Object {
   std::function<HttpResponse(const char* method, const std::string& query, std::vector<std::string> headers,
                              ByteView body, const char* result)>
       send;
-  // The header that guards a part.
-  std::function<std::string(ByteView part)> checksum;
+  // The same for a part, with the header that guards it.
+  std::function<HttpResponse(const std::string& query, const std::string& checksum, std::span<const ByteView> part)>
+      send_part;
+  std::function<std::string(std::span<const ByteView> part)> checksum;
   std::function<bool(uint64_t size)> exists;
   // Whether the store has refused the last request outright, and the writer has no other key to turn to.
   std::function<bool()> may_begin_again;
