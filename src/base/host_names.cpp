@@ -19,7 +19,14 @@ constexpr Duration kPoll = 1ms;
 struct Names {
   struct Name {
     HostAddresses addresses{.pending = true};
-    Instant due;  // the end of time while a look-up is under way
+    Instant due;                           // the end of time while a look-up is under way
+    std::vector<std::string> passed_over;  // the latest last
+
+    void putInOrder() {
+      std::erase_if(passed_over,
+                    [&](const std::string& address) { return std::erase(addresses.numeric, address) == 0; });
+      addresses.numeric.insert(addresses.numeric.end(), passed_over.begin(), passed_over.end());
+    }
   };
 
   std::mutex mutex;
@@ -54,6 +61,7 @@ void renew(const std::string& host) {
   const std::lock_guard lock(names().mutex);
   Names::Name& name = names().all[host];
   if (!found.numeric.empty() || name.addresses.numeric.empty()) name.addresses = std::move(found);
+  name.putInOrder();
   name.due = std::chrono::steady_clock::now() + (name.addresses.numeric.empty() ? kFailureLasts : kFoundLasts);
 }
 
@@ -74,6 +82,14 @@ HostAddresses addressesOf(const std::string& host) {
     lock.lock();
   }
   return name.addresses;
+}
+
+void passOver(const std::string& host, const std::string& address) {
+  const std::lock_guard lock(names().mutex);
+  Names::Name& name = names().all[host];
+  std::erase(name.passed_over, address);
+  name.passed_over.push_back(address);
+  name.putInOrder();
 }
 
 HostAddresses awaitAddressesOf(const std::string& host) {

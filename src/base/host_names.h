@@ -17,7 +17,9 @@ struct HostAddresses {
 
 // Begins a look-up if one is due. A numeric host is its own address.
 HostAddresses addressesOf(const std::string& host);
-// The same once the first look-up has ended. It waits as a fiber.
+// From now on that address comes after the others of its host.
+void passOver(const std::string& host, const std::string& address);
+// The same as addressesOf() once the first look-up has ended. It waits as a fiber.
 HostAddresses awaitAddressesOf(const std::string& host);
 
 }  // namespace sheaf

@@ -146,7 +146,10 @@ class Job::State {
       if (order.limits && order.deadline != deadline_) {
         deadline_ = deadline_ || order.deadline > clock_.read() ? order.deadline : std::nullopt;
       }
-      for (size_t i = 0; i < kSlots; ++i) slot(i).obey(std::move(order.slots.at(i)));
+      for (size_t i = 0; i < kSlots; ++i) {
+        slot(i).noteJobs(jobs_);
+        slot(i).obey(std::move(order.slots.at(i)));
+      }
       if (order.stop && !status_.stopping) stop(/*all=*/false);
       ended_ = std::move(order.ended);
     }

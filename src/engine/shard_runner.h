@@ -10,6 +10,7 @@ namespace sheaf {
 struct ShardOrder {
   uint32_t thieves = 0;
   uint64_t quota = 0;
+  size_t jobs = 0;  // of the run
   bool stop = false;
 };
 
@@ -51,6 +52,7 @@ class ShardRunner {
   void begin(const Assignment& assignment);
   // Waits until a checkpoint is due, and returns the tasks that it is to give away.
   std::vector<Task> awaitCheckpoint();
+  Instant intervalEnd() const;
   // A checkpoint ends the bundles, so it waits a little for one that will soon be large.
   Instant checkpointTime() const;
   // During a trial: when this side may commit, if it has met its quota or finished.
@@ -80,7 +82,7 @@ class ShardRunner {
   bool speculative_ = false;
   bool met_quota_ = false;
   std::optional<Trial> trial_;
-  Instant commit_at_;
+  Instant interval_began_;  // the beginning of time if a checkpoint is due at once
   Instant keep_until_;
   Group removals_;
   ObsoleteSegments obsolete_;

@@ -23,6 +23,7 @@ class Slot {
   // Runs the assigned shard, or waits for one, until its end. False if the job is to stop.
   bool runShard();
   void obey(SlotOrder order);
+  void noteJobs(size_t jobs) { order_.jobs = jobs; }
   void stop();
   // For as long as there is no lead, who would say that the shard is lost. Never ends.
   void watchShard();

@@ -11,6 +11,14 @@ namespace sheaf {
 // How often a busy walker reports, and a busy shard commits. A crash loses about twice this.
 constexpr Duration kDefaultCheckpointInterval = 2s;
 
+// A checkpoint costs the store about seven writes however little it saves. So in a run of many jobs they come less
+// often, up to the point where a crash would lose too much.
+inline Duration checkpointInterval(Duration usual, size_t jobs) {
+  constexpr int64_t kJobsAtUsualPace = 100;
+  return usual * std::clamp<int64_t>(static_cast<int64_t>(jobs), kJobsAtUsualPace, 5 * kJobsAtUsualPace) /
+         kJobsAtUsualPace;
+}
+
 // A sign of life, between walker and daemon and between job and lead.
 constexpr Duration kHeartbeat = 250ms;
 // A walker that is silent for this long, or finishes no task for kIdlePatience times this long, is

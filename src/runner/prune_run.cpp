@@ -2,6 +2,7 @@
 
 #include "repository/places.h"
 #include "runner/scratch_run.h"
+#include "upkeep/open_uploads.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
@@ -16,6 +17,7 @@ RunReport runPrune(Caller& caller, PruneParameters parameters, const RunnerOptio
   for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
     if (!parameters.dry_run) report.run.counters[std::string(name)] += counter(report.earlier, name);
   }
+  if (!parameters.dry_run && report.exit == Exit::kComplete) dropAbandonedUploads(repository);
   return report;
 }
 

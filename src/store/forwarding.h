@@ -33,6 +33,8 @@ class ForwardingStore : public Store {
   }
   Duration listingLag() const override { return inner_.listingLag(); }
   void remove(const std::vector<std::string>& keys) override { inner_.remove(keys); }
+  std::vector<OpenUpload> openUploads() override { return inner_.openUploads(); }
+  void dropUpload(const OpenUpload& upload) override { inner_.dropUpload(upload); }
   void ignoreDeniedRemovals() override { inner_.ignoreDeniedRemovals(); }
   void leaveBlockedWrites() override { inner_.leaveBlockedWrites(); }
   void readFromDisk(bool on) override { inner_.readFromDisk(on); }

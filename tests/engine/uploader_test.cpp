@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/driver.h"
+#include "repository/pack.h"
+#include "store/forwarding.h"
 
 namespace sheaf {
 namespace {
@@ -44,6 +46,95 @@ TEST(Uploader, HasFewerPutsUnderWayForFewerWalkers) {
       EXPECT_EQ(surroundings.most_puts, puts);
     });
   }
+}
+
+// Each connection carries 90 MB/s, and all share one link.
+class FarStore : public ForwardingStore {
+ public:
+  FarStore(Store& inner, double link_rate) : ForwardingStore(inner), link_rate_(link_rate) {}
+
+  std::unique_ptr<Upload> begin(const std::string& key) override { return std::make_unique<FarUpload>(*this, key); }
+
+  size_t most_parts = 0;
+  size_t aborts = 0;
+  std::optional<size_t> dropped_part;
+
+ private:
+  struct FarUpload final : Upload {
+    FarUpload(FarStore& store, std::string key) : store(store), key(std::move(key)) {}
+    void append(ByteView /*part*/) override { ADD_FAILURE(); }
+    size_t evenPartBytes() const override { return kMiB; }
+    void putPart(size_t number, std::span<const ByteView> pieces) override {
+      store.most_parts = std::max(store.most_parts, ++store.parts_);
+      const absl::Cleanup leave = [this] { --store.parts_; };
+      const double rate = std::min(90e6, store.link_rate_ / static_cast<double>(store.parts_));
+      sleepFor(static_cast<int64_t>(1e6 * kMiB / rate) * 1us + (randomNumber() % 1000) * 1us);
+      if (store.dropped_part == number) fail(Fault::kNotFound, "dropped");
+      for (const ByteView piece : pieces) parts[number] += piece;
+    }
+    void commit() override {
+      Bytes whole;
+      for (const auto& [number, part] : parts) {
+        EXPECT_EQ(whole.size(), number * kMiB);
+        whole += part;
+      }
+      store.put(key, whole);
+    }
+    void abort() override { ++store.aborts; }
+
+    FarStore& store;
+    std::string key;
+    std::map<size_t, Bytes> parts;
+  };
+
+  double link_rate_;
+  size_t parts_ = 0;
+};
+
+// Returns whether they have arrived.
+bool sendPacks(FarStore& store) {
+  Surroundings surroundings;
+  Reachability reachability(surroundings);
+  Uploader uploader(store, reachability, 1);
+  Sealer sealer{{Bytes(32, 'k')}};
+  Bytes all;
+  for (uint32_t number = 0; number < 16; ++number) {
+    PackBuilder builder(sealer, {1, 1, number});
+    const Bytes block(5 * kMiB + number, static_cast<char>(number));
+    builder.addSealed({.stored_size = static_cast<uint32_t>(block.size())}, block);
+    Buffer pack = builder.finish();
+    all += pack;
+    uploader.addPack({packKey(builder.pack()), std::move(pack)}, "0000000000000001");
+  }
+  uploader.closeBundles(sealer, 1);
+  const bool arrived = uploader.awaitDurable(uploader.mark());
+  Bytes stored;
+  store.list("packs/", [&](const Store::Entry& bundle) { stored += store.get(bundle.key); });
+  EXPECT_TRUE(stored == (arrived ? all : ""));
+  sleepFor(1s);
+  return arrived;
+}
+
+TEST(Uploader, SendsMorePartsAtOnceOnlyWhileThatRaisesTheRate) {
+  for (const auto& [link_rate, least, most] : {std::tuple(1e10, 24U, 24U), std::tuple(1e8, 3U, 9U)}) {
+    runFibers(*makeVirtualDriver(1), [&] {
+      const std::unique_ptr<Store> memory = makeMemoryStore();
+      FarStore store(*memory, link_rate);
+      EXPECT_TRUE(sendPacks(store));
+      EXPECT_GE(store.most_parts, least);
+      EXPECT_LE(store.most_parts, most);
+    });
+  }
+}
+
+TEST(Uploader, AbortsABundleOfWhichAPartIsDropped) {
+  runFibers(*makeVirtualDriver(1), [&] {
+    const std::unique_ptr<Store> memory = makeMemoryStore();
+    FarStore store(*memory, 1e10);
+    store.dropped_part = 20;
+    EXPECT_FALSE(sendPacks(store));
+    EXPECT_EQ(store.aborts, 1U);
+  });
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace {
 
 constexpr long kBufferBytes = 256 * kKiB;
 constexpr long kContinueWaitMs = 100;
+constexpr Duration kFirstConnectPatience = 400ms;
 constexpr curl_off_t kMaxReservedBytes = 256 * kMiB;
 // No object is larger.
 constexpr size_t kMaxResponseBytes = 5 * kGiB;
@@ -103,7 +104,10 @@ void HttpConnection::start(const std::string& endpoint, const HttpRequest& reque
   set(CURLOPT_HTTPHEADER, headers_.get());
   proxy_ = direct_ ? "" : proxyFor(endpoint);
   set(CURLOPT_PROXY, proxy_.c_str());
-  if (proxy_.empty()) useKnownAddresses(endpoint);
+  endpoint_ = endpoint;
+  first_address_.clear();
+  connect_patience_ = kFirstConnectPatience;
+  if (proxy_.empty()) useKnownAddresses();
   set(CURLOPT_URL, (endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
   set(CURLOPT_NOBODY, 0L);
@@ -145,8 +149,8 @@ int HttpConnection::seek(void* self, curl_off_t offset, int origin) {
 }
 
 // libcurl would look the name up for each new connection, within the time that the request is given.
-void HttpConnection::useKnownAddresses(const std::string& endpoint) {
-  const auto [host, port] = hostAndPort(endpoint);
+void HttpConnection::useKnownAddresses() {
+  const auto [host, port] = hostAndPort(endpoint_);
   const std::vector<std::string> addresses = addressesOf(host).numeric;
   if (addresses.empty() || addresses.front() == host) return;
   std::string entry = fmt::format("{}:{}:", host, port);
@@ -156,6 +160,23 @@ void HttpConnection::useKnownAddresses(const std::string& endpoint) {
   entry.pop_back();
   known_addresses_.reset(curl_slist_append(nullptr, entry.c_str()));
   set(CURLOPT_RESOLVE, known_addresses_.get());
+  first_address_ = addresses.size() > 1 ? addresses.front() : "";
+  connecting_since_ = std::chrono::steady_clock::now();
+}
+
+// libcurl 7.88 leaves an address that drops packets only after minutes, and tries it first again for each connection.
+void HttpConnection::leaveSilentAddress() {
+  if (first_address_.empty() || std::chrono::steady_clock::now() - connecting_since_ < connect_patience_) return;
+  for (const CURLINFO step : {CURLINFO_CONNECT_TIME_T, CURLINFO_PRETRANSFER_TIME_T}) {
+    curl_off_t microseconds = 0;
+    curl_easy_getinfo(easy_.get(), step, &microseconds);
+    if (microseconds > 0) return first_address_.clear();
+  }
+  passOver(hostAndPort(endpoint_).first, first_address_);
+  connect_patience_ += connect_patience_ / 2;
+  curl_multi_remove_handle(multi_.get(), easy_.get());
+  useKnownAddresses();
+  SHEAF_ASSERT(curl_multi_add_handle(multi_.get(), easy_.get()) == CURLM_OK);
 }
 
 bool HttpConnection::pump(Duration limit) {
@@ -169,6 +190,7 @@ bool HttpConnection::pump(Duration limit) {
       finish(message->data.result);
       return true;
     }
+    leaveSilentAddress();
     const auto left_ms = (end - std::chrono::steady_clock::now()) / 1ms;
     if (left_ms <= 0) return false;
     curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(left_ms), nullptr);

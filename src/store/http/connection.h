@@ -34,7 +34,8 @@ class HttpConnection {
   static size_t supply(char* out, size_t, size_t size, void* self);
   static int seek(void* self, curl_off_t offset, int origin);
   void setBody(const HttpRequest& request);
-  void useKnownAddresses(const std::string& endpoint);
+  void useKnownAddresses();
+  void leaveSilentAddress();
   void finish(CURLcode code);
 
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
@@ -44,7 +45,12 @@ class HttpConnection {
   std::span<const ByteView> pieces_;
   size_t supplied_ = 0;
   bool direct_;
-  std::string proxy_;  // of the present request
+  // Of the present request.
+  std::string endpoint_;
+  std::string proxy_;
+  std::string first_address_;  // if its host has several
+  Instant connecting_since_;
+  Duration connect_patience_{};
   std::unique_ptr<CURL, void (*)(CURL*)> easy_;
   std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi_;
 };

@@ -1,6 +1,7 @@
 #include "store/http/service.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
@@ -35,6 +36,9 @@ constexpr int kLateInLeastDelays = 4;
 constexpr Duration kNeverLate = 2s;
 constexpr Duration kAlwaysLate = 8s;
 constexpr Duration kWarnAfter = 10s;
+constexpr Duration kPingAfter = 3s;
+constexpr Duration kFrozenAfterPing = 2s;
+constexpr Duration kPingLasts = 1min;
 constexpr Duration kBlocksRemembered = 10min;
 constexpr Duration kForeignRemembered = 10min;
 
@@ -96,8 +100,8 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
     }
     if (response.lasting || now() - std::max(began, served_) > kPatience ||
         now() - began > kPatienceWhileOthersAreServed) {
-      fail(response.lasting ? Fault::kFailed : Fault::kUnavailable, "cannot use {} at {}{}: {}", options_.name,
-           endpoint.url, endpoint.route, endpoint.failure);
+      fail(response.lasting ? Fault::kFailed : Fault::kUnavailable, "cannot use {} at {}{}: {}{}", options_.name,
+           endpoint.url, endpoint.route, endpoint.failure, blameFrozen());
     }
     sleepFor(backoff / 2 + Duration(randomNumber() % backoff.count()));
     backoff = std::min(2 * backoff, kMaxBackoff);
@@ -193,9 +197,10 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
     moved = connection->bytesMoved();
     if (moved > call.furthest) call.advanced = now();
     call.furthest = std::max(call.furthest, moved);
+    if (now() - call.advanced >= kPingAfter) advancePings();
     if (now() - call.advanced >= kWarnAfter && options_.warn) {
-      options_.warn(
-          fmt::format("{} has left a request unanswered for over {} s; still waiting", options_.name, kWarnAfter / 1s));
+      options_.warn(fmt::format("{} has left a request unanswered for over {} s; still waiting{}", options_.name,
+                                kWarnAfter / 1s, blameFrozen()));
     }
     longest_quiet = std::max(longest_quiet, now() - moved_at);
     if (now() - moved_at >= std::max(kProbeAfterQuiet, usual_delay_.value())) probeAround(endpoint);
@@ -228,7 +233,8 @@ void HttpService::throwIfBlocked(const Endpoint& endpoint, const Call& call) {
     ++blocks_;
     blocked_ = now();
   }
-  throw WriteBlocked(fmt::format("{} has left a write unanswered for {} s", options_.name, still / 1s));
+  throw WriteBlocked(
+      fmt::format("{} has left a write unanswered for {} s{}", options_.name, still / 1s, blameFrozen()));
 }
 
 // A request to `endpoint` is unusually quiet.
@@ -294,6 +300,30 @@ void HttpService::advanceProbe(Endpoint& endpoint) {
   if (endpoint.down)
     endpoint.failure = response.status == 0 ? response.failure : fmt::format("HTTP status {}", response.status);
   if (!endpoint.down) endpoint.heard = now();
+}
+
+void HttpService::advancePings() {
+  if (options_.ping.empty() || endpoints_.size() == 1) return;
+  for (Endpoint& endpoint : endpoints_) {
+    if (!endpoint.pinged || now() - *endpoint.pinged > kPingLasts) {
+      endpoint.ping = std::make_unique<HttpConnection>(options_.connection);
+      endpoint.ping->start(endpoint.url, {.method = "GET", .target = options_.ping, .keys = options_.probe.keys});
+      endpoint.pinged = now();
+    }
+    if (endpoint.ping && endpoint.ping->pump(Duration::zero())) endpoint.ping.reset();
+  }
+}
+
+std::string HttpService::blameFrozen() const {
+  std::vector<std::string_view> frozen;
+  for (const Endpoint& endpoint : endpoints_) {
+    const Instant asked = endpoint.pinged.value_or(now());
+    const bool is_due = now() - asked >= kFrozenAfterPing && now() - asked <= kPingLasts;
+    if (endpoint.ping && is_due && endpoint.heard < asked) frozen.push_back(endpoint.url);
+  }
+  if (frozen.empty() || frozen.size() == endpoints_.size()) return "";
+  return fmt::format(". Nothing at all comes from {}: a member that is frozen holds up the others until it is killed",
+                     fmt::join(frozen, " and "));
 }
 
 bool HttpService::anyWell() const {

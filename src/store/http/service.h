@@ -42,6 +42,9 @@ class HttpService {
     std::optional<Duration> block_limit;
     // Hears of requests that have stood still for long. Optional.
     std::function<void(const std::string&)> warn;
+    // A target that any server answers at once, whatever the others do. By it, messages name one that is frozen.
+    // Optional.
+    std::string ping;
   };
 
   explicit HttpService(Options options);
@@ -74,6 +77,8 @@ class HttpService {
     std::unique_ptr<HttpConnection> probe;
     Instant probed;  // when the last probe began
     Instant foreign_until;
+    std::unique_ptr<HttpConnection> ping;  // while it is unanswered
+    std::optional<Instant> pinged;
 
     bool foreign() const { return now() < foreign_until; }
   };
@@ -108,6 +113,9 @@ class HttpService {
   bool shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since);
   Endpoint* overtaker(const HttpRequest& request, Instant quiet_since) const;
   void advanceProbe(Endpoint& endpoint);
+  void advancePings();
+  // The end of a message, or nothing.
+  std::string blameFrozen() const;
   bool anyWell() const;
 
   Options options_;

@@ -1,9 +1,12 @@
 #include "store/s3/upload.h"
 
+#include <absl/time/time.h>
+
 #include <sstream>
 
 #include "base/budget.h"
 #include "base/retry.h"
+#include "store/key.h"
 #include "store/s3/reply.h"
 #include "store/write_blocked.h"
 
@@ -140,6 +143,33 @@ class S3Upload final : public Upload {
 }  // namespace
 
 std::unique_ptr<Upload> makeS3Upload(S3Object object) { return std::make_unique<S3Upload>(std::move(object)); }
+
+// Given a prefix, MinIO shows only the uploads of that very key.
+std::vector<Store::OpenUpload> listUploads(const std::function<HttpResponse(const std::string& query)>& get,
+                                           const std::string& prefix) {
+  constexpr int kMostPages = 500;
+  std::vector<Store::OpenUpload> uploads;
+  std::string query = "uploads=";
+  for (int pages = 0; pages < kMostPages; ++pages) {
+    pugi::xml_document document;
+    const pugi::xml_node page =
+        parseS3Answer(document, get(query), "ListMultipartUploadsResult", "list the open uploads");
+    for (const pugi::xml_node upload : page.children("Upload")) {
+      const std::string_view name = upload.child_value("Key");
+      absl::Time begun;
+      if (!absl::ParseTime(absl::RFC3339_full, upload.child_value("Initiated"), &begun, nullptr))
+        begun = absl::FromUnixSeconds(wallClock().seconds);
+      if (name.starts_with(prefix) && isKey(name.substr(prefix.size())))
+        uploads.push_back(
+            {std::string(name.substr(prefix.size())), upload.child_value("UploadId"), {absl::ToUnixSeconds(begun)}});
+    }
+    const std::string next =
+        fmt::format("key-marker={}&upload-id-marker={}&uploads=", escapeUrlPart(page.child_value("NextKeyMarker")),
+                    escapeUrlPart(page.child_value("NextUploadIdMarker")));
+    if (!page.child("IsTruncated").text().as_bool() || std::exchange(query, next) == next) break;
+  }
+  return uploads;
+}
 
 void putByUpload(const S3Object& object, ByteView bytes) {
   for (int drops = 0; drops < kMostDroppedUploads; ++drops) {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "store/http/message.h"
-#include "store/upload.h"
+#include "store/store.h"
 
 namespace sheaf {
 
@@ -27,6 +27,10 @@ struct S3Object {
 };
 
 std::unique_ptr<Upload> makeS3Upload(S3Object object);
+
+// Store::openUploads(), for the keys that begin with `prefix`. `get` asks the bucket.
+std::vector<Store::OpenUpload> listUploads(const std::function<HttpResponse(const std::string& query)>& get,
+                                           const std::string& prefix);
 
 // Store::put() as an upload of one part, which must not be empty. Throws WriteBlocked if its completion is undecided.
 void putByUpload(const S3Object& object, ByteView bytes);

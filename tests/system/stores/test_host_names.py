@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from programs import Background, Sheaf, run, wait_until
-from servers import Etcd
+from servers import Etcd, Minio
 from trees import write
 
 # 127.0.0.2 never answers, and 127.0.0.3 gives its argument for every name.
@@ -54,6 +54,19 @@ def test_a_backup_reaches_its_ledger_and_its_lead_though_the_first_name_server_i
     machine({"hosts": "127.0.0.1 localhost\n", "resolv.conf": "nameserver 127.0.0.2\nnameserver 127.0.0.3\n"})
     sheaf = owned(Sheaf, tmp_path / "repo", prefix=private_network)
     sheaf("init", "--ledger", etcd.location.replace(OWN_ADDRESS, "ledger.test"))
+    back_up(sheaf, tmp_path)
+
+
+def test_an_address_that_drops_packets_is_passed_over(owned, needs_minio, private_network, machine, tmp_path):
+    minio = owned(Minio, OWN_ADDRESS, prefix=private_network)
+    machine({"hosts": "127.0.0.2 gateways\n127.0.0.3 gateways\n", "host.conf": "multi on\n"})
+    run(*private_network, "nft", "-f", "-", input=f"""table ip scene {{
+        chain pass {{ type nat hook output priority -100; ip daddr 127.0.0.3 dnat to {OWN_ADDRESS}; }}
+        chain lose {{ type filter hook input priority 0; ip daddr 127.0.0.2 drop; }}
+    }}""".encode())
+    assert run(*private_network, "getent", "ahostsv4", "gateways").stdout.startswith("127.0.0.2")
+    sheaf = owned(Sheaf, minio.location().replace(OWN_ADDRESS, "gateways"), minio.env, private_network)
+    sheaf("init", "--ledger", tmp_path / "ledger")
     back_up(sheaf, tmp_path)
 
 

@@ -3,13 +3,15 @@
 import datetime
 import itertools
 import json
+import os
 import re
+import socket
 import sys
 
 import pytest
 
 from faulty_proxy import FaultyProxy, ScriptedServer
-from programs import Sheaf, run
+from programs import Sheaf, run, wait_until
 from servers import Minio
 from stores.test_backends import contract
 from trees import write
@@ -96,6 +98,38 @@ def test_an_archived_pack_is_named_as_such(saved, proxy, tmp_path):
     proxy.spoil = lambda *_: (403, "InvalidObjectState") if "/packs/" in proxy.requests[-1][1] else None
     message = saved("dump", "latest", "file", code=1).stderr
     assert "packs/" in message and "must be recalled" in message
+
+
+def test_prune_removes_the_uploads_of_runs_that_have_ended(saved, proxy, tmp_path):
+    def open_uploads():
+        return len(list(tmp_path.glob("**/.minio.sys/multipart/*/*")))
+
+    # An upload whose beginning is not answered has an id that nobody knows.
+    answers = iter(["lose"] * 2)
+    proxy.spoil_path = lambda _, path: next(answers, None) if ".bundle?uploads" in path else None
+    proxy.held.append("partNumber=2")
+    write(tmp_path / "tree/large", os.urandom(20 << 20))
+    backup = saved.start("backup", tmp_path / "tree", *SMALL)
+    wait_until(lambda: proxy.ever_held, "a second part")
+    saved("prune")
+    assert not any(method == "DELETE" for method, _, _ in proxy.requests)
+    proxy.held.clear()
+    backup.wait()
+    assert open_uploads() >= 2
+    saved("prune")
+    assert open_uploads() == 0 and saved("dump", "latest", "large").out == (tmp_path / "tree/large").read_bytes()
+
+
+def test_a_request_that_stands_still_is_blamed_on_the_member_that_answers_nothing(saved, proxy):
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        member = f"127.0.0.1:{frozen.getsockname()[1]}"
+        proxy.held.append("/packs/")
+        restore = saved.start("restore", "latest", saved.folder / "out",
+                              env={"SHEAF_REPOSITORY": f"s3:http://{proxy.address},{member}/sheaf"})
+        wait_until(lambda: "Nothing at all" in restore.err.read_text() + restore.out.read_text(), "the warning")
+        assert f"comes from http://{member}: a member" in restore.err.read_text() + restore.out.read_text()
+        proxy.held.clear()
+        restore.wait()
 
 
 def test_a_backup_needs_no_right_to_delete(saved, proxy, tmp_path):
