@@ -31,3 +31,7 @@ def test_seeds(first):
 def test_ordinary_work_by_the_clock():
     tally = run_seeds("--churn", "ordinary", "--filesystem", "ext4", "--account", "user", "--files", 500, "--seeds", 2)
     assert tally["runs"] == 4 and tally["changes"] > 0
+
+
+def test_large_files_that_are_not_cached():
+    assert run_seeds("--cold", "--filesystem", "ext4", "--seeds", 3)["runs"] >= 3

@@ -53,6 +53,7 @@ class Plan:
     days_pass: bool = False  # whether Sheaf sees a day go by before each night
     renames_over_directories: bool = False
     patience_seconds: float = 300
+    cold: bool = False  # whether large files leave the page cache before each night
 
 
 def draw_plan(seed: int) -> Plan:
@@ -145,6 +146,8 @@ class Trial:
         self.users.near = None
         for _ in range(steps):
             self.users.step()
+        for node in self.users.large if self.plan.cold else []:
+            self.tree.evict(node)
         if self.plan.days_pass and self.plan.filesystem in LOCAL:
             self.days.append(time.time_ns())
             time.sleep(0.025)  # file times lag behind the clock by a tick

@@ -251,6 +251,13 @@ class Tree:
         node.size = max(node.size, offset + length) if length else offset
         self.log("write" if length else "cut", node, node.places[0], detail=f"{offset}+{length} v{len(node.writes)}")
 
+    def evict(self, node: Node) -> None:
+        """Takes it out of the page cache."""
+        if node.places:
+            with open(self.path(node.places[0]), "rb") as file:
+                os.fsync(file.fileno())
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     def chmod(self, node: Node, mode: int) -> None:
         if node.places and node.kind != "symlink":
             self.night.touch(node)
