@@ -1,6 +1,7 @@
 """A site on MinIO with a calendar of its own, whose commands tell what they asked of the store. It needs faketime."""
 
 import contextlib
+import os
 import subprocess
 from collections import Counter
 from pathlib import Path
@@ -17,13 +18,19 @@ DAY = 86400
 DELAY_MILLISECONDS = 20
 
 
+def children_cpu_seconds() -> float:
+    """Of the commands that have ended, with their jobs and walkers. The servers have not."""
+    return os.times().children_user + os.times().children_system
+
+
 def costs(summary: Line) -> Figures:
     """Sums over a run's stages."""
     total: Counter[str] = Counter()
     for stage in summary["stages"]:
         total.update({name: amount for name, amount in stage.items() if name != "name"})
     serial = sum(stage["seconds"] for stage in summary["stages"] if stage["name"] in ("planning", "concluding"))
-    return {"s": summary["seconds"], "serial_s": serial, "reads": total["reads"], "read_MB": total["read_bytes"] / 1e6,
+    return {"s": summary["seconds"], "serial_s": serial, "cpu_s": summary.get("cpu_s", 0),
+            "reads": total["reads"], "read_MB": total["read_bytes"] / 1e6,
             "writes": total["writes"], "written_MB": total["written_bytes"] / 1e6, "listings": total["listings"]}
 
 
@@ -32,20 +39,25 @@ class DatedSite(Site):
         super().__init__(source, repo, judged)
         self.store = store
         self.day = 0
+        self.watches_memory = False
         self.true_time = repo.folder / "true_time.so"
         run("clang++-19", "-shared", "-fPIC", "-o", self.true_time, Path(__file__).with_name("true_time.cpp"))
         self.slow_link = repo.folder / "slow_link"
         run("clang++-19", "-O2", "-o", self.slow_link, Path(__file__).with_name("slow_link.cpp"))
 
     def command(self, *arguments: object) -> Line:
-        return self.repo(*arguments, "--json", timeout=MOST_SECONDS).summary
+        before = children_cpu_seconds()
+        summary = self.repo(*arguments, "--json", timeout=MOST_SECONDS).summary
+        return summary | {"cpu_s": children_cpu_seconds() - before}
 
     def night(self, changes: int, *options: object, mode: str = "log") -> Line:
         """A day passes, in which so many files change, unevenly. Then comes a backup, which is not judged."""
         if changes:
             simfs("churn", self.source, "--files", changes, "--seed", self.day + 1, timeout=MOST_SECONDS)
         self.pass_day()
-        return self.backup(*options, mode=mode, judge=False).summary
+        before = children_cpu_seconds()
+        self.last_night = self.backup(*options, mode=mode, judge=False, memory=self.watches_memory)
+        return self.last_night.summary | {"cpu_s": children_cpu_seconds() - before}
 
     def pass_day(self) -> None:
         self.day += 1
@@ -83,9 +95,9 @@ class DatedSite(Site):
 
 
 @contextlib.contextmanager
-def dated_site(bench: Bench, files: int, sizes: str = "tiny") -> Iterator[DatedSite]:
+def dated_site(bench: Bench, files: int, sizes: str = "tiny", mds: int = 8) -> Iterator[DatedSite]:
     with contextlib.ExitStack() as stack:
-        source = stack.enter_context(bench.cluster("--files", bench.scaled(files), "--sizes", sizes, mds=8))
+        source = stack.enter_context(bench.cluster("--files", bench.scaled(files), "--sizes", sizes, mds=mds))
         folder = stack.enter_context(bench.scratch())
         store = Minio(folder / "minio")
         stack.callback(store.stop)

@@ -1,5 +1,6 @@
 """How the store's requests and bytes grow with files, nights and jobs, by the `stages` of Sheaf's own summaries."""
 
+import os
 import statistics
 
 from dated_site import DatedSite, costs, dated_site
@@ -7,7 +8,9 @@ from harness import Bench, Figures, simfs
 
 LOG_ALONE = ("--rescan-every", 0)
 POLICY = ("--keep-daily", 30, "--keep-monthly", 12)
-NIGHTS = 60
+NIGHTS = int(os.environ.get("SHEAF_BENCH_NIGHTS", 60))
+ROUNDS = 3
+JUDGED_FILES = 6_000_000
 WEEK = 7
 
 
@@ -50,17 +53,27 @@ def rolling(bench: Bench) -> Figures:
     return {"catalog_MB": catalog, **flatten(scenes)}
 
 
+def default_nights(bench: Bench, files: int) -> Figures:
+    runs: dict[str, list[Figures]] = {"idle": [], "log": [], "default": []}
+    with dated_site(bench, files, mds=16) as site:
+        site.backup(judge=False)
+        catalog = catalog_megabytes(site)
+        site.watches_memory = True
+        with site.delayed():
+            # The default nights come first, since a share grows with the days that have had none.
+            for scene in ["default"] * ROUNDS + ["log"] * ROUNDS + ["idle"]:
+                changes = 0 if scene == "idle" else bench.scaled(100_000)
+                figures = costs(site.night(changes, *(() if scene == "default" else LOG_ALONE)))
+                runs[scene].append(figures | {"catalogs": figures["read_MB"] / catalog, "floor_s": site.last_night.floor,
+                                              "walker_MiB": site.last_night.memory.get("walker", 0)})
+        site.judge("--part", f"1/{max(1, bench.scaled(files) // JUDGED_FILES)}")
+    return {"catalog_MB": catalog, **flatten({scene: mean(each) for scene, each in runs.items()})}
+
+
 def night(bench: Bench) -> Figures:
-    """The same 20,000 changes in 1 and in 10 million files, and a night with none, by the log alone at 20 ms."""
-    scenes = {}
-    for name, files in (("few", 1_000_000), ("many", 10_000_000)):
-        with dated_site(bench, files) as site:
-            site.backup(judge=False)
-            with site.delayed():
-                scenes[f"{name}_idle"] = costs(site.night(0, *LOG_ALONE))
-                scenes[name] = costs(site.night(bench.scaled(20_000), *LOG_ALONE))
-            site.judge()
-    return flatten({**scenes, "growth": ratios(scenes["few"], scenes["many"])})
+    """The same 100,000 changes in 10 and in 100 million files at 20 ms: default nights, the log alone, and no change."""
+    few, many = default_nights(bench, 10_000_000), default_nights(bench, 100_000_000)
+    return flatten({"few": few, "many": many, "growth": ratios(few, many)})
 
 
 def pruning(bench: Bench) -> Figures:
