@@ -64,14 +64,15 @@ def default_nights(bench: Bench, files: int) -> Figures:
             for scene in ["default"] * ROUNDS + ["log"] * ROUNDS + ["idle"]:
                 changes = 0 if scene == "idle" else bench.scaled(100_000)
                 figures = costs(site.night(changes, *(() if scene == "default" else LOG_ALONE)))
-                runs[scene].append(figures | {"catalogs": figures["read_MB"] / catalog, "floor_s": site.last_night.floor,
-                                              "walker_MiB": site.last_night.memory.get("walker", 0)})
+                last = site.last_night
+                runs[scene].append(figures | {"catalogs": figures["read_MB"] / catalog, "floor_s": last.floor,
+                                              "walker_MiB": last.memory.get("walker", 0)})
         site.judge("--part", f"1/{max(1, bench.scaled(files) // JUDGED_FILES)}")
     return {"catalog_MB": catalog, **flatten({scene: mean(each) for scene, each in runs.items()})}
 
 
 def night(bench: Bench) -> Figures:
-    """The same 100,000 changes in 10 and in 100 million files at 20 ms: default nights, the log alone, and no change."""
+    """The same 100,000 changes in 10 and in 100 million files at 20 ms: by default, by the log alone, and none."""
     few, many = default_nights(bench, 10_000_000), default_nights(bench, 100_000_000)
     return flatten({"few": few, "many": many, "growth": ratios(few, many)})
 
