@@ -17,8 +17,8 @@ size_t Output::weight(const Task& task) const {
   return std::clamp<size_t>(task.kind == kMergeKind ? width / kMergesAtOnce : task.weight, 1, width);
 }
 
-std::vector<Task> Output::run(const Task& task, bool salvage) {
-  Step step(stamp_);
+std::vector<Task> Output::run(const Task& task, bool salvage, uint64_t* progress) {
+  Step step(stamp_, progress);
   if (task.kind == kMergeKind) {
     runMerge(task, step, services_, *this);
   } else if (salvage) {

@@ -37,7 +37,7 @@ class Output : public ObjectSink {
   size_t weight(const Task& task) const;
   // Runs a task, keeps what it wrote, and returns the tasks that it spawned. Nothing waits between
   // the end of the task and the return.
-  std::vector<Task> run(const Task& task, bool salvage = false);
+  std::vector<Task> run(const Task& task, bool salvage = false, uint64_t* progress = nullptr);
 
   // Seals the rows and contents of all finished tasks into objects. It does not wait. With `few`, tables
   // with few rows are put there instead.

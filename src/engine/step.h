@@ -9,7 +9,7 @@ namespace sheaf {
 // of it if the task throws or its walker dies. The task's fibers may share it; no call waits.
 class Step {
  public:
-  explicit Step(uint64_t stamp) : stamp_(stamp) {}
+  explicit Step(uint64_t stamp, uint64_t* progress = nullptr) : stamp_(stamp), progress_(progress) {}
 
   // Rows carry the stage's stamp, so they beat those of earlier stages. Later stages can read them.
   void put(TableId table, ByteView key, ByteView value) { rows_[table].add({key, value, stamp_, false}); }
@@ -20,6 +20,10 @@ class Step {
   void spawn(Task task) { spawned_.push_back(std::move(task)); }
   // `name` must be a literal.
   void count(std::string_view name, uint64_t amount = 1);
+  // For a task that cannot be cut, and has done as much as one should: its walker is not stuck.
+  void noteProgress() {
+    if (progress_ != nullptr) ++*progress_;
+  }
 
   uint64_t stamp() const { return stamp_; }
 
@@ -27,6 +31,7 @@ class Step {
   friend class Output;
 
   uint64_t stamp_;
+  uint64_t* progress_;
   std::map<TableId, RowBuffer> rows_;
   Tables segments_;
   std::vector<Task> spawned_;

@@ -204,7 +204,7 @@ void TaskRunner::runTask(Running::iterator entry) {
   try {
     if (daemon_.setup.isolating) report(entry->held.number);
     begun = true;
-    for (Task& task : output_.run(entry->held.task, entry->held.salvage)) {
+    for (Task& task : output_.run(entry->held.task, entry->held.salvage, &daemon_.tasks_run)) {
       queue_.push_back({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
     }
     if (entry->reported) finished_.push_back(entry->held.number);

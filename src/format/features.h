@@ -21,6 +21,9 @@ struct Features {
   bool operator==(const Features&) const = default;
 };
 
+// Prune may have to do without it, where it cannot upgrade the repository.
+constexpr const char* kPackLayersFeature = "pack-layers";
+
 // All that this release knows. It gives them to each repository that it writes to.
 Features ownFeatures();
 

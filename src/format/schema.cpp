@@ -231,6 +231,25 @@ struct Schema<PackPlace> {
     visit(required(3), &PackPlace::offset);
     visit(required(4), &PackPlace::stored_sizes);
     visit(required(5), &PackPlace::content_sizes);
+    visit(required(6), &PackPlace::thinned);
+    visit(required(7), &PackPlace::generation);
+    visit(optional(8), &PackPlace::packs_size);
+  }
+};
+
+template <>
+struct Schema<BundleIndex> {
+  static void fields(const auto& visit) {
+    visit(required(1), &BundleIndex::packs);
+    visit(required(2), &BundleIndex::places);
+  }
+};
+
+template <>
+struct Schema<Farewell> {
+  static void fields(const auto& visit) {
+    visit(required(1), &Farewell::seconds);
+    visit(required(2), &Farewell::successors);
   }
 };
 
@@ -343,6 +362,12 @@ void Note::decodeFrom(Decoder& in) {
 
 void PackPlace::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void PackPlace::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+void BundleIndex::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void BundleIndex::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+void Farewell::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void Farewell::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void TableRoot::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void TableRoot::decodeFrom(Decoder& in) { tagged::get(in, *this); }

@@ -1,6 +1,5 @@
 #include "repository/bundles.h"
 
-#include "base/retry.h"
 #include "repository/pack.h"
 #include "repository/sealed_object.h"
 #include "table/buffered_sink.h"
@@ -10,8 +9,6 @@ namespace sheaf {
 namespace {
 
 constexpr std::string_view kBundleSuffix = ".bundle";
-constexpr size_t kSegmentCacheBytes = 8 * kMiB;
-constexpr size_t kRootCacheBytes = 4 * kMiB;
 constexpr size_t kRowsBetweenPuts = 1 << 16;
 
 std::string rootsFolder(const std::string& run) { return stored::kPackTables.folder(run) + "roots/"; }
@@ -35,13 +32,7 @@ bool isBundleKey(std::string_view key) {
 std::pair<Bytes, Bytes> packPlaceRow(Sealer& sealer, const std::string& bundle, uint64_t bundle_size,
                                      const BundledPack& pack) {
   const PackId id = parsePackKey(pack.key).value();
-  PackPlace place{bundle, bundle_size, pack.offset};
-  for (const PackHeader header(sealer, id, pack.header); const BlockSlot& slot : header.slots) {
-    if (slot.stored_size == 0) break;
-    place.stored_sizes.push_back(slot.stored_size);
-    place.content_sizes.push_back(slot.content_size);
-  }
-  return {packRowKey(id), encode(place)};
+  return {packRowKey(id), encode(PackHeader(sealer, id, pack.header).describe({bundle, bundle_size, pack.offset}))};
 }
 
 void storePackTable(Store& store, Sealer& sealer, const std::string& run, const Table& rows) {
@@ -63,66 +54,12 @@ void storePackTable(Store& store, Sealer& sealer, const std::string& run, const 
   putSealed(store, sealer, rootsFolder(run) + randomName(), root);
 }
 
-bool hasWholePackTable(Store& store, Sealer& sealer, const std::string& run) {
-  const auto isThere = [&](const Segment& segment) {
-    return segment.object.empty() || isWhole(store, segment.object, segment.size) ||
-           isWhole(store, twinKey(segment.object), segment.size);
-  };
-  const auto isSound = [&](const std::string& key) {
-    std::optional<TableRoot> root;
-    tolerate(Fault::kDamaged,
-             [&] { tolerate(Fault::kNotFound, [&] { root = getSealed<TableRoot>(store, sealer, key); }); });
-    return root && std::ranges::all_of(root->segments, isThere);
-  };
-  const auto roots = listKeys(store, rootsFolder(run));
-  return !roots.empty() && std::ranges::all_of(roots, isSound);
+std::vector<std::string> listPackTable(Store& store, const std::string& run) {
+  return listKeys(store, rootsFolder(run));
 }
 
-PackTables::PackTables(Store& store, Sealer& sealer)
-    : store_(store), sealer_(sealer), segments_(store, sealer, kSegmentCacheBytes), runs_(kRootCacheBytes) {}
-
-void PackTables::useOpenRun(const std::string& run, const Table& rows) {
-  open_run_ = run;
-  open_rows_.emplace(segments_, rows);
+bool isPackTableRoot(std::string_view key) {
+  return stored::kPackTables.has(key) && key.find("/roots/") != std::string_view::npos;
 }
-
-std::shared_ptr<const PackTables::RunTables> PackTables::load(const std::string& run) {
-  auto tables = std::make_shared<RunTables>();
-  for (const std::string& key : listKeys(store_, rootsFolder(run))) {
-    try {
-      const auto root = getSealed<TableRoot>(store_, sealer_, key);
-      tables->bytes += 2 * encode(root).size();
-      tables->readers.push_back(std::make_unique<TableReader>(segments_, root.segments));
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
-      if (error.fault() == Fault::kDamaged) tables->damage = error;
-    }
-  }
-  return tables;
-}
-
-std::optional<PackPlace> PackTables::find(const PackId& pack) {
-  const std::string run = runOfPack(pack);
-  std::optional<Bytes> row;
-  if (run == open_run_) {
-    row = open_rows_.value().get(packRowKey(pack));
-    return row ? std::optional(decode<PackPlace>(*row)) : std::nullopt;
-  }
-  const auto tables = runs_.get(run, [&] { return load(run); });
-  std::optional<Error> damage = tables->damage;
-  for (const auto& reader : tables->readers) {
-    try {
-      row = reader->get(packRowKey(pack));
-      if (row) return decode<PackPlace>(*row);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kDamaged) throw;
-      damage = error;
-    }
-  }
-  if (damage) throw Error(*damage);
-  return std::nullopt;
-}
-
-void PackTables::forget(const PackId& pack) { runs_.erase(runOfPack(pack)); }
 
 }  // namespace sheaf

@@ -132,7 +132,7 @@ std::optional<PackHolder> ContentReader::holderOf(const ContentRef& ref) {
     const PackCopy copy = state_->packs.wholeCopy(ref.pack);
     has_pack = true;
     copy.header.slot(ref.block);
-    holder = {copy.key, copy.objectSize()};
+    holder = {copy.key, copy.objectSize(), copy.table};
   });
   if (lost.size() == kMostLostPacks) lost.clear();
   if (!has_pack) lost.insert(ref.pack);

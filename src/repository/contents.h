@@ -36,6 +36,7 @@ class ContentWriter {
 struct PackHolder {
   std::string key;
   uint64_t size = 0;
+  std::string table;  // that says so: a layer's key, or the folder of a run's table
 };
 
 // Reads and authenticates contents, following prune's forwarding tables, for all fibers of a thread.

@@ -32,7 +32,8 @@ bool takeNumber(std::string_view& text, Number& number, int base) {
   return error == std::errc();
 }
 
-// How often the pack was rewritten before this copy.
+}  // namespace
+
 uint64_t generationOf(std::string_view key) {
   if (!stored::kMovedPacks.has(key)) return 0;
   key.remove_prefix(key.rfind('/') + 1);
@@ -40,8 +41,6 @@ uint64_t generationOf(std::string_view key) {
   takeNumber(key, generation, 10);
   return generation;
 }
-
-}  // namespace
 
 std::string packKey(const PackId& pack) { return stored::kPacks.key(packName(pack)); }
 
@@ -62,12 +61,8 @@ std::optional<PackId> parsePackKey(std::string_view key) {
   return std::nullopt;
 }
 
-std::string successorKey(const std::string& replaced) {
-  return fmt::format("{}{}-{}", movedFolder(parsePackKey(replaced).value()), generationOf(replaced) + 1, randomName());
-}
-
-bool isLaterCopy(const std::string& key, const std::string& other) {
-  return std::pair(generationOf(key), ByteView(key)) > std::pair(generationOf(other), ByteView(other));
+bool isLaterCopy(const PackPlace& place, const PackPlace& other) {
+  return std::tie(place.generation, place.bundle) > std::tie(other.generation, other.bundle);
 }
 
 std::optional<size_t> findExtent(std::span<const Extent> extents, Extent wanted) {
@@ -100,8 +95,20 @@ PackHeader::PackHeader(const PackPlace& place) : slots(kMostBlocksInPack) {
   uint64_t offset = kPackHeaderBytes;
   for (size_t i = 0; i < slots.size(); ++i) {
     slots[i] = i < blocks ? BlockSlot{offset, place.stored_sizes[i], place.content_sizes[i]} : BlockSlot{offset};
+    slots[i].forwarded = (place.thinned >> i & 1) != 0;
     offset += slots[i].stored_size;
   }
+}
+
+PackPlace PackHeader::describe(PackPlace place) const {
+  size_t blocks = slots.size();
+  while (blocks > 0 && slots[blocks - 1].stored_size == 0) --blocks;
+  for (size_t i = 0; i < blocks; ++i) {
+    place.stored_sizes.push_back(slots[i].stored_size);
+    place.content_sizes.push_back(slots[i].content_size);
+    if (slots[i].forwarded) place.thinned |= uint64_t{1} << i;
+  }
+  return place;
 }
 
 const BlockSlot& PackHeader::slot(uint32_t number) const {

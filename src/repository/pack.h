@@ -2,9 +2,9 @@
 
 // One stored copy of a pack: a header of fixed size, then sealed blocks (docs/format.md).
 //
-// A backup writes the first copy, in a bundle or at packKey(). Prune may write a smaller one below movedFolder(), in
-// which the blocks keep their numbers and forward the offsets of what is left in them. Each copy holds
-// all of its pack that any snapshot still needs, so a reader may use whichever it finds.
+// A backup writes the first copy. Prune may write a smaller one, in which the blocks keep their numbers and forward the
+// offsets of what is left in them. Each copy holds all of its pack that any snapshot still needs, so a reader may use
+// whichever it finds.
 
 #include <span>
 
@@ -16,11 +16,12 @@ namespace sheaf {
 constexpr size_t kMostBlocksInPack = 64;
 constexpr size_t kPackHeaderBytes = 1 + kMostBlocksInPack * 12 + 16;
 
+// Older releases stored packs by themselves: first at packKey(), and later copies in this folder.
 std::string movedFolder(const PackId& pack);
-// The key for a copy that is to replace the one at `replaced`.
-std::string successorKey(const std::string& replaced);
+// Of such a copy: how often the pack was rewritten before it.
+uint64_t generationOf(std::string_view key);
 // Orders the copies of one pack. A copy may be deleted only once a later one is known to exist.
-bool isLaterCopy(const std::string& key, const std::string& other);
+bool isLaterCopy(const PackPlace& place, const PackPlace& other);
 
 // Some bytes of a block, at the offsets that they were first written at.
 struct Extent {
@@ -46,6 +47,8 @@ struct PackHeader {
   // Throws Error(kDamaged) if the copy has no such block.
   const BlockSlot& slot(uint32_t number) const;
   uint64_t copySize() const { return slots.back().offset + slots.back().stored_size; }
+  // `place`, with the sizes of the blocks.
+  PackPlace describe(PackPlace place) const;
 
   std::vector<BlockSlot> slots;  // kMostBlocksInPack of them
 };

@@ -1,9 +1,9 @@
 #pragma once
 
-// Finds a copy of a pack: in its bundle, under its own key, or where prune has moved it.
+// Finds a copy of a pack: where the pack tables say, or where an older release stored it by itself.
 
-#include "repository/bundles.h"
 #include "repository/pack.h"
+#include "repository/pack_tables.h"
 
 namespace sheaf {
 
@@ -15,38 +15,56 @@ struct PackCopy {
   PackHeader header;
   uint64_t offset = 0;       // in the object
   uint64_t bundle_size = 0;  // if it is in one
+  std::string table;         // that has its row, if any
 };
 
 // For all fibers of a thread.
 class PackFinder {
  public:
+  using Reader = std::function<void(const PackCopy&)>;
+
   PackFinder(Store& store, Sealer& sealer, size_t cache_bytes = kMiB);
 
   PackTables& tables() { return tables_; }
-  // Calls `read` with a copy, and again with another if that one vanishes or is damaged. Whatever is missing in the
-  // end, or unsound, is thrown as an Error(kDamaged) that names the pack.
-  void reading(const PackId& pack, const std::function<void(const PackCopy&)>& read);
+  // Calls `read` with the latest copy, and with the next if that one has gone or is damaged. Whatever is missing in the
+  // end, or unsound, is thrown as an Error(kDamaged) that names its object. The search for the packs of a lost object
+  // is made once, and stands for some seconds.
+  void reading(const PackId& pack, const Reader& read);
   // A copy that is as long as it should be, and in which `judge` finds no damage. Throws likewise.
   PackCopy wholeCopy(const PackId& pack, const std::function<void(const PackHeader&)>& judge = {});
-
-  // The key of the pack's latest copy outside a bundle, or else packKey().
-  std::string latestKey(const PackId& pack);
+  // Whether a layer has a row of it, or an older release has moved it. That copy may have gone.
+  bool isKnown(const PackId& pack);
+  // For a new copy, which is to be later than all that there are.
+  uint64_t nextGeneration(const PackId& pack);
 
  private:
-  enum class Probe : uint8_t { kFirst, kAgain };
+  class Search;
 
-  // Throws Error(kNotFound) if there is none, or it has just been replaced.
-  PackCopy find(const PackId& pack, Probe look);
-  PackCopy findOutsideBundles(const PackId& pack);
+  // Of an object that has failed a reader.
+  struct Failure {
+    Instant until;
+    bool missing = false;
+    bool searched = false;  // the tables have been listed since, and showed no other copy
+  };
+
+  // Some of the copies that an older release has put in a folder.
+  struct Moved {
+    size_t memoryBytes() const { return keys.size() * 128; }
+    std::vector<std::string> keys;
+  };
+
+  Failure& failureOf(const std::string& key);
   // The latest first.
   std::vector<std::string> movedCopies(const PackId& pack);
 
   Store& store_;
   Sealer& sealer_;
   PackTables tables_;
-  LoadingCache<PackCopy> copies_;
-  // Objects whose last byte has been read.
-  LoadingCache<PackCopy> whole_;
+  LoadingCache<PackCopy> copies_;  // that have served last, by their pack
+  LoadingCache<PackCopy> whole_;   // objects whose last byte has been read
+  LoadingCache<Moved> moved_runs_{kMiB};
+  std::map<std::string, Failure> failures_;
+  Budget searching_{1};
 };
 
 }  // namespace sheaf

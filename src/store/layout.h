@@ -31,6 +31,8 @@ inline constexpr ObjectKind kSnapshots{.prefix = "snapshots/", .twinned = true};
 inline constexpr ObjectKind kPacks{.prefix = "packs/", .by_run = true, .holds_contents = true};
 inline constexpr ObjectKind kMovedPacks{.prefix = "moved/", .by_run = true, .holds_contents = true};
 inline constexpr ObjectKind kPackTables{.prefix = "pack-tables/", .twinned = true, .by_run = true};
+inline constexpr ObjectKind kPackLayers{.prefix = "pack-layers/", .twinned = true};
+inline constexpr ObjectKind kPackRows{.prefix = "pack-rows/", .twinned = true};
 inline constexpr ObjectKind kSegments{.prefix = "segments/", .twinned = true, .by_run = true};
 inline constexpr ObjectKind kManifests{.prefix = "manifests/", .twinned = true, .by_run = true};
 inline constexpr ObjectKind kRunStates{.prefix = "runs/", .by_run = true};
@@ -52,7 +54,8 @@ inline constexpr ObjectKind kReserveFiles{.prefix = "reserve-files/"};
 inline constexpr std::array kAll{kConfig,     kKeys,          kLedgerNotes,   kSnapshots,  kPacks,       kMovedPacks,
                                  kPackTables, kSegments,      kManifests,     kRunStates,  kLogCopies,   kHistories,
                                  kParameters, kAbandonedRuns, kDamageReports, kDamageRows, kCheckPlaces, kFindings,
-                                 kDrills,     kAcceptedFalls, kReceipts,      kMarkers,    kReserve,     kReserveFiles};
+                                 kDrills,     kAcceptedFalls, kReceipts,      kMarkers,    kReserve,     kReserveFiles,
+                                 kPackLayers, kPackRows};
 
 }  // namespace stored
 

@@ -7,7 +7,7 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kLookAgain = 500ms;
+constexpr Duration kFirstPause = 500ms;
 // So a repository that has lost many objects spends at most a twentieth of its time waiting for them.
 constexpr int kLagsOfBelief = 20;
 
@@ -17,8 +17,9 @@ bool awaitListed(Store& store, std::string_view what, const std::function<bool()
   if (look()) return true;
   if (store.listingLag() == 0s || now() < store.listings_believed_until_) return false;
   warnUser(fmt::format("the store does not list {}; waiting up to {} s for it", what, store.listingLag() / 1s));
-  for (const Instant end = now() + store.listingLag(); now() < end;) {
-    sleepFor(kLookAgain);
+  Duration pause = kFirstPause;
+  for (const Instant end = now() + store.listingLag(); now() < end; pause *= 2) {
+    sleepFor(std::min(pause, end - now()));
     if (look()) return true;
   }
   store.listings_believed_until_ = now() + kLagsOfBelief * store.listingLag();

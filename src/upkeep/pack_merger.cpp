@@ -6,7 +6,7 @@
 namespace sheaf {
 
 Bytes readByRanges(Store& store, const PackCopy& copy, std::string* unserved) {
-  Bytes bytes(kPackHeaderBytes, '\0');
+  Bytes bytes;
   const auto append = [&](uint64_t size) {
     try {
       if (size > 0) bytes += store.getRange(copy.key, copy.offset + bytes.size(), size);
@@ -17,7 +17,8 @@ Bytes readByRanges(Store& store, const PackCopy& copy, std::string* unserved) {
       return false;
     }
   };
-  if (append(copy.header.copySize() - bytes.size())) return bytes;
+  if (append(copy.header.copySize())) return bytes;
+  bytes.assign(kPackHeaderBytes, '\0');
   // A block that cannot be read costs no later one: zeros stand for it, which fail their authentication.
   size_t end = bytes.size();
   for (const BlockSlot& slot : copy.header.slots) {

@@ -8,7 +8,7 @@
 namespace sheaf {
 
 // The bytes of a copy, read as a restore does, since a store may serve whole objects well and ranges wrongly. It stops
-// where the copy ends. The header is left out. `unserved` gets the message of any such error (store/unserved.h).
+// where the copy ends. `unserved` gets the message of any such error (store/unserved.h).
 Bytes readByRanges(Store& store, const PackCopy& copy, std::string* unserved = nullptr);
 
 // Takes each block that is in use from the copy that has most of it.

@@ -4,12 +4,13 @@
 
 #include "base/budget.h"
 #include "engine/partition.h"
+#include "repository/joined_bundle.h"
 
 namespace sheaf {
 namespace {
 
-// A key is the pack, then one of these. A copy's goes on with its object's key, and has its size as the
-// value. A use's goes on with the block and a random number, and has extents as the value.
+// A key is the pack, then one of these. A copy's goes on with its source and its object's key. A use's goes on with the
+// block, the shelf and a random number, and has extents as the value.
 constexpr uint8_t kCopyRow = 0;
 constexpr uint8_t kUseRow = 1;
 constexpr uint64_t kRowsInTask = 1024;
@@ -28,6 +29,25 @@ void coalesce(std::vector<Extent>& extents) {
   for (const Extent& extent : all) extend(extents, extent);
 }
 
+Bytes copyKey(const PackId& pack, KnownCopy::Source source, const std::string& object) {
+  return packRowKey(pack) + static_cast<char>(kCopyRow) + static_cast<char>(source) + object;
+}
+
+// They come in the order of their sources.
+void addCopy(PackUse& use, Decoder& key, ByteView value) {
+  const auto source = static_cast<KnownCopy::Source>(key.byte());
+  const ByteView object = key.rest();
+  auto copy = std::ranges::find(use.copies, object, [](const KnownCopy& each) { return each.place.bundle; });
+  if (copy == use.copies.end()) copy = use.copies.emplace(copy);
+  copy->source = source;
+  if (source == KnownCopy::kListing) {
+    copy->place = {.bundle = std::string(object), .generation = generationOf(object)};
+    copy->listed_size = decode<uint64_t>(value);
+  } else {
+    copy->place = decode<PackPlace>(value);
+  }
+}
+
 // Reads all rows of the pack that the cursor is on.
 PackUse takePack(Cursor& cursor) {
   const Bytes prefix(cursor.row()->key.substr(0, kPackRowKeyBytes));
@@ -35,14 +55,15 @@ PackUse takePack(Cursor& cursor) {
   for (; cursor.row() != nullptr && cursor.row()->key.starts_with(prefix); cursor.next()) {
     Decoder key(cursor.row()->key.substr(kPackRowKeyBytes));
     if (key.byte() == kCopyRow) {
-      use.copies.push_back({std::string(key.rest()), decode<uint64_t>(cursor.row()->value)});
+      addCopy(use, key, cursor.row()->value);
     } else {
       std::vector<Extent>& extents = use.extents[key.fixed32()];
+      use.shelf = key.fixed32();
       for (const Extent& extent : decode<std::vector<Extent>>(cursor.row()->value)) extents.push_back(extent);
     }
   }
   for (auto& [block, extents] : use.extents) coalesce(extents);
-  std::ranges::sort(use.copies, [](const auto& a, const auto& b) { return isLaterCopy(b.key, a.key); });
+  std::ranges::sort(use.copies, isLaterCopy, &KnownCopy::place);
   return use;
 }
 
@@ -62,23 +83,31 @@ Bytes blockKey(const PackId& pack, uint32_t block) {
   return key;
 }
 
-PackId packOfKey(ByteView key) {
-  Decoder in(key);
-  return {in.fixed64(), in.fixed64(), in.fixed32()};
+Bytes listedCopyKey(const PackId& pack, const std::string& object) {
+  return copyKey(pack, KnownCopy::kListing, object);
 }
 
-Bytes copyKey(const PackId& pack, const std::string& object) {
-  return packRowKey(pack) + static_cast<char>(kCopyRow) + object;
+void putCopy(Step& step, TableId table, const PackId& pack, const PackPlace& place, KnownCopy::Source source) {
+  step.put(table, copyKey(pack, source, place.bundle), encode(place));
+}
+
+std::vector<uint32_t> shelvesOf(const std::vector<SnapshotInfo>& snapshots) {
+  std::vector<uint32_t> shelves;
+  for (const SnapshotInfo& info : snapshots) shelves.push_back(shelfOf(info.source));
+  return shelves;
 }
 
 void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table,
-              const std::function<void(const Chunk&)>& visit, const RowVisitor& every_row) {
+              const std::function<void(const Chunk&)>& visit, const RowVisitor& every_row,
+              const std::vector<uint32_t>& shelves) {
   // Files with close ids were mostly stored together, so few rows come of many files.
   std::map<std::pair<PackId, uint32_t>, std::vector<Extent>> blocks;
+  uint32_t shelf = 0;  // a task has one source's rows
   scanVersionRows(cache, task, every_row ? kIdBytes : 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
     if (every_row) every_row(row, snapshots);
     const Chunk piece = pieceOf(row);
     if (piece.content.size == 0) return;
+    if (blocks.empty() && !shelves.empty()) shelf = shelves.at(snapshots.places().front());
     if (visit) visit(piece);
     const ContentRef& content = piece.content;
     blocks[{content.pack, content.block}].push_back({content.offset, content.size});
@@ -87,6 +116,7 @@ void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table,
   for (auto& [block, extents] : blocks) {
     coalesce(extents);
     Bytes key = blockKey(block.first, block.second);
+    Encoder(key).fixed32(shelf);
     Encoder(key).fixed64(unique);
     step.put(table, key, encode(extents));
   }

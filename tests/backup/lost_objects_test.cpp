@@ -77,7 +77,8 @@ std::vector<std::string> makeNights(MemorySite& site, int count) {
   return runs;
 }
 
-// As prune does: the run's packs get copies of their own, and its bundles and its pack table go.
+// As the prune of an older release does: the run's packs get copies of their own, and its bundles and its pack table
+// go.
 void movePacks(MemorySite& site, const SnapshotInfo& info, const std::string& run) {
   SegmentCache cache(*site.store, site.repository.sealer());
   TableReader objects(cache, site.repository.load(info).tables.at(kObjectsTable));
@@ -88,7 +89,8 @@ void movePacks(MemorySite& site, const SnapshotInfo& info, const std::string& ru
   });
   for (const PackId& pack : packs) {
     const PackCopy copy = PackFinder(*site.store, site.repository.sealer()).wholeCopy(pack);
-    site.store->put(successorKey(packKey(pack)), site.store->getRange(copy.key, copy.offset, copy.header.copySize()));
+    site.store->put(movedFolder(pack) + "1-" + randomName(),
+                    site.store->getRange(copy.key, copy.offset, copy.header.copySize()));
   }
   for (const char* kind : {"packs/", "pack-tables/", "twin/pack-tables/"}) removeAll(*site.store, kind + run + "/");
 }

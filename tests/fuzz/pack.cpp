@@ -49,7 +49,7 @@ std::vector<Bytes> seeds() {
           seedFor(kForwardedBlock,
                   "\x04\x05\x03\x0c\x02"
                   "abcde"),
-          seedFor(kKey, packKey(kId)), seedFor(kKey, successorKey(packKey(kId)))};
+          seedFor(kKey, packKey(kId)), seedFor(kKey, movedFolder(kId) + "1-0123456789abcdef")};
 }
 
 void read(uint8_t reader, ByteView input) {

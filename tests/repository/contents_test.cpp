@@ -105,7 +105,7 @@ TEST(Contents, AReaderFollowsAPackThatMovesUnderIt) {
     copy.addSealed({}, {});
     copy.addExtents({packs.sealer, live.pack, 1, slot, old.substr(slot.offset)},
                     std::vector<Extent>{{live.offset, live.size}});
-    packs.store.put(successorKey(key), copy.finish());
+    packs.store.put(movedFolder(live.pack) + "1-" + randomName(), copy.finish());
     packs.store.remove({key});
 
     EXPECT_EQ(reader.read(live), "live");
@@ -117,12 +117,13 @@ TEST(Contents, AReaderFollowsAPackThatMovesUnderIt) {
 TEST(Contents, CopiesAreOrderedByGeneration) {
   simulate(1, [] {
     const PackId pack{1, 2, 3};
-    std::string key = packKey(pack);
-    for (int generation = 0; generation < 12; ++generation) {
-      const std::string next = successorKey(key);
-      EXPECT_EQ(parsePackKey(next), pack);
-      EXPECT_TRUE(isLaterCopy(next, key) && !isLaterCopy(key, next));
-      key = next;
+    PackPlace place{packKey(pack)};
+    for (int generation = 1; generation < 12; ++generation) {
+      const std::string key = fmt::format("{}{}-{}", movedFolder(pack), generation, randomName());
+      const PackPlace next{.bundle = key, .generation = generationOf(key)};
+      EXPECT_EQ(parsePackKey(key), pack);
+      EXPECT_TRUE(isLaterCopy(next, place) && !isLaterCopy(place, next));
+      place = next;
     }
     for (const std::string& stray : {packKey(pack) + ".bak", std::string("packs/1/2-3"), movedFolder(pack) + "x"}) {
       EXPECT_FALSE(parsePackKey(stray)) << stray;

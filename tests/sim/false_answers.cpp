@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "repository/joined_bundle.h"
 #include "repository/twins.h"
 #include "store/forwarding.h"
 #include "upkeep/prune/prune.h"
@@ -46,10 +47,31 @@ class ForgetfulStore final : public ForwardingStore {
   Lies lies_;
 };
 
+// The planted bug: a joined bundle that has no rows is taken for a leftover, and not asked what it holds.
+class HastyStore final : public ForwardingStore {
+ public:
+  HastyStore(Store& inner, std::shared_ptr<std::set<std::string>> doomed)
+      : ForwardingStore(inner), doomed_(std::move(doomed)) {}
+
+  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (doomed_ && isJoinedBundle(key) && size == sizeof(uint32_t)) doomed_->insert(key);
+    return inner_.getRange(key, offset, size);
+  }
+  void remove(const std::vector<std::string>& keys) override {
+    inner_.remove(keys);
+    if (doomed_ && !doomed_->empty()) inner_.remove({doomed_->begin(), doomed_->end()});
+  }
+
+ private:
+  std::shared_ptr<std::set<std::string>> doomed_;  // for all processes of one prune; null unless it is planted
+};
+
 class MisledPrune final : public Program {
  public:
-  MisledPrune(Repository& honest, const Lies& lies, ByteView parameters, Services& services)
-      : store_(honest.store(), lies),
+  MisledPrune(Repository& honest, const Lies& lies, std::shared_ptr<std::set<std::string>> doomed, ByteView parameters,
+              Services& services)
+      : hasty_(honest.store(), std::move(doomed)),
+        store_(hasty_, lies),
         ledger_(honest.ledger(), lies),
         repository_(store_, ledger_, honest.access().key),
         prune_(makePrune(repository_, parameters, services)) {}
@@ -61,6 +83,7 @@ class MisledPrune final : public Program {
   }
 
  private:
+  HastyStore hasty_;
   ForgetfulStore store_;
   ForgetfulLedger ledger_;
   Repository repository_;
@@ -75,8 +98,10 @@ MakeProgram makePruneAmongFalseAnswers(World& world) {
     ++world.seen["false absence"];
     return true;
   };
-  return [lies](Repository& repository, ByteView parameters, Services& services) {
-    return std::make_unique<MisledPrune>(repository, lies, parameters, services);
+  const auto doomed =
+      world.plant == Plant::kBundleWithoutRowsGoes ? std::make_shared<std::set<std::string>>() : nullptr;
+  return [lies, doomed](Repository& repository, ByteView parameters, Services& services) {
+    return std::make_unique<MisledPrune>(repository, lies, doomed, parameters, services);
   };
 }
 

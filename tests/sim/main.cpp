@@ -89,11 +89,10 @@ uint64_t runSeeds(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace sheaf::sim;
-  const std::map<std::string, Plant> plants = {{"ack-before-sync", Plant::kAckBeforeSync},
-                                               {"no-fencing", Plant::kNoFencing},
-                                               {"steal-drops-task", Plant::kStealDropsTask},
-                                               {"phase-ends-early", Plant::kPhaseEndsEarly},
-                                               {"list-loses-segment", Plant::kListLosesSegment}};
+  const std::map<std::string, Plant> plants = {
+      {"ack-before-sync", Plant::kAckBeforeSync},       {"no-fencing", Plant::kNoFencing},
+      {"steal-drops-task", Plant::kStealDropsTask},     {"phase-ends-early", Plant::kPhaseEndsEarly},
+      {"list-loses-segment", Plant::kListLosesSegment}, {"bundle-without-rows-goes", Plant::kBundleWithoutRowsGoes}};
   Options options;
   CLI::App app("Runs Sheaf's real code under simulated faults.");
   app.add_option("workload", options.workload)->required()->check(CLI::IsMember(kWorkloads));

@@ -1,5 +1,6 @@
 // A site's nights: backups of a changing filesystem, some of them full, cut short or with excludes, each judged by the
-// oracle, and a restore. Forget, prune, a copy and a drill run beside them, and a check comes last.
+// oracle, and a restore. Forget, one or two prunes, a copy with a prune of its own, and a drill run beside them, and a
+// check comes last.
 
 #include "backup/program.h"
 #include "engine/deadline.h"
@@ -110,6 +111,12 @@ class Site {
           archive_.copy(due);
         });
       }
+      if (!due.empty() && world_.chance(0.4)) {
+        group.spawn([&] {
+          sleepFor(world_.spread(1ms, 10s));
+          prune(cluster_.mirror, kPruneKind);
+        });
+      }
       group.wait();
     });
     if (drilled) releaseForRun(cluster_.truth, "drill");
@@ -125,13 +132,24 @@ class Site {
     cluster_.command([&](Repository& repository, Workspace&) {
       forget(repository, {.policy = {{kept}}, .source = kName, .force = true});
     });
-    const PruneParameters parameters{.most_unused_percent = world_.pick(std::array{0U, 15U})};
-    const Run run = cluster_.drive(jobs_, kPruneKind, encode(parameters), makePruneAmongFalseAnswers(world_));
+    const size_t prunes = world_.between(1, 2);
+    parallelFor(prunes, prunes, [this](size_t i) {
+      if (i > 0) sleepFor(world_.spread(1ms, 5s));
+      prune(cluster_, i == 0 ? kPruneKind : "second-prune");
+    });
+  }
+
+  void prune(Servers& servers, const char* name) {
+    const PruneParameters parameters{.most_unused_percent = world_.pick(std::array{0U, 0U, 22U})};
+    if (&servers == &cluster_ && ++pruning_ > 1) ++world_.seen["two prunes at once"];
+    const Run run = cluster_.driveIn(servers, jobs_, name, encode(parameters), makePruneAmongFalseAnswers(world_));
+    if (&servers == &cluster_) --pruning_;
     const auto result = decode<PruneResult>(run.result);
     if (!(result.refusal + result.damage).empty())
       fail(Fault::kFailed, "prune says: {}{}", result.refusal, result.damage);
     if (counter(run.counters, kObjectsRemoved) > 0) ++world_.seen["objects pruned"];
     if (counter(run.counters, kPacksRewritten) > 0) ++world_.seen["packs rewritten"];
+    if (&servers != &cluster_) ++world_.seen["prune of a copy"];
   }
 
   std::set<uint64_t> listedSequences() {
@@ -283,6 +301,7 @@ class Site {
   bool new_excludes_ = false;  // since the last complete night
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;
+  int pruning_ = 0;
   Archive archive_;
   std::vector<SnapshotInfo> snapshots_;  // that are not forgotten, oldest first
   Group jobs_;

@@ -52,11 +52,28 @@ TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
 
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 120);
-  for (const char* event : {"steal",         "takeover",     "snapshot",       "aborted run",
-                            "restore",       "forgotten",    "objects pruned", "packs rewritten",
-                            "false absence", "full run",     "short night",    "forget beside a restore",
-                            "excludes",      "new excludes", "upgrade",        "lists",
-                            "first copy",    "later copy",   "drill",          "edit during a restore"}) {
+  for (const char* event : {"steal",
+                            "takeover",
+                            "snapshot",
+                            "aborted run",
+                            "restore",
+                            "forgotten",
+                            "objects pruned",
+                            "packs rewritten",
+                            "false absence",
+                            "full run",
+                            "short night",
+                            "forget beside a restore",
+                            "excludes",
+                            "new excludes",
+                            "upgrade",
+                            "lists",
+                            "first copy",
+                            "later copy",
+                            "two prunes at once",
+                            "prune of a copy",
+                            "drill",
+                            "edit during a restore"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }
@@ -84,6 +101,17 @@ TEST(Simulator, FindsEachPlantedBug) {
     EXPECT_LT(seed, kMostSeeds) << static_cast<int>(plant);
     EXPECT_EQ(simulate(tallyWorkload, seed).failure, "");
   }
+}
+
+TEST(Simulator, FindsAPruneThatTakesAnothersBundle) {
+  constexpr uint64_t kMostSeeds = 1000;
+  const auto losesABundle = [](uint64_t seed) {
+    return simulate(nightsWorkload, seed, Plant::kBundleWithoutRowsGoes).failure.ends_with(".bundle is missing");
+  };
+  uint64_t seed = 0;
+  while (seed < kMostSeeds && !losesABundle(seed)) ++seed;
+  EXPECT_LT(seed, kMostSeeds);
+  EXPECT_EQ(simulate(nightsWorkload, seed).failure, "");
 }
 
 // The simulated filesystem has no errors, so these nights are made up.

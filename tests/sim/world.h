@@ -19,7 +19,15 @@ constexpr Node kLedger = -2;
 constexpr Node kSource = -3;
 
 // A bug put in on purpose, to show that the simulator finds its kind.
-enum class Plant : uint8_t { kNone, kAckBeforeSync, kNoFencing, kStealDropsTask, kPhaseEndsEarly, kListLosesSegment };
+enum class Plant : uint8_t {
+  kNone,
+  kAckBeforeSync,
+  kNoFencing,
+  kStealDropsTask,
+  kPhaseEndsEarly,
+  kListLosesSegment,
+  kBundleWithoutRowsGoes
+};
 
 class World;
 

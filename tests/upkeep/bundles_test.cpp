@@ -75,7 +75,7 @@ TEST(Bundles, NoneGoesWhileItsRunsTableCannotBeRead) {
   }
 }
 
-TEST(Bundles, ATableGoesWithItsRunsLastPack) {
+TEST(Bundles, ARunsTableGoesWithItsLastPackOrIntoALayer) {
   simulate(1, [] {
     Site site;
     playTwoNights(site);
@@ -83,10 +83,8 @@ TEST(Bundles, ATableGoesWithItsRunsLastPack) {
     const std::string last = site.publish();
     site.keepLast(1);
     site.prune();
-    for (const char* folder : {"packs/", "pack-tables/"}) {
-      EXPECT_THAT(listKeys(site.store, folder),
-                  testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(HasSubstr(last))));
-    }
+    EXPECT_THAT(listKeys(site.store, "packs/"), testing::ElementsAre(HasSubstr(last)));
+    EXPECT_THAT(listKeys(site.store, "pack-tables/"), testing::IsEmpty());
   });
 }
 

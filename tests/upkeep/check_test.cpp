@@ -81,7 +81,7 @@ TEST(Check, MendsNothingWithBytesThatDoNotMatchTheirDigests) {
     const Bytes sound = site.store.get(key);
     site.store.remove({key});
     site.runProgram(makeCheck, CheckParameters{.repair = true, .copy = other});
-    EXPECT_TRUE(listKeys(site.store, "moved/").empty());
+    EXPECT_TRUE(site.joinedBundles().empty());
     openStore(other)->remove({key});
     openStore(other)->put(key, sound);
     site.runProgram(makeCheck, CheckParameters{.repair = true, .copy = other});
@@ -152,7 +152,7 @@ TEST(Check, FindsAFlippedBitInEveryObject) {
     }
     site.keepLast(2);
     site.prune(0);
-    for (const char* folder : {"packs/", "moved/", "segments/", "manifests/", "snapshots/"}) {
+    for (const char* folder : {"packs/", "pack-layers/", "segments/", "manifests/", "snapshots/"}) {
       const std::vector<std::string> keys = listKeys(site.store, folder);
       ASSERT_FALSE(keys.empty());
       for (const std::string& key : keys) {

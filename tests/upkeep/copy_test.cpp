@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "repository/holds.h"
+#include "repository/pack_finder.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/site.h"
@@ -49,7 +50,7 @@ TEST(Copy, ANightsCopyMovesOnlyWhatIsNew) {
   });
 }
 
-using Loss = std::function<void(Site&, const std::string& pack)>;
+using Loss = std::function<void(Site&, const std::string& bundle)>;
 
 // `between` comes after the origin's next night, and before the pull that must bring it whole.
 void playLosses(const std::vector<Loss>& losses, const std::function<void(Site& origin, Site& copy)>& between) {
@@ -63,7 +64,7 @@ void playLosses(const std::vector<Loss>& losses, const std::function<void(Site& 
       begin(origin);
       copy.pull(origin);
       ASSERT_FALSE(listKeys(copy.store, "segments/").empty());
-      lose(copy, listKeys(copy.store, "moved/").back());
+      lose(copy, copy.joinedBundles().back());
       origin.write(7, 2000);
       const std::string id = origin.publish();
       between(origin, copy);
@@ -86,14 +87,20 @@ TEST(Copy, PublishesNothingOnALostPackUntilThatIsMended) {
   playLosses({[](Site& site, const std::string& key) { site.store.remove({key}); },
               [](Site& site, const std::string& key) { site.store.replace(key, site.store.get(key).substr(0, 1000)); },
               [](Site& site, const std::string& key) {
+                const auto packs = readBundleIndex(site.store, site.repository.sealer(), {key, site.store.size(key)});
                 site.store.flip(key, 5000);
-                saveCheckRecord(site.repository, {.damaged_packs = {parsePackKey(key).value()}});
+                saveCheckRecord(site.repository, {.damaged_packs = {packs.front().first}});
               }},
              [](Site& origin, Site& copy) {
                EXPECT_THAT(errorOf([&] { copy.pull(origin); }).what(), testing::HasSubstr("check --repair --from"));
                EXPECT_EQ(copy.repository.snapshots().size(), 1);
+               JoinedBundle mended(copy.store, copy.repository.sealer(), 0);
+               PackFinder finder(copy.store, copy.repository.sealer());
                for (const std::string& key : listKeys(origin.store, "packs/" + latest(copy) + '/'))
-                 copy.store.put(successorKey(successorKey(key)), origin.store.get(key));
+                 mended.add(*parsePackKey(key), origin.store.get(key), finder.nextGeneration(*parsePackKey(key)));
+               mended.finish();
+               // It takes up a bundle that has no rows.
+               copy.prune();
              });
 }
 
@@ -104,10 +111,10 @@ TEST(Copy, ItsSealFindsAPackThatWasLostDuringTheRun) {
     begin(origin);
     int puts = 0;
     copy.store.before = [&](std::string_view call, const std::string& key) {
-      if (call == "put" && key.starts_with("moved/") && ++puts == 4) copy.store.remove(listKeys(copy.store, "moved/"));
+      if (call == "put" && key.starts_with("pack-layers/") && ++puts == 1) copy.store.remove(copy.joinedBundles());
     };
     copy.pull(origin);
-    EXPECT_GT(puts, 4);
+    EXPECT_EQ(puts, 2);
     copy.expectAllRestore();
   });
 }
@@ -164,7 +171,8 @@ void playBeside(uint64_t seed, int& killed) {
   std::optional<uint64_t> puts_left;
   copy.store.before = [&](std::string_view call, const std::string& key) {
     stall();
-    if (call == "put" && key.starts_with("moved/") && puts_left && (*puts_left)-- == 0) fail(Fault::kUsage, "killed");
+    if (call == "put" && key.find("pack") != key.npos && puts_left && (*puts_left)-- == 0)
+      fail(Fault::kUsage, "killed");
   };
   bool copying = true;
   Group group;

@@ -59,7 +59,8 @@ class Origin : public Site {
   }
 
   void deleteContents() {
-    for (const char* folder : {"packs/", "moved/", "pack-tables/"}) removeWithTwins(store, listKeys(store, folder));
+    for (const char* folder : {"packs/", "pack-layers/", "pack-tables/"})
+      removeWithTwins(store, listKeys(store, folder));
   }
 
   // A night with the records of an earlier one, each of which asks for `more` bytes.
@@ -163,14 +164,13 @@ TEST(HostileOrigin, CannotAddToAPack) {
 }
 
 TEST(HostileOrigin, CannotFillInWhatTheCopyHasLost) {
-  playWithTwoNights([](Origin& origin, Copy& copy, const std::string& first) {
-    const std::string folder = "moved/" + first + '/';
-    copy.store.remove(listKeys(copy.store, folder));
+  playWithTwoNights([](Origin& origin, Copy& copy, const std::string&) {
+    copy.store.remove(copy.joinedBundles());
     origin.reseal();
     origin.replay(0);
     EXPECT_THAT(errorOf([&] { copy.pull(origin); }).what(), HasSubstr("check --repair --from"));
-    EXPECT_TRUE(listKeys(copy.store, folder).empty());
-    forget(copy.repository, {.names = {first}});
+    EXPECT_TRUE(copy.joinedBundles().empty());
+    forget(copy.repository, {.source = "home", .all = true});
   });
 }
 

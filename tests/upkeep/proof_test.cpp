@@ -136,7 +136,7 @@ TEST(PruneProof, ATombstoneThatForgetDidNotWriteFreesNothing) {
   });
 }
 
-TEST(PruneProof, ABundleStaysIfAnEarlierCopyOfOneOfItsPacksHasGone) {
+TEST(PruneProof, ABundleStaysIfItsSuccessorHasGone) {
   simulate(1, [] {
     Site site;
     site.bundled = true;
@@ -145,13 +145,12 @@ TEST(PruneProof, ABundleStaysIfAnEarlierCopyOfOneOfItsPacksHasGone) {
     for (uint64_t file = 0; file < 100; file += 2) site.remove(file);
     site.publish();
     site.keepLast(1);
-    int copies = 0;
+    int layers = 0;
     site.store.before = [&](std::string_view call, const std::string& key) {
-      if (call == "put" && key.starts_with("moved/") && ++copies == 3)
-        site.store.remove(listKeys(site.store, "moved/"));
+      if (call == "put" && key.starts_with("pack-layers/") && ++layers == 2) site.store.remove(site.joinedBundles());
     };
     site.prune();
-    EXPECT_GE(copies, 3);
+    EXPECT_GE(layers, 2);
     site.expectAllRestore();
   });
 }
@@ -212,7 +211,7 @@ TEST(PruneProof, AnEarlierCopyReplacesADamagedLaterOne) {
       site.keepLast(1);
       const std::map<std::string, Bytes> before = copyOf(site.store);
       site.prune();
-      site.store.flip(listKeys(site.store, "moved/").at(0), offset);
+      site.store.flip(site.joinedBundles().at(0), offset);
       for (const auto& [key, bytes] : before) site.store.put(key, bytes);
       site.prune();
       site.expectAllRestore();
@@ -233,7 +232,7 @@ TEST(PruneProof, ACopyThatTheStoreHasGarbledReplacesNothing) {
       site.keepLast(1);
       bool garbled = false;
       site.store.before = [&](std::string_view call, const std::string& key) {
-        if (garbled || call != "get" || !key.starts_with("moved/")) return;
+        if (garbled || call != "get" || !key.starts_with(kJoined)) return;
         garbled = true;
         site.store.flip(key, kPackHeaderBytes + 100);
       };

@@ -131,7 +131,7 @@ TEST(Prune, FreesABundleWhoseDamageLiesOnlyInWhatNothingUses) {
       site.keepLast(1);
       const bool is_sound = unused == 1;
       EXPECT_EQ(decode<PruneResult>(site.prune().state).damage.empty(), is_sound);
-      EXPECT_EQ(listKeys(site.store, "packs/").empty(), is_sound);
+      EXPECT_EQ(listKeys(site.store, "packs/") == site.joinedBundles(), is_sound);
       if (is_sound) site.expectAllRestore();
     });
   }
@@ -153,7 +153,7 @@ TEST(Prune, FreesWhatIsWhollyDeadWithoutWriting) {
     };
     const Counters counters = site.prune().counters;
     EXPECT_GT(counter(counters, kBytesFreed), kFiles * 2000);
-    EXPECT_EQ(counter(counters, kPacksWithoutRoom), 1);
+    EXPECT_EQ(counter(counters, kPacksWithoutRoom), 4);
     site.expectAllRestore();
   });
 }

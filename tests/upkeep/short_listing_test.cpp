@@ -109,9 +109,9 @@ TEST(ShortListing, AMovedPackIsWaitedForAndLostOnesOnlyOnce) {
     site.publish();
     site.keepLast(1);
     site.prune();
-    const std::vector<std::string> moved = listKeys(site.store, "moved/");
+    const std::vector<std::string> moved = site.joinedBundles();
     ASSERT_FALSE(moved.empty());
-    lagBehind(site, "moved/");
+    lagBehind(site, "pack-layers/");
     site.expectAllRestore();
 
     site.store.remove(moved);

@@ -5,7 +5,7 @@
 #include "engine/run.h"
 #include "repository/bundles.h"
 #include "repository/content_digest.h"
-#include "repository/pack.h"
+#include "repository/joined_bundle.h"
 #include "repository/sealed_object.h"
 #include "table/fixture.h"
 #include "upkeep/check/check.h"
@@ -14,6 +14,9 @@
 #include "upkeep/prune/prune.h"
 
 namespace sheaf {
+
+// The start of the keys of joined bundles.
+inline const std::string kJoined = "packs/ffffffff";
 
 // A memory ledger that can answer as an empty one would, and fail.
 class WatchedLedger final : public Ledger {
@@ -163,6 +166,12 @@ class Site {
       if (key.part == ObjectPart::kRecord) files[key.id.low] = contents.read(decodeRecord(rows.row()->value).content);
     }
     return files;
+  }
+
+  std::vector<std::string> joinedBundles() {
+    std::vector<std::string> keys = listKeys(store, "packs/");
+    std::erase_if(keys, std::not_fn(isJoinedBundle));
+    return keys;
   }
 
   void expectAllRestore() {

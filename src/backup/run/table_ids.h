@@ -120,7 +120,7 @@ enum : TableId {
   kTurnsTable,
   kLastPendingTable,
   kLastUnlookedTable,
-  // A run, an object's key -> (empty): those of kNeededTable that the store no longer has.
+  // A run, or "*" for any -> (empty): the store has lost an object of kNeededTable that may have served its packs.
   kGoneTable,
   // The repository's (repository/bundles.h).
   kTakenByPackPlaces,

@@ -1,8 +1,10 @@
 #include "backup/seal/needed_objects.h"
 
+#include <set>
+
 #include "base/fiber.h"
 #include "base/retry.h"
-#include "repository/pack.h"
+#include "repository/joined_bundle.h"
 #include "repository/twins.h"
 
 namespace sheaf {
@@ -11,18 +13,24 @@ namespace {
 constexpr size_t kRequestsAtOnce = 16;
 constexpr size_t kListedAtOnce = 1000;
 
-// One row stands for all objects of a run's pack table.
-std::string packTableKey(const std::string& run) { return stored::kPackTables.folder(run); }
-
-// Of "<kind>/<run>/...".
-std::string folderOf(const std::string& key) { return key.substr(0, key.find('/', key.find('/') + 1) + 1); }
+// A directory is listed as a whole. That is given up if it shows so many more objects than are sought.
+constexpr size_t kMostListedForEach = 4;
+// The size in the row of a table whose objects are yet to be named.
+constexpr uint64_t kWholeTable = 0;
 
 std::string runOf(const std::string& key) {
   const size_t start = key.find('/') + 1;
   return key.substr(start, key.find('/', start) - start);
 }
 
-Bytes goneKey(const std::string& key) { return runOf(key) + key; }
+// Of what may have served the packs of any run.
+constexpr ByteView kAnyRun = "*";
+
+Bytes goneKey(const std::string& key) {
+  return kindOfKey(key).by_run && !isJoinedBundle(key) ? runOf(key) : Bytes(kAnyRun);
+}
+
+bool isOfPackTable(const std::string& key) { return !kindOfKey(key).holds_contents; }
 
 bool hasPrefix(TableReader& table, ByteView prefix) { return table.scan(prefixRange(prefix)).row() != nullptr; }
 
@@ -37,9 +45,9 @@ void carryNeededObjects(Planner& run) {
   run.stage.tables[kNeededTable] = run.handover().tables.needed;
 }
 
-void noteNeeded(Step& step, const PackId& pack, const PackHolder& holder) {
+void noteNeeded(Step& step, const PackHolder& holder) {
   step.put(kNeededTable, holder.key, encode(holder.size));
-  if (isBundleKey(holder.key)) step.put(kNeededTable, packTableKey(runOfPack(pack)), encode(uint64_t{0}));
+  if (!holder.table.empty()) step.put(kNeededTable, holder.table, encode(kWholeTable));
 }
 
 NeededObjects::NeededObjects(BackupContext& context, const Stage& stage, const BackupState& state)
@@ -51,55 +59,118 @@ NeededObjects::NeededObjects(BackupContext& context, const Stage& stage, const B
       knows_none_(baseListsNoObjects(context, state)),
       own_run_(context.services.run) {}
 
-void NeededObjects::dropListed(const std::string& folder, Sizes& sought) {
-  const std::string first = sought.begin()->first;
-  const std::string last = sought.rbegin()->first;
-  for (std::optional<std::string> after = first.substr(0, first.size() - 1); after && *after < last;) {
-    after = store_.listSome(folder, *after, kListedAtOnce, [&](const Store::Entry& entry) {
-      const auto found = sought.find(entry.key);
-      if (found != sought.end() && entry.size >= found->second) sought.erase(found);
-    });
+// A page may reach over the folders of many runs, and the next starts at what is sought next.
+void NeededObjects::dropListed(const std::string& folder, bool is_all, Sizes& sought) {
+  struct TooMany {};
+  const bool in_order = store_.listsInOrder();
+  if (!in_order && !is_all) return;
+  size_t left = in_order ? SIZE_MAX : kListedAtOnce + kMostListedForEach * sought.size();
+  const auto drop = [&](const Store::Entry& entry) {
+    if (left-- == 0) throw TooMany();
+    const auto found = sought.find(entry.key);
+    if (found != sought.end() && entry.size >= found->second) sought.erase(found);
+  };
+  try {
+    for (std::optional<std::string> reached = ""; reached;) {
+      const auto next = sought.upper_bound(*reached);
+      if (next == sought.end()) break;
+      const std::string after = std::max(*reached, next->first.substr(0, next->first.size() - 1));
+      if (!tolerate(Fault::kDamaged, [&] { reached = store_.listSome(folder, after, kListedAtOnce, drop); })) break;
+    }
+  } catch (const TooMany&) {  // NOLINT(bugprone-empty-catch): a listing can be stopped only by an exception
   }
 }
 
-void NeededObjects::check(const KeyRange& range, Step& step) {
-  std::vector<std::pair<std::string, Sizes>> folders;
-  for (Cursor rows = needed_.scan(range); rows.row(); rows.next()) {
-    const std::string key(rows.row()->key);
-    // Its pack table is yet to be written, and each of its packs is looked for anyway.
-    if (runOf(key) == own_run_) continue;
-    if (folders.empty() || !key.starts_with(folders.back().first)) folders.emplace_back(folderOf(key), Sizes{});
-    folders.back().second[key] = decode<uint64_t>(rows.row()->value);
-  }
+NeededObjects::Sizes NeededObjects::lacking(Sizes sought, bool is_all) {
+  std::map<std::string, Sizes> by_kind;
+  for (const auto& [key, size] : sought) by_kind[kindOfKey(key).folder()][key] = size;
+  std::vector<std::pair<std::string, Sizes>> kinds(by_kind.begin(), by_kind.end());
   std::vector<std::pair<std::string, uint64_t>> unlisted;
-  parallelFor(folders.size(), kRequestsAtOnce, [&](size_t i) {
-    auto& [folder, sought] = folders[i];
-    // A directory cannot list a part of a folder, and needs a call for each size anyway.
-    if (store_.listsInOrder() && !stored::kPackTables.has(folder)) dropListed(folder, sought);
-    unlisted.insert(unlisted.end(), sought.begin(), sought.end());
+  parallelFor(kinds.size(), kinds.size(), [&](size_t i) {
+    auto& [folder, sizes] = kinds[i];
+    if (sizes.size() > 1) dropListed(folder, is_all, sizes);
+    unlisted.insert(unlisted.end(), sizes.begin(), sizes.end());
   });
+  sought.clear();
   parallelFor(unlisted.size(), kRequestsAtOnce, [&](size_t i) {
     const auto& [key, size] = unlisted[i];
-    if (stored::kPackTables.has(key) ? hasWholePackTable(store_, sealer_, runOf(key)) : isWhole(store_, key, size))
-      return;
-    step.erase(kNeededTable, key);
-    step.put(kGoneTable, goneKey(key), {});
+    if (!isWhole(store_, key, size) && !(hasTwin(key) && isWhole(store_, twinKey(key), size))) sought[key] = size;
   });
+  return sought;
+}
+
+// False unless it has a root, and each can be read.
+bool NeededObjects::addObjectsOfTable(const std::string& table, Sizes& objects) {
+  const std::vector<std::string> roots =
+      stored::kPackLayers.has(table) ? std::vector{table} : listPackTable(store_, runOf(table));
+  for (const std::string& key : roots) {
+    std::optional<PackLayer> root;
+    tolerate(Fault::kDamaged, [&] { root = loadLayer(store_, sealer_, key); });
+    if (!root) return false;
+    objects[key] = 1;
+    for (const Segment& segment : root->segments) {
+      if (!segment.object.empty()) objects[segment.object] = segment.size;
+    }
+  }
+  return !roots.empty();
+}
+
+// False if no prune has said that it removes it. The rows that it leaves are in some layer.
+bool NeededObjects::addSuccessors(const std::string& key, Sizes& successors) {
+  const std::optional<Farewell> farewell = places_.farewellOf(key);
+  if (!farewell) return false;
+  successors.insert(farewell->successors.begin(), farewell->successors.end());
+  if (farewell->successors.empty() && !isOfPackTable(key)) return true;
+  for (const std::string& layer : places_.layerKeys()) successors.emplace(layer, kWholeTable);
+  return true;
+}
+
+void NeededObjects::check(const KeyRange& range, Step& step) {
+  Sizes carried;
+  for (Cursor rows = needed_.scan(range); rows.row(); rows.next()) {
+    // Its pack table is yet to be written, and each of its packs is looked for anyway.
+    const std::string key(rows.row()->key);
+    if (runOf(key) != own_run_) carried[key] = decode<uint64_t>(rows.row()->value);
+  }
+  Sizes found;
+  std::set<std::string> asked;
+  for (Sizes sought = carried; !sought.empty();) {
+    std::vector<std::string> tables;
+    for (const auto& [key, size] : sought) {
+      if (asked.insert(key).second && size == kWholeTable) tables.push_back(key);
+    }
+    for (const std::string& table : tables) sought.erase(table);
+    std::vector<std::string> gone;
+    parallelFor(tables.size(), kRequestsAtOnce, [&](size_t i) {
+      if (!addObjectsOfTable(tables[i], sought)) gone.push_back(tables[i]);
+    });
+    for (const auto& [key, size] : lacking(sought, range.from.empty() && range.to.empty())) {
+      gone.push_back(key);
+      sought.erase(key);
+    }
+    found.merge(sought);
+    sought.clear();
+    parallelFor(gone.size(), kRequestsAtOnce, [&](size_t i) {
+      if (!addSuccessors(gone[i], sought)) step.put(kGoneTable, goneKey(gone[i]), {});
+    });
+    std::erase_if(sought,
+                  [&](const auto& object) { return asked.contains(object.first) || found.contains(object.first); });
+  }
+  for (const auto& [key, size] : carried) {
+    if (!found.contains(key)) step.erase(kNeededTable, key);
+  }
+  for (const auto& [key, size] : found) {
+    if (!carried.contains(key) || carried.at(key) != size) step.put(kNeededTable, key, encode(size));
+  }
 }
 
 bool NeededObjects::runMayHaveMoved(const PackId& pack) {
   const std::string run = runOfPack(pack);
-  return run != own_run_ && (knows_none_ || hasPrefix(gone_, run));
+  return run != own_run_ && (knows_none_ || gone_.get(run) || gone_.get(kAnyRun));
 }
 
 bool NeededObjects::mayHaveMoved(const PackId& pack) {
-  if (knows_none_) return true;
-  std::optional<PackPlace> place;
-  tolerate(Fault::kDamaged, [&] { place = places_.find(pack); });
-  const auto isGone = [&](const std::string& key) { return hasPrefix(gone_, goneKey(key)); };
-  if (place && !isGone(place->bundle) && !isGone(packTableKey(runOfPack(pack))) && !isGone(movedFolder(pack)))
-    return false;
-  return !hasPrefix(needed_, movedFolder(pack)) && !needed_.get(packKey(pack));
+  return knows_none_ || (!hasPrefix(needed_, movedFolder(pack)) && !needed_.get(packKey(pack)));
 }
 
 }  // namespace sheaf

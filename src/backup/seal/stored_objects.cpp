@@ -110,8 +110,7 @@ std::vector<ContentRef> PackChecker::usesIn(const KeyRange& range) {
 }
 
 void PackChecker::check(const ContentRef& content, Step& step) {
-  if (const std::optional<PackHolder> holder = contents_.holderOf(content))
-    return noteNeeded(step, content.pack, *holder);
+  if (const std::optional<PackHolder> holder = contents_.holderOf(content)) return noteNeeded(step, *holder);
   step.count(kLostPacksCounter);
 }
 

@@ -19,7 +19,7 @@ void printSummary(const Session& session, const PruneParameters& parameters, con
     line["stages"] = stagesJson(report.costs);
     return printJson(line);
   }
-  fmt::print("{} {}: {} objects removed, {} packs rewritten. {} stays unused in other packs.\n",
+  fmt::print("{} {}: {} objects removed, {} packs rewritten. {} stays unused in other bundles.\n",
              parameters.dry_run ? "Would free about" : "Freed", formatBytes(counted(kBytesFreed)),
              counted(kObjectsRemoved), counted(kPacksRewritten), formatBytes(counted(kBytesUnused)));
 }
@@ -35,7 +35,7 @@ const Command kCommand("prune", "Give back the space that no snapshot uses", [](
 
 void addPruneOptions(CLI::App& app, PruneOptions& options) {
   app.add_option("--max-unused", options.parameters.most_unused_percent,
-                 "Rewrite a pack if more percent of it is unused")
+                 "Rewrite the emptiest bundles until at most this percent of the stored contents is unused")
       ->transform([](std::string text) { return text.ends_with('%') ? text.erase(text.size() - 1) : text; })
       ->check(CLI::Range(0, 100))
       ->capture_default_str();

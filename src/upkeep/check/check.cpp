@@ -8,6 +8,7 @@
 #include "upkeep/check/notes.h"
 #include "upkeep/check/records.h"
 #include "upkeep/check/state.h"
+#include "upkeep/joining.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
@@ -33,9 +34,10 @@ class Planner {
       return audit();
     }
     const bool reaching = state_.phase == Phase::kAudit && planReach(services_.cache, stage_);
-    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected, kTotals, kBundles, kDigests})
+    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected, kTotals, kBundles, kDigests, kPlaces})
       planMerge(stage_, table, kMostScratchDepth);
     if (reaching || !stage_.tasks.empty()) return;
+    storePlaces(repository_, services_.cache, stage_, kPlaces);
     if (state_.phase == Phase::kAudit) {
       judgeSnapshots();
       enter(Phase::kPacks, "packs");

@@ -81,6 +81,11 @@ class PackReading {
       if (copy.header.slots[number].stored_size == 0 || use_.extents.contains(number)) continue;
       if (const auto loss = lossOf(number, {}); loss && !loss->unserved) losses.unused.push_back(loss->message);
     }
+    if (losses.used.empty() && losses.unused.empty() && unserved.empty()) {
+      if (const auto damage = damageIn([&] { PackHeader(repository_.sealer(), use_.pack, bytes).copySize(); }))
+        losses.unused.push_back(fmt::format("{}: {}", copy.key, *damage));
+    }
+    losses.object = {copy.key, copy.objectSize()};
     return losses;
   }
 
@@ -118,6 +123,12 @@ PackLosses findLosses(Repository& repository, PackFinder& finder, const PackUse&
     if (error.fault() != Fault::kDamaged) throw;
     reading.giveUp(error);
   }
+  return reading.finish();
+}
+
+PackLosses findLosses(Repository& repository, const PackCopy& copy, const PackUse& use, PackDigests digests) {
+  PackReading reading(repository, use, std::move(digests));
+  reading.add(copy);
   return reading.finish();
 }
 

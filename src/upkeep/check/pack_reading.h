@@ -24,6 +24,7 @@ struct PackLosses {
   std::map<uint32_t, Loss> used;  // by block
   std::vector<std::string> unused;
   uint64_t bytes_read = 0;
+  Store::Entry object;  // that was read, if any
 };
 
 // The files and chunks of a pack that have digests, by block.
@@ -31,6 +32,8 @@ using PackDigests = std::map<uint32_t, std::vector<Chunk>>;
 
 // A block is lost only if no copy has it, since a reader tries them all.
 PackLosses findLosses(Repository& repository, PackFinder& finder, const PackUse& use, PackDigests digests);
+// Of that copy alone.
+PackLosses findLosses(Repository& repository, const PackCopy& copy, const PackUse& use, PackDigests digests);
 
 // Whether all that a copy in memory holds of those matches them.
 bool matchesDigests(Sealer& sealer, const PackId& pack, ByteView copy, PackDigests digests);

@@ -4,11 +4,12 @@
 
 #include "base/retry.h"
 #include "engine/run.h"
-#include "format/pack_place.h"
+#include "repository/bundles.h"
 #include "repository/config.h"
 #include "repository/damage.h"
 #include "repository/holds.h"
 #include "repository/keys.h"
+#include "repository/pack_layers.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 #include "store/paths.h"
@@ -105,7 +106,8 @@ class RecordCheck {
       if (check::isMadeWithTwins(info)) twinned[info.manifest] = info.id;
     }
     std::vector<std::string> roots = listKeys(store_, stored::kPackTables.folder());
-    std::erase_if(roots, [](const std::string& key) { return key.find("/roots/") == std::string::npos; });
+    std::erase_if(roots, std::not_fn(isPackTableRoot));
+    for (std::string& key : listLayers(store_)) roots.push_back(std::move(key));
     add(roots);
     parallelFor(sealed.size(), kReadsAtOnce, [&](size_t i) {
       const check::PairState pair = checkSealedPair(sealed[i]);

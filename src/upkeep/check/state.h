@@ -17,6 +17,7 @@ enum : TableId {
   kTotals,                      // a random key -> the Totals of some snapshots, by their places
   kBundles,                     // key -> size
   kDigests,                     // blockKey(), a random number -> its Chunks that have digests, if the pack may be read
+  kPlaces,                      // rows for the layer of the packs that it has mended
 };
 
 // The kinds of catalog/reach.h are below these.

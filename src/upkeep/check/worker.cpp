@@ -8,6 +8,7 @@
 #include "upkeep/check/pack_reading.h"
 #include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
+#include "upkeep/joining.h"
 #include "upkeep/pack_merger.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -161,18 +162,11 @@ class CheckWorker final : public Worker {
     return (XXH3_64bits(key.data(), key.size()) - parameters_.read_from) % kRingSize < parameters_.read_size;
   }
 
-  // It reads nothing of a bundle that the store has listed at its full size.
-  PackHeader headerOf(const PackId& pack) {
-    const std::optional<PackPlace> place = finder_.tables().find(pack);
-    if (place && bundles_.get(place->bundle) == encode(place->bundle_size)) return PackHeader(*place);
-    return finder_.wholeCopy(pack).header;
-  }
-
   // Only reading it tells which blocks of a suspect pack are lost.
   void checkPack(const PackUse& use, Step& step) {
     step.count(kPacksChecked);
     unlessArchived(step, [&] {
-      if (isToBeRead(use.pack) || damageIn([&] { requireSlots(headerOf(use.pack), use); })) {
+      if (isToBeRead(use.pack) || damageIn([&] { requireSlots(headerOfWhole(finder_, bundles_, use.pack), use); })) {
         step.spawn(makeTask(kReadPack, use.pack, kPackWeight));
       }
     });
@@ -209,11 +203,11 @@ class CheckWorker final : public Worker {
     return digests;
   }
 
-  // Block by block, since the other side may have pruned what is sound here. False if it has nothing to add.
-  bool mendFromCopy(const PackUse& use, const PackLosses& losses, Step& step) {
+  // Block by block, since the other side may have pruned what is sound here. Nothing if it has nothing to add.
+  std::optional<PackCopy> mendFromCopy(const PackUse& use, const PackLosses& losses, Step& step) {
     PackMerger merger(sealer_, use);
     merger.gather(store_, finder_);
-    if (!merger.gather(copy_->repository.store(), copy_->finder)) return false;
+    if (!merger.gather(copy_->repository.store(), copy_->finder)) return std::nullopt;
     const Bytes merged = merger.merged();
     PackDigests taken = digestsOf(use.pack);
     std::erase_if(taken, [&](const auto& block) {
@@ -224,27 +218,36 @@ class CheckWorker final : public Worker {
              fmt::format("{} is not mended, since in {} its contents do not match their digests", packKey(use.pack),
                          parameters_.copy),
              kUnlisted);
-      return false;
+      return std::nullopt;
     }
-    store_.put(successorKey(finder_.latestKey(use.pack)), merged);
-    return true;
+    JoinedBundle bundle(store_, sealer_, use.shelf);
+    bundle.add(use.pack, merged, finder_.nextGeneration(use.pack));
+    const PlacedPacks placed = bundle.finish();
+    putPlaces(placed, step, kPlaces);
+    return PackCopy{bundle.key(), PackHeader(placed.front().second)};
   }
 
   void readPack(const PackUse& use, Step& step) {
-    const auto read = [&] {
-      PackLosses found = findLosses(repository_, finder_, use, digestsOf(use.pack));
-      step.count("bytes_read", found.bytes_read);
-      return found;
-    };
-    PackLosses losses = read();
+    PackLosses losses = findLosses(repository_, finder_, use, digestsOf(use.pack));
+    step.count("bytes_read", losses.bytes_read);
     step.count(kPacksRead);
-    if (!losses.used.empty() && copy_ && mendFromCopy(use, losses, step)) {
+    if (const auto mended = !losses.used.empty() && copy_ ? mendFromCopy(use, losses, step) : std::nullopt) {
       const std::string message = losses.used.begin()->second.message;
-      losses = read();
+      losses = findLosses(repository_, *mended, use, digestsOf(use.pack));
+      step.count("bytes_read", losses.bytes_read);
       if (losses.used.empty()) return report(step, message, kMended);
     }
     for (const auto& [number, loss] : losses.used) step.put(kLostBlocks, blockKey(use.pack, number), encode(loss));
     for (const std::string& message : losses.unused) report(step, message, kNoSnapshot);
+    if (losses.used.empty()) checkIndex(losses.object, step);
+  }
+
+  // Only a prune needs it, and only once the bundle's rows are lost.
+  void checkIndex(const Store::Entry& bundle, Step& step) {
+    if (!isJoinedBundle(bundle.key) || std::exchange(last_indexed_, bundle.key) == bundle.key) return;
+    const auto read = [&] { readBundleIndex(store_, sealer_, bundle); };
+    if (const auto damage = damageIn([&] { tolerate(Fault::kNotFound, read); }))
+      report(step, fmt::format("{}: {}", bundle.key, *damage), kNoSnapshot);
   }
 
   void blame(const Task& task, Step& step) {
@@ -286,6 +289,7 @@ class CheckWorker final : public Worker {
   TableReader digests_;
   Claims claims_;
   std::optional<OpenCopy> copy_;
+  std::string last_indexed_;
 };
 
 }  // namespace

@@ -6,8 +6,9 @@
 // 1. Contents are known by their pack, wherever that lies. A pull stores no pack that a snapshot of the copy uses, even
 //    if the copy has lost it.
 // 2. Snapshots are known by their ids. A pull takes none whose id the copy has ever listed.
-// 3. All else is written anew, under keys that the copy draws: segments, manifests, entries, holds and twins. No pack
-//    table, tombstone or note is taken.
+// 3. All else is written anew, under keys that the copy draws: segments, manifests, entries, holds, twins, bundles
+//    and their rows. No pack table, tombstone or note is taken. What a pull stores of a pack is later than all that
+//    earlier pulls have left of it, and than all that a prune makes of those.
 // 4. For retention, a snapshot is dated by the copy's clock.
 // 5. The origin's ledger is never asked, since the origin says where it is, and so who gets the puller's login.
 

@@ -12,6 +12,7 @@
 #include "table/lists.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/state.h"
+#include "upkeep/joining.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
@@ -69,7 +70,8 @@ class CopyProgram final : public Program {
 
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed}, kMostScratchDepth)) return;
+    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces}, kMostScratchDepth)) return;
+    storePlaces(destination_, services_.cache, stage, kPlaces);
     switch (state.phase) {
       case Phase::kStart:
         begin(stage, state);
@@ -161,7 +163,7 @@ class CopyProgram final : public Program {
     state.mended = counter(stage.counters, kPacksMended);
     stage.tables.erase(kListed);
     if (hasRows(stage.tables, kWanted))
-      stage.tasks.push_back(makeTask(kListPacks, FolderPart{stored::kMovedPacks.folder()}, kPackWeight));
+      stage.tasks.push_back(makeTask(kListPacks, FolderPart{stored::kPacks.folder()}, kPackWeight));
   }
 
   void endSeal(Stage& stage, State& state) {

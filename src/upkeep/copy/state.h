@@ -12,7 +12,8 @@ enum : TableId {
   kPresent,                      // likewise, of the destination's snapshots
   kSegments,                     // originOf() -> the Table that stands for it in the destination
   kManifests,                    // a snapshot's id -> its Snapshot for the destination
-  kListed,                       // upkeep/pack_uses.h, of the copies that the destination lists at the seal
+  kListed,                       // key -> size: the bundles that the destination lists at the seal
+  kPlaces,                       // rows for the destination's next layer
 };
 
 enum TaskKind : uint8_t {
@@ -23,11 +24,11 @@ enum TaskKind : uint8_t {
   kCopyListed,
   kCopyList,
   kPlanPacks,
-  kCopyPack,
+  kCopyPacks,
   kTranslate,
   kListPacks,
   kSealPacks,
-  kMendPack
+  kMendPacks
 };
 
 // Counts the packs that a seal has copied again.

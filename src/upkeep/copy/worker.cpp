@@ -4,6 +4,7 @@
 
 #include "base/retry.h"
 #include "engine/partition.h"
+#include "repository/joined_bundle.h"
 #include "repository/pack_finder.h"
 #include "store/unserved.h"
 #include "table/buffered_sink.h"
@@ -11,6 +12,7 @@
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/state.h"
+#include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -37,10 +39,15 @@ std::string copiedFrom(const Segment& entry) {
   return name.find('.') != std::string::npos ? name.substr(0, name.find('.')) : std::string();
 }
 
-std::optional<std::pair<TableId, Bytes>> rowOfCopy(const std::string& key) {
-  const std::optional<PackId> pack = parsePackKey(key);
-  if (!pack) return std::nullopt;
-  return {{kListed, copyKey(*pack, key)}};
+std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
+  if (!isBundleKey(key)) return std::nullopt;
+  return {{kListed, key}};
+}
+
+// Far more than prunes will ever add to that of an earlier pull.
+uint64_t generationOfPull() {
+  const Time now = wallClock();
+  return static_cast<uint64_t>(std::max<int64_t>(now.seconds, 0)) * 1'000'000'000 + now.nanoseconds;
 }
 
 class CopyWorker final : public Worker {
@@ -57,6 +64,7 @@ class CopyWorker final : public Worker {
         present_(services.cache, tableOf(stage.tables, kPresent)),
         segments_(services.cache, tableOf(stage.tables, kSegments)),
         listed_(services.cache, tableOf(stage.tables, kListed)),
+        shelves_(shelvesOf(decode<State>(stage.state).snapshots)),
         all_read_(counter(stage.counters, kCatalogsUnread) == 0) {
     if (decode<State>(stage.state).phase != Phase::kSeal) return;
     const CheckRecord last_check = loadCheckRecord(destination_).value_or(CheckRecord{});
@@ -81,7 +89,7 @@ class CopyWorker final : public Worker {
   void dispatch(const Task& task, Step& step) {
     switch (task.kind) {
       case kMarkWanted:
-        return markUses(origin_cache_, task, step, kWanted);
+        return markUses(origin_cache_, task, step, kWanted, {}, {}, shelves_);
       case kMarkPresent:
         if (damageIn([&] { markUses(services_.cache, task, step, kPresent); })) step.count(kCatalogsUnread);
         return;
@@ -96,20 +104,17 @@ class CopyWorker final : public Worker {
       case kCopyList:
         return copyList(decode<ListCopy>(task.state), step);
       case kPlanPacks:
-        return visitPacks(wanted_, task, step, [&](const PackUse& use) { planPack(use, step); });
-      case kCopyPack:
-        return copyPack(readPackUse(wanted_, decode<PackId>(task.state)), step);
+        return spawnBundles(task, kCopyPacks, step, [&](const PackUse& use) { return isLacking(use); });
+      case kCopyPacks:
+      case kMendPacks:
+        return copyPacks(task, step);
       case kTranslate:
         return translate(decode<SnapshotInfo>(task.state), step);
       case kListPacks:
-        return listIntoTables(destination_.store(), task, rowOfCopy, services_.sealer, sink_, step);
+        return listIntoTables(destination_.store(), task, rowOfBundle, services_.sealer, sink_, step);
       case kSealPacks:
-        return visitPacks(wanted_, task, step, [&](const PackUse& use) {
-          if (suspects_.contains(use.pack) || !isListedWhole(use))
-            step.spawn(makeTask(kMendPack, use.pack, kPackWeight));
-        });
-      case kMendPack:
-        return mendPack(readPackUse(wanted_, decode<PackId>(task.state)), step);
+        return spawnBundles(task, kMendPacks, step,
+                            [&](const PackUse& use) { return suspects_.contains(use.pack) || !isWhole(use); });
       default:
         Decoder::malformed();
     }
@@ -200,7 +205,27 @@ class CopyWorker final : public Worker {
 
   PackAdmission admit(const PackUse& use) { return admitPack(use, readPackUse(present_, use.pack), all_read_); }
 
-  void planPack(const PackUse& use, Step& step) {
+  // One task for each bundle that those packs will fill which `is_due` accepts.
+  void spawnBundles(const Task& task, TaskKind kind, Step& step, const std::function<bool(const PackUse&)>& is_due) {
+    std::map<uint32_t, std::map<PackId, uint64_t>> by_shelf;
+    visitPacks(wanted_, task, step, [&](const PackUse& use) {
+      if (!is_due(use)) return;
+      for (const auto& [block, extents] : use.extents) by_shelf[use.shelf][use.pack] += sizeOf(extents);
+    });
+    for (const auto& [shelf, sizes] : by_shelf) {
+      std::vector<PackId> packs;
+      uint64_t bytes = 0;
+      for (const auto& [pack, size] : sizes) {
+        packs.push_back(pack);
+        bytes += size;
+        if (bytes < JoinedBundle::kWantedBytes && pack != sizes.rbegin()->first) continue;
+        step.spawn(makeTask(kind, std::pair(shelf, std::exchange(packs, {})), kPackWeight));
+        bytes = 0;
+      }
+    }
+  }
+
+  bool isLacking(const PackUse& use) {
     const PackAdmission admission = admit(use);
     if (admission == PackAdmission::kRefuse) {
       fail(Fault::kFailed,
@@ -208,7 +233,7 @@ class CopyWorker final : public Worker {
            "been tampered with",
            packKey(use.pack));
     }
-    if (admission != PackAdmission::kPresent) step.spawn(makeTask(kCopyPack, use.pack, kPackWeight));
+    return admission != PackAdmission::kPresent;
   }
 
   [[noreturn]] void failForOwnDamage(const std::string& damage) const {
@@ -218,49 +243,51 @@ class CopyWorker final : public Worker {
          damage, destination_.access().location, origin_.access().location);
   }
 
-  // All of it, since it is unknown what is in use.
-  Bytes readOwnPack(const PackUse& use) {
+  // All of it, since it is unknown what is in use. Nothing if the copy has no object of it.
+  std::optional<Bytes> readOwnPack(const PackUse& use) {
+    if (!copies_.isKnown(use.pack)) return std::nullopt;
     Bytes whole;
+    bool found = false;
     const auto read = [&](const PackCopy& copy) {
+      destination_.store().size(copy.key);
+      found = true;
       whole = destination_.store().getRange(copy.key, copy.offset, copy.header.copySize());
       compactCopy(destination_.sealer(), use, PackHeader(destination_.sealer(), use.pack, whole), whole);
     };
-    if (const auto damage = damageIn([&] { copies_.reading(use.pack, read); })) failForOwnDamage(*damage);
-    return whole;
+    const auto damage = damageIn([&] { copies_.reading(use.pack, read); });
+    if (damage && found) failForOwnDamage(*damage);
+    return damage ? std::nullopt : std::optional(std::move(whole));
   }
 
-  // An object that is there already may be an earlier attempt's, which a prune is about to delete.
-  void copyPack(const PackUse& use, Step& step) {
-    const std::string latest = copies_.latestKey(use.pack);
-    const bool own = latest != packKey(use.pack) && admit(use) == PackAdmission::kOwnFirst;
-    const Bytes copy = own ? readOwnPack(use) : readCompacted(origin_, finder_, use);
-    destination_.store().put(successorKey(latest), copy);
-    step.count(kPacksCopied);
-    step.count("bytes_read", copy.size());
-    step.count("bytes_stored", copy.size());
-  }
-
-  bool isListedWhole(const PackUse& use) {
-    const std::vector<Store::Entry> copies = readPackUse(listed_, use.pack).copies;
-    bool whole = false;
-    const auto look = [&] {
-      const Store::Entry& latest = copies.back();
-      const PackHeader header(destination_.sealer(), use.pack,
-                              destination_.store().getRange(latest.key, 0, kPackHeaderBytes));
-      requireSlots(header, use);
-      whole = header.copySize() <= latest.size;
-    };
-    if (!copies.empty()) damageIn([&] { tolerate(Fault::kNotFound, look); });
-    return whole;
+  bool isWhole(const PackUse& use) {
+    return !damageIn([&] { requireSlots(headerOfWhole(copies_, listed_, use.pack), use); });
   }
 
   // The listing may have missed it, or an earlier seal mended it.
-  void mendPack(const PackUse& use, Step& step) {
+  bool needsMending(const PackUse& use) {
     const auto damage = damageIn([&] { readCompacted(destination_, copies_, use); });
-    if (!damage) return;
-    if (admit(use) == PackAdmission::kPresent) failForOwnDamage(*damage);
-    copyPack(use, step);
-    step.count(kPacksMended);
+    if (damage && admit(use) == PackAdmission::kPresent) failForOwnDamage(*damage);
+    return damage.has_value();
+  }
+
+  // An object that is there already may be an earlier attempt's, which a prune is about to delete.
+  void copyPacks(const Task& task, Step& step) {
+    const auto [shelf, packs] = decode<std::pair<uint32_t, std::vector<PackId>>>(task.state);
+    JoinedBundle bundle(destination_.store(), destination_.sealer(), shelf);
+    const uint64_t generation = generationOfPull();
+    for (const PackId& pack : packs) {
+      step.noteProgress();
+      const PackUse use = readPackUse(wanted_, pack);
+      if (task.kind == kMendPacks && !needsMending(use)) continue;
+      std::optional<Bytes> copy = admit(use) == PackAdmission::kOwnFirst ? readOwnPack(use) : std::nullopt;
+      if (!copy) copy = readCompacted(origin_, finder_, use);
+      bundle.add(pack, *copy, std::max(generation, copies_.nextGeneration(pack)));
+      if (task.kind == kMendPacks) step.count(kPacksMended);
+      step.count(kPacksCopied);
+      step.count("bytes_read", copy->size());
+      step.count("bytes_stored", copy->size());
+    }
+    if (!bundle.empty()) putPlaces(bundle.finish(), step, kPlaces);
   }
 
   void translate(const SnapshotInfo& info, Step& step) {
@@ -281,6 +308,7 @@ class CopyWorker final : public Worker {
   TableReader present_;
   TableReader segments_;
   TableReader listed_;
+  std::vector<uint32_t> shelves_;
   bool all_read_;
   std::set<PackId> suspects_;
 };

@@ -1,9 +1,10 @@
 #include "base/retry.h"
 #include "engine/partition.h"
-#include "repository/bundles.h"
+#include "repository/joined_bundle.h"
+#include "repository/pack_layers.h"
 #include "repository/twins.h"
 #include "table/lists.h"
-#include "upkeep/prune/compact.h"
+#include "upkeep/prune/planner.h"
 #include "upkeep/prune/rewriter.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -13,22 +14,12 @@ namespace {
 
 constexpr uint64_t kObjectsInTask = 1000;
 constexpr size_t kFanOut = 64;
-// For the folder of its copy, and the rest of its last block.
-constexpr uint64_t kRoomBesidePack = 16 * kKiB;
-// A value of kUsedRuns, which beats the empty one: it is unknown which bundle holds one of the run's packs.
-constexpr ByteView kUnplaced = "?";
+constexpr size_t kRequestsAtOnce = 16;
 
 // A twin's row in kDead follows that of its object, and the two go together.
 constexpr char kTwinMark = ' ';
 Bytes twinRow(std::string_view key) { return Bytes(key) + kTwinMark; }
-
-// What a bundle holds of a pack that is in use.
-struct BundledUse {
-  PackId pack;
-  PackPlace place;
-  uint64_t used_bytes = 0;
-  bool moved = false;  // it has a copy of its own too
-};
+ByteView objectOf(ByteView row) { return row.substr(0, row.find(kTwinMark)); }
 
 class PruneWorker final : public Worker {
  public:
@@ -37,17 +28,17 @@ class PruneWorker final : public Worker {
       : repository_(repository),
         store_(repository.store()),
         parameters_(parameters),
-        roots_(decode<State>(stage.state).roots),
+        state_(decode<State>(stage.state)),
         services_(services),
         sink_(sink),
         catalog_cache_(store_, repository.sealer(), kCatalogCacheBytes),
-        pack_tables_(store_, repository.sealer()),
+        planner_(repository, roots_, stage, services.cache),
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         bundles_(services.cache, tableOf(stage.tables, kBundles)),
         used_runs_(services.cache, tableOf(stage.tables, kUsedRuns)),
         dead_(services.cache, tableOf(stage.tables, kDead)),
-        rewrites_(services.cache, tableOf(stage.tables, kRewrites)) {
-    store_.readFromDisk(decode<State>(stage.state).phase == Phase::kCompact);
+        retired_(services.cache, tableOf(stage.tables, kRetired)) {
+    store_.readFromDisk(state_.phase >= Phase::kRewriting);
   }
 
   size_t width() const override { return kUpkeepWidth; }
@@ -61,19 +52,24 @@ class PruneWorker final : public Worker {
       case kMarkList:
         return noteDamage(step, [&] { markList(decode<Segment>(task.state), step); });
       case kMarkUses:
-        return noteDamage(step, [&] { markUses(catalog_cache_, task, step, kPacks); });
+        return noteDamage(step, [&] { markUses(catalog_cache_, task, step, kPacks, {}, {}, state_.shelves); });
+      case kFindRunTables:
+        return findRunTables(task, step);
+      case kReadPlaces:
+        return planner_.readPlaces(decode<TablePart>(task.state), step);
+      case kReadIndexes:
+        return planner_.readIndexes(task, step);
       case kPlanPacks:
-        return visitPacks(packs_, task, step, [&](const PackUse& use) { planPack(use, step); });
+        return visitPacks(packs_, task, step, [&](const PackUse& use) { planner_.planPack(use, step); });
       case kPlanBundles:
-        return planBundles(task, step);
+        return planner_.planBundles(task, step);
       case kRemoveDead:
+      case kRemoveRunTables:
         return removeDead(task, step);
-      case kSpawnRewrites:
-        return visitRows(rewrites_, task, step, [&](const Row& row) { step.spawn(decode<Task>(row.value)); });
       case kRewrite:
-        return rewriter_.rewrite(decode<Rewrite>(task.state), step);
-      case kSplit:
-        return rewriter_.split(decode<Split>(task.state), step);
+        return Rewriter(repository_, packs_, bundles_, step).rewrite(decode<std::vector<Candidate>>(task.state));
+      case kRetire:
+        return retire(task, step);
       default:
         Decoder::malformed();
     }
@@ -84,22 +80,12 @@ class PruneWorker final : public Worker {
     if (const auto damage = damageIn(call)) step.put(kProblems, *damage, {});
   }
 
-  // Runs a task whose state is a KeyRange: spawns its pieces, or visits its rows.
-  static void visitRows(TableReader& table, const Task& task, Step& step, const std::function<void(const Row&)>& visit,
-                        size_t group_bytes = 0) {
-    const auto range = decode<KeyRange>(task.state);
-    if (spawnPartitions(table, range, {task.kind, kObjectsInTask, group_bytes, task.weight, kFanOut}, step)) return;
-    for (Cursor cursor = table.scan(range); cursor.row() != nullptr; cursor.next()) visit(*cursor.row());
-  }
-
   bool isPinned(std::string_view key) {
     const std::string run = runOfKey(key);
     if (roots_.pinned_runs.contains(run)) return true;
     if (stored::kHistories.has(key)) return roots_.snapshots.contains(run);
-    return stored::kPackTables.has(key) && used_runs_.get(run);
+    return stored::kPackTables.has(key) && used_runs_.get(run) == kUnplaced;
   }
-
-  bool isMuch(uint64_t unused, uint64_t size) const { return unused * 100 > size * parameters_.most_unused_percent; }
 
   void listFolder(const Task& task, Step& step) {
     std::string run;
@@ -107,12 +93,13 @@ class PruneWorker final : public Worker {
       const std::optional<PackId> pack = parsePackKey(key);
       const bool among_packs = kindOfKey(key).holds_contents;
       if (runOfKey(key).empty() || (among_packs && !pack && !isBundleKey(key))) return std::nullopt;
-      if (runOfKey(key) != run) {
+      if (among_packs && key.size() >= kBundleGroupBytes) return std::nullopt;
+      if (runOfKey(key) != run && !isJoinedBundle(key)) {
         run = runOfKey(key);
         step.put(kRuns, run, {});
       }
-      if (pack) return {{kPacks, copyKey(*pack, key)}};
-      if (among_packs) return {{kBundles, key}};
+      if (pack) return {{kPacks, listedCopyKey(*pack, key)}};
+      if (among_packs) return {{kBundles, bundleKey(key, BundleRow::kListed)}};
       return {{kDead, key == firstKey(key) ? key : twinRow(firstKey(key))}};
     };
     listIntoTables(store_, task, rowOf, services_.sealer, sink_, step);
@@ -139,115 +126,107 @@ class PruneWorker final : public Worker {
     step.erase(kDead, twinRow(key));
   }
 
-  void planPack(const PackUse& use, Step& step) {
-    if (isPinned(packKey(use.pack))) return;
-    if (use.extents.empty()) {
-      for (const Store::Entry& copy : use.copies) step.put(kDead, copy.key, encode(copy.size));
-      return;
-    }
-    bool placed = false;
-    noteDamage(step, [&] {
-      const std::optional<PackPlace> place = pack_tables_.find(use.pack);
-      if (!place) return;
-      const PackHeader header(*place);
-      const BundledUse bundled{use.pack, *place, header.copySize() - unusedBytes(header, use), !use.copies.empty()};
-      step.put(kBundles, place->bundle + packRowKey(use.pack), encode(bundled));
-      placed = true;
+  void findRunTables(const Task& task, Step& step) {
+    std::set<std::string> roots;
+    visitRows(dead_, task, step, [&](const Row& row) {
+      if (isPackTableRoot(row.key) && !isPinned(row.key)) roots.emplace(objectOf(row.key));
     });
-    step.put(kUsedRuns, runOfPack(use.pack), placed ? ByteView() : kUnplaced);
-    // With no copy and no place, the listing has missed it, or it is lost: check tells which.
-    if (!use.copies.empty()) planRewrite(use, step);
+    for (const std::string& root : roots) step.spawn(makeTask(kReadPlaces, TablePart{root}, kPackWeight / 2));
   }
 
-  void planRewrite(const PackUse& use, Step& step) {
-    const Store::Entry& latest = use.copies.back();
-    uint64_t unused = 0;
-    const auto measure = [&] {
-      const PackHeader header(repository_.sealer(), use.pack, store_.getRange(latest.key, 0, kPackHeaderBytes));
-      if (header.copySize() > latest.size) fail(Fault::kDamaged, "it is cut short");
-      unused = unusedBytes(header, use);
-    };
-    const bool alone = use.copies.size() == 1;
-    std::optional<std::string> damage;
-    // An archived pack stays as it is.
-    if (!tolerate(Fault::kArchived, [&] { damage = damageIn([&] { tolerate(Fault::kNotFound, measure); }); })) return;
-    if (damage && alone) return step.put(kProblems, fmt::format("{}: {}", latest.key, *damage), {});
-    const bool thin = isMuch(unused, latest.size);
-    if (!thin) step.count(kBytesUnused, unused);
-    if (!parameters_.dry_run) {
-      if (thin || !alone)
-        step.put(kRewrites, rewriteKey(0, latest.key),
-                 encode(makeTask(kRewrite, Rewrite{use.pack, thin}, kPackWeight)));
-      return;
-    }
-    step.count(kPacksRewritten, thin ? 1 : 0);
-    step.count(kBytesFreed, thin ? unused : 0);
-    for (const Store::Entry& copy : std::span(use.copies).first(use.copies.size() - 1)) countRemoved(copy.size, step);
+  // Rule 5 of prune.h, but for the successors: a store that was put back to the middle of this prune has the witnesses.
+  // Or another prune has merged the layer, and the next one removes these.
+  bool mayRemove() {
+    requireRoots(repository_, roots_);
+    return state_.own_layers.empty() || isWhole(store_, state_.own_layers.back(), 1);
   }
 
-  // The row of a listed bundle comes before those of its packs.
-  void planBundles(const Task& task, Step& step) {
-    std::vector<std::pair<Store::Entry, std::vector<BundledUse>>> bundles;
-    const auto collect = [&](const Row& row) {
-      if (row.key.size() == kBundleKeyBytes) {
-        bundles.push_back({{std::string(row.key), decode<uint64_t>(row.value)}, {}});
-      } else if (!bundles.empty() && row.key.starts_with(bundles.back().first.key)) {
-        bundles.back().second.push_back(decode<BundledUse>(row.value));
-      }
-    };
-    visitRows(bundles_, task, step, collect, kBundleKeyBytes);
-    for (const auto& [bundle, uses] : bundles) planBundle(bundle, uses, step);
+  bool remove(const std::vector<std::string>& keys, Step& step) {
+    const std::optional<std::string> damage = damageIn([&] { removeWithTwins(store_, keys); });
+    if (damage) step.put(kProblems, *damage, {});
+    return !damage;
   }
 
-  void planBundle(const Store::Entry& bundle, const std::vector<BundledUse>& uses, Step& step) {
-    if (isPinned(bundle.key) || used_runs_.get(runOfKey(bundle.key)) == kUnplaced) return;
-    if (uses.empty()) return step.put(kDead, bundle.key, encode(bundle.size));
-    Split split;
-    uint64_t unused = bundle.size;
-    uint64_t room = 0;
-    for (const BundledUse& use : uses) {
-      split.left.emplace_back(use.pack, use.place);
-      unused -= std::min(unused, use.used_bytes);
-      if (!use.moved) room += use.used_bytes + kRoomBesidePack;
-    }
-    if (!isMuch(unused, bundle.size) && std::ranges::none_of(uses, &BundledUse::moved)) {
-      step.count(kBytesUnused, unused);
-    } else if (parameters_.dry_run) {
-      step.count(kPacksRewritten, uses.size());
-      step.count(kBytesFreed, unused);
-    } else {
-      step.put(kRewrites, rewriteKey(room, bundle.key), encode(makeTask(kSplit, split, kPackWeight)));
-    }
-  }
-
+  // The table of a run that is in use waits until a layer has its rows.
   void removeDead(const Task& task, Step& step) {
     std::vector<std::string> keys;
     visitRows(dead_, task, step, [&](const Row& row) {
       if (isPinned(row.key)) return;
-      const ByteView key = row.key.substr(0, row.key.find(kTwinMark));
-      if (keys.empty() || keys.back() != key) keys.emplace_back(key);
-      countRemoved(decode<uint64_t>(row.value), step);
+      const std::string key(objectOf(row.key));
+      const bool is_table = stored::kPackTables.has(key);
+      if (task.kind == kRemoveDead && (is_table || kindOfKey(key).holds_contents) && !roots_.snapshots.empty())
+        noteFarewell(key, {}, step);
+      // A night may know the table by its folder alone.
+      if (task.kind == kRemoveDead && isPackTableRoot(key) && !roots_.snapshots.empty())
+        noteFarewell(stored::kPackTables.folder(runOfKey(key)), {}, step);
+      if ((is_table && used_runs_.get(runOfKey(key))) != (task.kind == kRemoveRunTables)) return;
+      if (keys.empty() || keys.back() != key) keys.push_back(key);
+      // Layers take the place of those.
+      if (!is_table) countRemoved(decode<uint64_t>(row.value), step);
     });
-    if (!parameters_.dry_run && !keys.empty()) rewriter_.remove(keys, step);
+    if (!parameters_.dry_run && !keys.empty() && mayRemove()) remove(keys, step);
+  }
+
+  // All are judged before any goes, since one may be the successor of another.
+  void retire(const Task& task, Step& step) {
+    std::map<std::string, Retirement> retired;
+    visitRows(retired_, task, step, [&](const Row& row) { retired[Bytes(row.key)] = decode<Retirement>(row.value); });
+    if (retired.empty() || !mayRemove()) return;
+    std::set<std::pair<std::string, uint64_t>> named;
+    for (const auto& [key, retirement] : retired)
+      named.insert(retirement.successors.begin(), retirement.successors.end());
+    const std::vector successors(named.begin(), named.end());
+    std::set<std::string> gone;
+    parallelFor(successors.size(), kRequestsAtOnce, [&](size_t i) {
+      if (!isWhole(store_, successors[i].first, successors[i].second)) gone.insert(successors[i].first);
+    });
+    std::erase_if(retired, [&](const auto& each) {
+      return std::ranges::any_of(each.second.successors, [&](const auto& next) { return gone.contains(next.first); });
+    });
+    std::vector<std::string> keys;
+    for (const auto& [key, retirement] : retired) keys.push_back(key);
+    if (!remove(keys, step)) return;
+    for (const auto& [key, retirement] : retired) {
+      for (const PackId& pack : retirement.packs) step.put(kStale, placeRowKey(pack, key), {});
+      step.count(kPacksRewritten, retirement.packs_rewritten);
+      step.count(kBytesFreed, retirement.freed_bytes);
+      if (retirement.packs_rewritten == 0) step.count(kObjectsRemoved);
+    }
   }
 
   Repository& repository_;
   Store& store_;
   PruneParameters parameters_;
-  Roots roots_;
+  State state_;
+  const Roots& roots_ = state_.roots;
   Services& services_;
   ObjectSink& sink_;
   SegmentCache catalog_cache_;
-  PackTables pack_tables_;
+  Planner planner_;
   TableReader packs_;
   TableReader bundles_;
   TableReader used_runs_;
   TableReader dead_;
-  TableReader rewrites_;
-  Rewriter rewriter_{repository_, roots_, packs_};
+  TableReader retired_;
 };
 
 }  // namespace
+
+void countRemoved(uint64_t size, Step& step) {
+  step.count(kObjectsRemoved);
+  step.count(kBytesFreed, size);
+}
+
+void noteFarewell(const std::string& object, const std::map<std::string, uint64_t>& successors, Step& step) {
+  step.put(kNews, farewellRowKey(object), encode(Farewell{wallClock().seconds, successors}));
+}
+
+void visitRows(TableReader& table, const Task& task, Step& step, const std::function<void(const Row&)>& visit,
+               size_t group_bytes) {
+  const auto range = decode<KeyRange>(task.state);
+  if (spawnPartitions(table, range, {task.kind, kObjectsInTask, group_bytes, task.weight, kFanOut}, step)) return;
+  for (Cursor cursor = table.scan(range); cursor.row() != nullptr; cursor.next()) visit(*cursor.row());
+}
 
 std::unique_ptr<Worker> makeWorker(Repository& repository, const PruneParameters& parameters, const Stage& stage,
                                    Services& services, ObjectSink& sink) {

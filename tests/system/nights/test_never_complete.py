@@ -90,7 +90,7 @@ def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
     s3_repo.backup(tree, *JOBS)
     s3_repo("forget", "--keep-last", 1, "--force", "--prune")
     assert s3_repo.backup(tree, *JOBS).get("rescan_reason", "").count("lost") == 0
-    shutil.rmtree(next(tmp_path.glob("minio-*/data/sheaf/repo/moved")))
+    shutil.rmtree(next(tmp_path.glob("minio-*/data/sheaf/repo/packs/ffffffff*")))
     assert "lost" in s3_repo.backup(tree, *JOBS)["rescan_reason"]
     assert s3_repo("dump", "latest", "kept").out == KEPT
 

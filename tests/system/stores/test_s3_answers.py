@@ -42,7 +42,7 @@ def once_for_each(pattern, fault):
 def test_no_key_is_written_twice_when_answers_are_lost(saved, proxy, tmp_path):
     write(tmp_path / "tree" / "other", bytes(range(255)) * 4096)
     proxy.requests.clear()
-    proxy.spoil_path = once_for_each(r"^(PUT|POST) /sheaf/(packs|moved|manifests|pack-tables)/(?!.*uploads=)", "lose")
+    proxy.spoil_path = once_for_each(r"^(PUT|POST) /sheaf/(packs|manifests|pack-[a-z]+)/(?!.*uploads=)", "lose")
     saved.backup(tmp_path / "tree", *SMALL)
     (tmp_path / "tree" / "file").unlink()
     write(tmp_path / "tree" / "third", b"3")

@@ -49,7 +49,7 @@ def test_leftovers_of_a_cut_transfer_hide_nothing(owned, repo, tree, tmp_path):
     repo.backup(tree, *SMALL)
     second = owned(Sheaf, tmp_path / "second")
     repo.new_copy(second.path, *SMALL)
-    for path in files_in(second.path / "moved") + files_in(second.path / "ledgers"):
+    for path in [path for folder in ("packs", "pack-layers", "ledgers") for path in files_in(second.path / folder)]:
         write(path.with_name(f"{path.name}.1a2b3c4d.partial"), path.read_bytes()[:20])
     assert_restores(second, tree)
     second("forget", "--keep-last", 1)
@@ -76,7 +76,7 @@ def test_a_pack_is_mended_from_an_origin_that_has_pruned_a_part_of_it(owned, rep
     repo.backup(tree, *SMALL)
     repo("forget", "--keep-last", 1, "--force", "--prune")
     # Which block holds the file is unknown, so each is tried. The origin cannot have the others.
-    pack = max(files_in(second.path / "moved"), key=lambda path: path.stat().st_size)
+    pack = max(files_in(second.path / "packs"), key=lambda path: path.stat().st_size)
     sound = pack.read_bytes()
     for offset in range(5000, len(sound), 1000000):
         flip(pack, offset)

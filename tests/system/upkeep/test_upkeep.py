@@ -68,6 +68,11 @@ def size_of(repo):
     return sum(path.stat().st_size for path in objects(repo))
 
 
+def size_without_pack_tables(repo):
+    paths = (path for path in objects(repo) if "pack-" not in str(path.relative_to(repo.path)))
+    return sum(path.stat().st_size for path in paths)
+
+
 def cut(path):
     path.chmod(0o600)
     os.truncate(path, path.stat().st_size - 1)
@@ -200,13 +205,33 @@ def test_prune_keeps_the_repository_near_its_live_data(repo, tree, options):
         before = objects(repo), size_of(repo)
         planned = repo("prune", "--dry-run", "--json", *options).summary
         assert (objects(repo), size_of(repo)) == before
+        size = size_without_pack_tables(repo)
         done = repo("prune", "--json", *options).summary
-        assert done["bytes_freed"] == before[1] - size_of(repo) == pytest.approx(planned["bytes_freed"], rel=0.02)
+        assert done["bytes_freed"] == size - size_without_pack_tables(repo)
+        assert done["bytes_freed"] == pytest.approx(planned["bytes_freed"], rel=0.02)
         assert size_of(repo) <= 1.3 * tree.live_bytes()
-    assert objects(repo, "moved")
+    assert list(repo.path.glob("packs/ffffffff*/*")) and not objects(repo, "moved")
     assert repo("prune", "--json").summary["bytes_freed"] == 0
     repo("check", "--read-data")
     tree.verify()
+
+
+def test_a_night_after_a_prune_follows_the_bundles_in_few_requests(repo, tree):
+    tree.write(names(0, 60))
+    tree.backup()
+    asked, rewritten = [], 0
+    for night in range(12):
+        tree.write(names(night % 5, 60, 7 + night))
+        stages = {stage["name"]: stage for stage in repo.backup(tree.path, "--jobs", 1, "--walkers", 1)["stages"]}
+        assert "seal/older uses" not in stages
+        asked.append(stages["seal/packs"]["reads"] + stages["seal/packs"]["listings"])
+        repo("forget", "--keep-last", 3)
+        rewritten += repo("prune", "--max-unused", 10, "--json").summary["packs_rewritten"]
+    # By the fifth night prune removes something each time.
+    assert rewritten > 2 and max(asked) <= 1.5 * asked[4] <= 45, asked
+    for folder in ("pack-layers", "twin/pack-layers"):
+        shutil.rmtree(repo.path / folder)
+    assert "lost" in repo.backup(tree.path)["rescan_reason"]
 
 
 def half_dead(tree):
@@ -219,7 +244,7 @@ def half_dead(tree):
 
 def kill_prune_midway(repo):
     prune = repo.start("prune", "--jobs", 1, "--walkers", 1)
-    wait_until(lambda: (repo.path / "moved").exists() or not prune.running(), "a rewritten pack")
+    wait_until(lambda: list(repo.path.glob("packs/ffffffff*/*")) or not prune.running(), "a joined bundle")
     prune.kill()
 
 

@@ -1,0 +1,104 @@
+#include "repository/joined_bundle.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kShelfMark = "ffffffff";
+constexpr size_t kIndexSizeBytes = sizeof(uint32_t);
+
+// Adds what is the same for all.
+void complete(PlacedPacks& packs, const Store::Entry& bundle) {
+  uint64_t packs_size = 0;
+  for (const auto& [pack, place] : packs) packs_size += PackHeader(place).copySize();
+  for (auto& [pack, place] : packs) {
+    place.bundle = bundle.key;
+    place.bundle_size = bundle.size;
+    place.packs_size = packs_size;
+  }
+}
+
+}  // namespace
+
+uint32_t shelfOf(std::string_view source) { return XXH32(source.data(), source.size(), 0); }
+
+bool isJoinedBundle(std::string_view key) {
+  return isBundleKey(key) && key.starts_with(stored::kPacks.key(kShelfMark));
+}
+
+PlacedPacks readBundleIndex(Store& store, Sealer& sealer, const Store::Entry& bundle) {
+  if (bundle.size < kIndexSizeBytes) fail(Fault::kDamaged, "it is cut short");
+  const uint64_t end = bundle.size - kIndexSizeBytes;
+  const Bytes tail = store.getRange(bundle.key, end, kIndexSizeBytes);
+  const uint32_t size = Decoder(tail).fixed32();
+  if (size > std::min(end, JoinedBundle::kWantedBytes)) fail(Fault::kDamaged, "its index is damaged");
+  auto index = decode<BundleIndex>(sealer.open(bundle.key, store.getRange(bundle.key, end - size, size)));
+  if (index.packs.size() != index.places.size()) Decoder::malformed();
+  PlacedPacks packs;
+  for (size_t i = 0; i < index.packs.size(); ++i)
+    packs.emplace_back(packOfKey(index.packs[i]), std::move(index.places[i]));
+  complete(packs, bundle);
+  return packs;
+}
+
+JoinedBundle::JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf)
+    : store_(store),
+      sealer_(sealer),
+      key_(newBundleKey(fmt::format("{}{:08x}", kShelfMark, shelf))),
+      upload_(store.begin(key_)) {}
+
+void JoinedBundle::add(const PackId& pack, ByteView copy, uint64_t generation) {
+  if (open_.size() >= Upload::kLeastPartBytes) writePart(/*last=*/false);
+  const PackPlace place{.offset = open_offset_ + open_.size(), .generation = generation};
+  packs_.emplace_back(pack, PackHeader(sealer_, pack, copy).describe(place));
+  open_ += copy;
+}
+
+PlacedPacks JoinedBundle::finish() {
+  BundleIndex index;
+  for (const auto& [pack, place] : packs_) {
+    index.packs.push_back(packRowKey(pack));
+    index.places.push_back(place);
+  }
+  const Bytes sealed = sealer_.seal(key_, encode(index));
+  open_ += sealed;
+  Encoder(open_).fixed32(sealed.size());
+  complete(packs_, {key_, open_offset_ + open_.size()});
+  writePart(/*last=*/true);
+  return packs_;
+}
+
+void JoinedBundle::writePart(bool last) {
+  parts_.push_back({open_offset_, open_.size(), XXH3_64bits(open_.data(), open_.size())});
+  const auto write = [&] {
+    if (last && parts_.size() == 1) return store_.put(key_, open_);
+    persist([&] { upload_->append(open_); });
+    if (last) persist([&] { upload_->commit(); });
+  };
+  try {
+    write();
+  } catch (const Error& error) {
+    // On a full disk its parts would take the room that prune has just made.
+    if (error.fault() == Fault::kNoSpace) upload_->abort();
+    if (error.fault() != Fault::kNotFound) throw;
+    fail(Fault::kUnavailable, "the store has dropped the parts of {}", key_);
+  }
+  open_offset_ = roundUp(open_offset_ + open_.size(), upload_->alignment());
+  open_.clear();
+}
+
+bool JoinedBundle::readsBack(const std::function<void()>& after_part) {
+  return std::ranges::all_of(parts_, [&](const Part& part) {
+    Bytes stored;
+    tolerate(Fault::kDamaged, [&] { stored = persist([&] { return store_.getRange(key_, part.offset, part.size); }); });
+    after_part();
+    return XXH3_64bits(stored.data(), stored.size()) == part.hash;
+  });
+}
+
+}  // namespace sheaf
