@@ -51,6 +51,7 @@ bool lacksBase(Planner& run) { return !run.state.base; }
 bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.info().trust.frozen(); }
 bool isRepairing(Planner& run) { return run.state.repairs > 0; }
 bool hasDamagedBase(Planner& run) { return run.state.base && foundBaseDamaged(run); }
+bool hasTimeToFold(Planner& run) { return run.state.base && !isClosing(run); }
 bool lacksLog(Planner& run) { return !run.state.logged; }
 // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
 bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk() && run.has(kOrphanTable); }
@@ -298,9 +299,11 @@ const Row kStages[] = {
                                 .plan = planListingOlderPacks},
   {.id = "seal/older packs",    .shown = "seal", .due = has<kPackUsesTable>, .reads = {kNeededTable},
                                 .drains = {kPackUsesTable}, .plan = planOlderPackCheck, .finish = endOlderPackCheck,
-                                .jumps = {{foundAllPacks, "seal/twins"}}},
+                                .jumps = {{foundAllPacks, "seal/fold"}}},
   {.id = "seal/lost files",     .shown = "seal", .plan = planFindingLostFiles, .finish = endFindingLostFiles,
                                 .jumps = {{sealFailed, "open/after the seal"}, {nullptr, "seal/merge"}}},
+  {.id = "seal/fold",           .shown = "seal", .due = hasTimeToFold, .plan = foldCatalog},
+  {.id = "seal/lists",          .shown = "seal", .plan = listFolded, .repeats = true},
   {.id = "seal/twins",          .shown = "publish", .plan = planTwins},
   {.id = "publish",             .shown = "publish", .plan = stageSnapshot},
 };

@@ -22,6 +22,11 @@ size_t mergeFanIn(const Store& store);
 bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = Deletions::kShow,
                uint64_t hidden_stamp = UINT64_MAX);
 
+// For a table that lasts, once in a run: if its upper layers have grown to a good part of its largest, merges one key
+// range of all layers into that, and returns true. So no run rewrites the whole, and keys that never change are never
+// rewritten. Deletions up to `hidden_stamp` go. It reads indexes. Ask planMerge() afterwards.
+bool planFold(Stage& stage, SegmentCache& cache, TableId table, uint64_t hidden_stamp);
+
 // For a shard: takes small segments out of `tables` once there are many of one size, and returns
 // the tasks that merge them.
 std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in = kLeastFanIn);

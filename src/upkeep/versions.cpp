@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "base/retry.h"
 #include "engine/partition.h"
+#include "table/lists.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -11,6 +14,8 @@ namespace {
 constexpr size_t kWordBits = 64;
 constexpr size_t kFanOut = 64;
 constexpr size_t kSharesOpenedAtOnce = 16;
+// What one task opens, in lengths of a list.
+constexpr size_t kMostOpenedLists = 32;
 
 struct ShareCursor {
   SnapshotSet snapshots;
@@ -32,6 +37,43 @@ VersionRange narrowed(const VersionRange& versions, const KeyRange& range) {
     if (!segments.empty()) part.shares.push_back({share.snapshots, std::move(segments)});
   }
   return part;
+}
+
+// They are few, or no cut would make them fewer.
+bool isWorthOpening(SegmentCache& cache, const Table& entries, const VersionRange& versions) {
+  if (segmentCount(entries) <= kMostOpenedLists * tableShape().list_length) return true;
+  return versions.piece > 0 &&
+         TableReader(cache, entries).divideWork(versions.range, versions.piece * kFanOut, 2).size() == 1;
+}
+
+// Lists that differ may name the same segments, which are then read once.
+void openLists(SegmentCache::State& cache, VersionRange& versions) {
+  SharedSegments shared;
+  parallelFor(versions.shares.size(), kSharesOpenedAtOnce, [&](size_t i) {
+    const SnapshotSet snapshots(versions.shares[i].snapshots);
+    forEachSegment(cache.store, cache.sealer, versions.shares[i].segments, [&](const Segment& segment) {
+      if (versions.range.overlaps(segment)) shared.holdersOf(segment).add(snapshots);
+    });
+  });
+  versions.shares = shared.shares();
+}
+
+// Into ranges in which few enough segments begin to be opened together. It reads nothing.
+std::vector<KeyRange> cutByEntries(const VersionRange& versions) {
+  Table entries = allSegments(versions);
+  std::erase_if(entries, [&](const Segment& entry) { return !versions.range.contains(entry.first_key); });
+  std::ranges::sort(entries, {}, &Segment::first_key);
+  std::vector<KeyRange> parts{versions.range};
+  uint64_t segments = 0;
+  for (const Segment& entry : entries) {
+    if (segments >= kMostOpenedLists * tableShape().list_length && entry.first_key > parts.back().from) {
+      parts.back().to = entry.first_key;
+      parts.push_back({entry.first_key, versions.range.to});
+      segments = 0;
+    }
+    segments += std::max<uint64_t>(entry.listed, 1);
+  }
+  return parts;
 }
 
 // The rows of one key come best first, and each wins in its snapshots that no better one has taken.
@@ -119,27 +161,60 @@ std::vector<size_t> SnapshotSet::places() const {
   return places;
 }
 
+SnapshotSet& SharedSegments::holdersOf(const Segment& segment) {
+  const Bytes identity = encode(segment.newer_than) + segment.object + '\0' + segment.inlined;
+  return held_.try_emplace(identity, Held{segment}).first->second.snapshots;
+}
+
+std::vector<VersionRange::Share> SharedSegments::shares() const {
+  std::map<std::vector<uint64_t>, Table> by_holders;
+  for (const auto& [identity, held] : held_) by_holders[held.snapshots.words()].push_back(held.segment);
+  std::vector<VersionRange::Share> shares;
+  for (auto& [snapshots, table] : by_holders) shares.push_back({snapshots, std::move(table)});
+  return shares;
+}
+
 void VersionPlanner::add(size_t place, const Snapshot& snapshot, TableId table) {
-  for (const Segment& segment : tableOf(snapshot.tables, table)) {
-    Held& held = by_source_[snapshot.info.source][encode(segment.newer_than) + segment.object + '\0' + segment.inlined];
-    held.segment = segment;
-    held.snapshots.add(place);
-  }
+  for (const Segment& segment : tableOf(snapshot.tables, table))
+    by_source_[snapshot.info.source].holdersOf(segment).add(place);
 }
 
 std::vector<VersionRange> VersionPlanner::finish() const {
   std::vector<VersionRange> ranges;
-  for (const auto& [source, segments] : by_source_) {
-    std::map<std::vector<uint64_t>, Table> shares;
-    for (const auto& [identity, held] : segments) shares[held.snapshots.words()].push_back(held.segment);
-    VersionRange& versions = ranges.emplace_back();
-    for (auto& [snapshots, table] : shares) versions.shares.push_back({snapshots, std::move(table)});
-  }
+  for (const auto& [source, segments] : by_source_) ranges.push_back({segments.shares()});
   return ranges;
+}
+
+void visitSharedObjects(SegmentCache& cache, const Task& task, Step& step,
+                        const std::function<void(const Segment&, const SnapshotSet&)>& visit) {
+  const auto versions = decode<VersionRange>(task.state);
+  const std::vector<KeyRange> parts = cutByEntries(versions);
+  if (parts.size() > 1) {
+    for (const KeyRange& part : parts) step.spawn(makeTask(task.kind, narrowed(versions, part), task.weight));
+    return;
+  }
+  SharedSegments shared;
+  parallelFor(versions.shares.size(), kSharesOpenedAtOnce, [&](size_t i) {
+    const SnapshotSet snapshots(versions.shares[i].snapshots);
+    const auto add = [&](const Segment& each) {
+      if (!each.object.empty() && versions.range.contains(each.first_key)) shared.holdersOf(each).add(snapshots);
+    };
+    for (const Segment& entry : versions.shares[i].segments) {
+      add(entry);
+      if (!entry.isList()) continue;
+      tolerate(Fault::kDamaged,
+               [&] { std::ranges::for_each(readList(cache.state().store, cache.state().sealer, entry), add); });
+    }
+  });
+  for (const VersionRange::Share& share : shared.shares()) {
+    for (const Segment& segment : share.segments) visit(segment, SnapshotSet(share.snapshots));
+  }
 }
 
 void scanVersionRows(SegmentCache& cache, const Task& task, size_t group_bytes, Step& step, const RowVisitor& visit) {
   auto versions = decode<VersionRange>(task.state);
+  if (const Table all = allSegments(versions); hasList(all) && isWorthOpening(cache, all, versions))
+    openLists(cache.state(), versions);
   if (versions.piece == 0) versions.piece = pieceWork(cache, allSegments(versions));
   const Partitioning how{task.kind,
                          versions.piece,

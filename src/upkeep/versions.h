@@ -42,6 +42,21 @@ struct VersionRange {
   uint64_t piece = 0;  // the first step chooses it
 };
 
+// Collects segments or lists, each with the snapshots that hold it.
+class SharedSegments {
+ public:
+  SnapshotSet& holdersOf(const Segment& segment);
+  std::vector<VersionRange::Share> shares() const;
+
+ private:
+  struct Held {
+    Segment segment;
+    SnapshotSet snapshots;
+  };
+
+  std::map<Bytes, Held> held_;
+};
+
 // Collects snapshots, each with its place in the caller's list.
 class VersionPlanner {
  public:
@@ -50,13 +65,13 @@ class VersionPlanner {
   std::vector<VersionRange> finish() const;
 
  private:
-  struct Held {
-    Segment segment;
-    SnapshotSet snapshots;
-  };
-
-  std::map<std::string, std::map<Bytes, Held>> by_source_;
+  std::map<std::string, SharedSegments> by_source_;
 };
+
+// Runs a task whose state is a VersionRange: spawns its pieces, or visits its lists and segments. Each is visited once
+// among all pieces, with the snapshots that hold it. A damaged list is visited without its segments.
+void visitSharedObjects(SegmentCache& cache, const Task& task, Step& step,
+                        const std::function<void(const Segment&, const SnapshotSet&)>& visit);
 
 // A row, and the snapshots in which it wins.
 using RowVisitor = std::function<void(const Row& row, const SnapshotSet& snapshots)>;

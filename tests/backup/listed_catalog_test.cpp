@@ -90,7 +90,12 @@ TEST(ListedCatalog, AFlatOneGetsListsInItsNextNightAndKeepsItsSegments) {
     const MemorySite::Night night = backUp(site);
     EXPECT_EQ(counter(night.counters, "bytes_read"), 0);
     EXPECT_LT(entriesOf(site, night.info), entriesOf(site, flat) / 16);
-    EXPECT_THAT(objectsOf(site, flat), testing::IsSubsetOf(objectsOf(site, night.info)));
+    const std::set<std::string> kept = objectsOf(site, night.info);
+    const Snapshot before = site.repository.load(flat);
+    for (const TableId id : {kNamesTable, kObjectsTable}) {
+      for (const Segment& segment : before.tables.at(id))
+        ASSERT_TRUE(segment.object.empty() || kept.contains(segment.object));
+    }
     const Snapshot next = site.repository.load(backUp(site).info);
     EXPECT_TRUE(next.tables.at(kObjectsTable) == site.repository.load(night.info).tables.at(kObjectsTable));
   });

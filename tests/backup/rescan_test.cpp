@@ -119,7 +119,7 @@ TEST(Rescan, AfterAGapTheRowsOfTheWalkBeforeAreCheapToLookUp) {
       // After an earlier gap, the run would keep its catalog.
       if (state.in("catch-up/objects")) filesystem.dropReaders(0);
       if (!state.in("walk/tree")) return;
-      EXPECT_LE(overlapDepth(tableOf(stage.tables, kReusableTable)), kSnapshotDepth);
+      EXPECT_LE(overlapDepth(tableOf(stage.tables, kReusableTable)), kCatalogDepth);
       for (const char* name : {"0", "2"}) filesystem.write(filesystem.at({directory, name}));
     };
     backUp(site);

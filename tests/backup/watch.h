@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "backup/fixture.h"
+#include "backup/run/stand_ins.h"
 
 namespace sheaf {
 
@@ -91,7 +92,8 @@ class Watch {
     for (const auto& [id, places] : rows.backlinks) {
       const auto is_kept = [&](const Place& place) { return liesInKeptSubtree(rows, place.parent); };
       if (!complete && (std::ranges::all_of(places, is_kept) || isKept(rows, id))) continue;
-      EXPECT_LE(places.size(), ids_ == Ids::kByPath ? 1 : most_links_.at(id)) << "object " << id.low << " is doubled";
+      EXPECT_LE(places.size(), ids_ == Ids::kByPath || isStandIn(id) ? 1 : most_links_.at(id))
+          << "object " << id.low << " is doubled";
     }
     if (night.changes == 0) {
       EXPECT_EQ(night.info.verdict, Verdict::kComplete);

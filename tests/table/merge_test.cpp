@@ -17,6 +17,7 @@ struct Merger : Program {
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
     stage.tasks = std::exchange(first, {});
+    if (SegmentCache* cache = std::exchange(folds_with, nullptr)) folds += planFold(stage, *cache, 0, hidden_stamp);
     stage.last = stage.tasks.empty() && !planMerge(stage, 0, depth, if_whole, hidden_stamp);
     passes += stage.last ? 0 : 1;
   }
@@ -34,7 +35,9 @@ struct Merger : Program {
   Deletions if_whole = Deletions::kShow;
   uint64_t hidden_stamp = UINT64_MAX;
   std::vector<Task> first;
+  SegmentCache* folds_with = nullptr;  // once, before the merges
   int passes = 0;
+  int folds = 0;
 };
 
 void expectUnchanged(Model& model, Deletions deletions) {
@@ -195,6 +198,67 @@ TEST(Merge, AYearOfNightsCostsAFewRewritesOfItsChanges) {
     }
     EXPECT_LT(model.store.bytes_written, 7 * changed);
     EXPECT_EQ(std::ranges::count(model.table, base), 1);
+    expectUnchanged(model, Deletions::kShow);
+  });
+}
+
+TEST(Fold, ChangesNoListingAndRevivesNothing) {
+  int folds = 0;
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] {
+      const SmallTables small({.segment_bytes = size_t{128} << seed % 5, .list_length = 2 + seed % 7});
+      Model model(seed);
+      Merger merger;
+      merger.depth = 2 + seed % 3;
+      for (uint64_t night = 1; night <= 12; ++night) {
+        for (uint64_t rows = night == 1 ? 600 : model.random() % 150; rows > 0; --rows) {
+          const bool deleted = model.random() % 3 == 0;
+          model.add({model.randomKey(1000), randomBytes(deleted ? 0 : 30), night, deleted});
+        }
+        model.drain();
+        merger.hidden_stamp = night - 1;
+        merger.folds_with = &model.cache;
+        merger.run(model);
+        expectUnchanged(model, Deletions::kHide);
+      }
+      folds += merger.folds;
+    });
+  }
+  EXPECT_GT(folds, 100);
+}
+
+// Each night changes 1% of the rows, all among the first half of the keys.
+TEST(Fold, KeepsATableSmallAndNoNightRewritesMuchOfIt) {
+  simulate(1, [] {
+    const SmallTables small({.segment_bytes = 20 * kKiB, .list_length = 8});
+    constexpr uint64_t kKeys = 40000;
+    Model model(1);
+    for (uint64_t i = 0; i < kKeys; ++i) model.add({Model::numberKey(i), randomBytes(30), 1});
+    model.drain();
+    const Table first = model.table;
+    Merger merger;
+    merger.depth = 4;
+    uint64_t changed = 0;
+    uint64_t written = 0;
+    for (uint64_t night = 2; night < 120; ++night) {
+      model.store.bytes_written = 0;
+      for (uint64_t i = 0; i < kKeys / 100; ++i)
+        model.add({Model::numberKey(model.random() % (kKeys / 2)), randomBytes(30), night});
+      model.drain();
+      changed += model.store.bytes_written;
+      merger.run(model);
+      merger.folds_with = &model.cache;
+      merger.run(model);
+      written += model.store.bytes_written;
+      EXPECT_LT(model.store.bytes_written, storedBytes(first) / 3);
+      EXPECT_LT(storedBytes(model.table), storedBytes(first) * 7 / 5);
+    }
+    EXPECT_LT(written, 8 * changed);
+    std::set<std::string> objects;
+    forEachSegment(model.store, model.sealer, model.table, [&](const Segment& each) { objects.insert(each.object); });
+    for (const Segment& quiet : overlapping(first, {Model::numberKey(kKeys * 11 / 20)}))
+      EXPECT_TRUE(objects.contains(quiet.object));
     expectUnchanged(model, Deletions::kShow);
   });
 }

@@ -82,6 +82,36 @@ TEST(ListedUpkeep, CheckReadsTheTwinOfAListedSegment) {
   });
 }
 
+// As after merges, each snapshot has lists of its own, of nearly the same segments.
+TEST(ListedUpkeep, CheckAndPruneReadASegmentOnceWhicheverListsNameIt) {
+  const auto readsWith = [](size_t snapshots) {
+    uint64_t reads = 0;
+    simulate(1, [&] {
+      const SmallTables small(kSmall);
+      Site site;
+      site.bundled = false;
+      begin(site);
+      const std::string member = readList(site.store, site.repository.sealer(), aList(site)).at(1).object;
+      while (site.repository.snapshots().size() < snapshots) {
+        site.amend = [&](Snapshot& snapshot) {
+          BufferedSink sink(site.run);
+          for (Segment& list : snapshot.tables[kObjectsTable]) {
+            if (list.isList())
+              list = writeList(readList(site.store, site.repository.sealer(), list), 0, site.repository.sealer(), sink);
+          }
+          sink.storeIn(site.store);
+        };
+        site.publish();
+      }
+      site.store.before = [&](std::string_view, const std::string& key) { reads += key.ends_with(member); };
+      EXPECT_THAT(site.check(), testing::IsEmpty());
+      site.prune();
+    });
+    return reads;
+  };
+  EXPECT_LE(readsWith(12), readsWith(3));
+}
+
 TEST(ListedUpkeep, ACopySharesListsAsItsOriginDoes) {
   simulate(1, [] {
     const SmallTables small(kSmall);

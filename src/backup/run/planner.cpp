@@ -47,7 +47,14 @@ void Planner::mergeOthers() {
 }
 
 void flattenCatalog(Planner& run) {
-  if (run.mergeCatalog(kFlatEnough, 1)) run.mergeOthers();
+  const bool is_small = storedBytes(tableOf(run.stage.tables, kObjectsTable)) < tableShape().segment_bytes / 4;
+  if (run.mergeCatalog(is_small ? kFlatEnough : 1, 1)) run.mergeOthers();
 }
+
+void foldCatalog(Planner& run) {
+  for (const TableId id : {kNamesTable, kObjectsTable}) planFold(run.stage, run.cache, id, run.state.base_stamp);
+}
+
+void listFolded(Planner& run) { run.mergeCatalog(); }
 
 }  // namespace sheaf

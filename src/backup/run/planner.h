@@ -6,7 +6,10 @@ namespace sheaf {
 
 // Among the tables that a row reads, it stands for both names and objects.
 constexpr TableId kCatalog = kNamesTable;
-// How many segments a lookup in a snapshot may have to read.
+// How many segments a lookup in a snapshot may have to read. Each costs every night about a quarter more requests
+// (journal/folding-by-ranges.md).
+constexpr size_t kCatalogDepth = 4;
+// Likewise, in its other tables.
 constexpr size_t kSnapshotDepth = 8;
 
 // What the functions in the table of stages are given. They run on the lead, and a call may be lost and repeated.
@@ -37,5 +40,9 @@ struct Planner {
 
 // Merges a first walk's layers into one. Layers of equal size would all be rewritten by the first night that merges.
 void flattenCatalog(Planner& run);
+// A night's share of keeping the catalog small: planFold() in engine/merge.h.
+void foldCatalog(Planner& run);
+// It may have left many segments outside of lists.
+void listFolded(Planner& run);
 
 }  // namespace sheaf

@@ -115,7 +115,7 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
 void mergeForSnapshot(Planner& run) {
   run.stage.tables.erase(kSummaryTable);
   carryNeededObjects(run);
-  run.mergeCatalog(kSnapshotDepth);
+  run.mergeCatalog(kCatalogDepth, kCatalogDepth);
   mergeSums(run);
   for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) planMerges(run.stage, {id}, kWorkingDepth);
   planMerges(run.stage, {kPackPlacesTable}, kWorkingDepth);

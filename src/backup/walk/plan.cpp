@@ -6,7 +6,7 @@ bool rescansById(const Planner& run) {
   return run.state.base && !keepsPlace(run.state) && canRescanById(run.context.source.info(), run.context.filter);
 }
 
-void mergeReusable(Planner& run) { planMerges(run.stage, {kReusableTable}, kSnapshotDepth); }
+void mergeReusable(Planner& run) { planMerges(run.stage, {kReusableTable}, kCatalogDepth); }
 
 void planWalk(Planner& run) {
   if (run.state.logged && !run.state.base) run.state.rounds.pace = RoundsState::kLevelByLevel;

@@ -18,9 +18,6 @@ namespace {
 
 using namespace check;
 
-constexpr size_t kSegmentsInTask = 16;
-constexpr uint64_t kSegmentBytesInTask = 4 * kMiB;
-
 // One call of Program::advance().
 class Planner {
  public:
@@ -85,19 +82,14 @@ class Planner {
         repository_.snapshots([&](const Error& damage) { state_.problems.emplace(damage.what(), kUnlisted); });
     std::ranges::sort(state_.snapshots, {},
                       [](const SnapshotInfo& info) { return std::tie(info.source, info.sequence); });
-    std::map<std::string, HeldSegment> segments;
+    std::map<TableId, VersionPlanner> tables;
     forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) {
-      for (const auto& [id, table] : snapshot.tables) {
-        for (const Segment& segment : table) {
-          if (!segment.object.empty())
-            segments.try_emplace(segment.object, segment).first->second.places.push_back(place);
-        }
-      }
+      for (const auto& [id, table] : snapshot.tables) tables[id].add(place, snapshot, id);
     });
-    std::vector<HeldSegment> held;
-    held.reserve(segments.size());
-    for (auto& [object, segment] : segments) held.push_back(std::move(segment));
-    stage_.tasks = verifyingTasks(std::move(held));
+    for (const auto& [id, versions] : tables) {
+      for (const VersionRange& range : versions.finish())
+        stage_.tasks.push_back(makeTask(kFindSegments, range, kPackWeight));
+    }
   }
 
   void noteUnreadable() {
@@ -192,20 +184,6 @@ class Check final : public Program {
 };
 
 }  // namespace
-
-std::vector<Task> check::verifyingTasks(std::vector<HeldSegment> segments) {
-  std::vector<Task> tasks;
-  std::vector<HeldSegment> batch;
-  uint64_t bytes = 0;
-  for (auto next = segments.begin(); next != segments.end();) {
-    batch.push_back(std::move(*next));
-    bytes += batch.back().segment.size;
-    if (++next != segments.end() && batch.size() < kSegmentsInTask && bytes < kSegmentBytesInTask) continue;
-    tasks.push_back(makeTask(kVerifySegments, std::exchange(batch, {}), kPackWeight));
-    bytes = 0;
-  }
-  return tasks;
-}
 
 Bytes check::problemKey(std::string_view message, uint32_t place) {
   Bytes key(message);

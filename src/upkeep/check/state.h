@@ -23,6 +23,7 @@ enum : TableId {
 // The kinds of catalog/reach.h are below these.
 enum TaskKind : uint8_t {
   kVerifySegments = 128,
+  kFindSegments,
   kAuditObjects,
   kAuditNames,
   kAuditNotes,
@@ -47,9 +48,6 @@ struct HeldSegment {
   Segment segment;
   std::vector<uint32_t> places;
 };
-
-// The task of a list spawns those of its segments.
-std::vector<Task> verifyingTasks(std::vector<HeldSegment> segments);
 
 enum class Phase : uint8_t { kStart, kCatalogs, kAudit, kPacks, kBlame };
 

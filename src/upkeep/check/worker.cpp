@@ -3,7 +3,6 @@
 #include "base/retry.h"
 #include "repository/listing.h"
 #include "repository/pack_finder.h"
-#include "table/lists.h"
 #include "upkeep/check/audit.h"
 #include "upkeep/check/pack_reading.h"
 #include "upkeep/check/pairs.h"
@@ -16,6 +15,9 @@
 
 namespace sheaf::check {
 namespace {
+
+constexpr size_t kSegmentsInTask = 16;
+constexpr uint64_t kSegmentBytesInTask = 4 * kMiB;
 
 std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
   if (!isBundleKey(key)) return std::nullopt;
@@ -58,6 +60,8 @@ class CheckWorker final : public Worker {
     switch (task.kind) {
       case kVerifySegments:
         return verifySegments(decode<std::vector<HeldSegment>>(task.state), step);
+      case kFindSegments:
+        return findSegments(task, step);
       case kAuditObjects:
         return scanning(task, step, [&] { auditAndMark(task, step); });
       case kAuditNames:
@@ -122,21 +126,23 @@ class CheckWorker final : public Worker {
       if (kind == PairState::kWithoutTwin) step.count(kWithoutTwin);
       step.count(kSegmentsChecked);
       step.count("bytes_read", segments[i].segment.objectSize());
-      if (kind != PairState::kLost && segments[i].segment.isList()) spawnListed(segments[i], step);
     });
   }
 
-  void spawnListed(const HeldSegment& list, Step& step) {
-    std::vector<HeldSegment> held;
-    const auto read = [&] {
-      for (Segment& segment : readList(repository_.store(), repository_.sealer(), list.segment)) {
-        if (!segment.object.empty()) held.push_back({std::move(segment), list.places});
-      }
+  void findSegments(const Task& task, Step& step) {
+    std::vector<HeldSegment> batch;
+    uint64_t bytes = 0;
+    const auto finish = [&] {
+      if (!batch.empty()) step.spawn(makeTask(kVerifySegments, std::exchange(batch, {}), kPackWeight));
+      bytes = 0;
     };
-    if (const auto damage = damageIn(read)) {
-      for (const uint32_t place : list.places) report(step, *damage, place);
-    }
-    for (Task& task : verifyingTasks(std::move(held))) step.spawn(std::move(task));
+    visitSharedObjects(catalog_cache_, task, step, [&](const Segment& segment, const SnapshotSet& snapshots) {
+      const std::vector<size_t> places = snapshots.places();
+      batch.push_back({segment, {places.begin(), places.end()}});
+      bytes += segment.objectSize();
+      if (batch.size() == kSegmentsInTask || bytes >= kSegmentBytesInTask) finish();
+    });
+    finish();
   }
 
   // The segments were sound a moment ago, so most likely a prune has taken a forgotten snapshot's away,
