@@ -28,6 +28,11 @@ void ChainCursor::standBefore(ByteView key, bool guessing) {
   ended_ = !plan_->to.empty() && key >= plan_->to;
 }
 
+bool ChainCursor::isBeforeSmallSegment() const {
+  const Segment& entry = *(*chain_)[place_].entry;
+  return !entry.object.empty() && !entry.isList() && plan_->cache.isSmall(entry);
+}
+
 void ChainCursor::leaveBlock() {
   row_ = nullptr;
   ended_ = !following_;

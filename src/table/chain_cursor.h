@@ -22,6 +22,8 @@ class ChainCursor {
   bool loaded() const { return row_ != nullptr; }
   // Whether key() is only a lower bound, rather than the key of a row.
   bool guessing() const { return guessing_; }
+  // Whether one request fetches all of what it stands before, for every later cursor too.
+  bool isBeforeSmallSegment() const;
   ByteView key() const { return row_ != nullptr ? row_->key : ByteView(bound_); }
   // It stays valid until the next load().
   const Row& row() const { return *row_; }

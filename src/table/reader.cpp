@@ -40,15 +40,16 @@ struct Cursor::State {
     plan.most_readahead = std::clamp(share, kLeastReadahead, kMostReadahead);
     chains.reserve(table.size());
     for (const Chain& chain : table) chains.emplace_back(plan, chain).skipTo(range.from);
-    loadTogether(whole);
+    // A night's tables have many small layers, each of which would wait for the one before.
+    loadTogether([&](const ChainCursor& chain) { return whole || chain.isBeforeSmallSegment(); });
     advance();
   }
 
   // Chains that stand on a guess all have to be read before any row is known, so they wait as one.
-  void loadTogether(bool all) {
+  void loadTogether(const auto& also) {
     std::vector<ChainCursor*> waiting;
     for (ChainCursor& chain : chains) {
-      if (!chain.ended() && !chain.loaded() && (all || chain.guessing())) waiting.push_back(&chain);
+      if (!chain.ended() && !chain.loaded() && (chain.guessing() || also(chain))) waiting.push_back(&chain);
     }
     if (waiting.size() == 1) waiting[0]->load();
     if (waiting.size() > 1) parallelFor(waiting.size(), kSegmentReadsAtOnce, [&](size_t i) { waiting[i]->load(); });
@@ -110,7 +111,7 @@ struct Cursor::State {
       if (!first.ended() && first.guessing()) ++guesses;
       reorder();
     }
-    if (guesses > 1) loadTogether(false);
+    if (guesses > 1) loadTogether([](const ChainCursor&) { return false; });
     advance();
   }
 
