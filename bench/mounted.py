@@ -131,6 +131,39 @@ def warm_usr(bench: Bench) -> Figures:
     return on_ext4(bench, "usr", 299_999, cold=False)
 
 
+def to_ext4(bench: Bench, sizes: str, files: int) -> Figures:
+    makers = tools(bench, {"bare": lambda folder, source: Bare(folder, source, "", ""),
+                           "tar": functools.partial(Tar, width=CORES, depth=4 if sizes == "usr" else 2),
+                           "restic": functools.partial(Restic, width=CORES, depth=0)})
+    figures = {}
+    with mounted_image(bench, image_of(bench, sizes, files)) as source:
+        expected = digest(source)
+        # The first to write to a sparse image would pay for its blocks.
+        image = bench.folder / "target.image"
+        mebibytes = 2048 + expected[0] * (8000 if sizes == "tiny" else 25_000) // 2**20
+        if not image.exists() or image.stat().st_size != mebibytes * 2**20:
+            run("dd", "if=/dev/zero", f"of={image}", "bs=1M", f"count={mebibytes}", "oflag=direct")
+        for name, make in makers.items():
+            with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+                tool = make(Path(memory), source)
+                tool.backup()
+                run("mkfs.ext4", "-qF", "-N", 2 * expected[0] + 100_000, "-E", "nodiscard,lazy_itable_init=0", image)
+                with mounted_image(bench, image) as target:
+                    figures[f"{name}_s"] = timed(lambda: tool.restore(target)) + timed(lambda: run("sync", "-f", target))
+                    assert digest(target) == expected, f"{name} did not restore the source"
+    return figures
+
+
+def restore_tiny(bench: Bench) -> Figures:
+    """Restores 250,000 files of up to 1 KiB to a new ext4, with the final sync. It needs root."""
+    return to_ext4(bench, "tiny", bench.scaled(250_000))
+
+
+def restore_usr(bench: Bench) -> Figures:
+    """The same for three copies of /usr/share and /usr/include."""
+    return to_ext4(bench, "usr", bench.scaled(299_999))
+
+
 @contextlib.contextmanager
 def simfs_mount(bench: Bench, *options: object) -> Iterator[Path]:
     with bench.cluster("--files", bench.scaled(50_000), "--sizes", "tiny", *options, mds=4) as cluster:
@@ -162,4 +195,4 @@ def distant(bench: Bench) -> Figures:
                          "--oss-slots", 4096)
 
 
-BENCHMARKS = (cold_tiny, warm_tiny, cold_usr, warm_usr, near, distant)
+BENCHMARKS = (cold_tiny, warm_tiny, cold_usr, warm_usr, restore_tiny, restore_usr, near, distant)

@@ -254,10 +254,12 @@ std::unique_ptr<TargetObject> Staging::createVeiled(const Handle& directory, Byt
   return top().createBelow(directory, name, mode);
 }
 
-void Staging::discardVeiled(TargetObject& veil, ByteView name) {
+void Staging::discardVeiled(TargetObject& veil, ByteView name, const std::function<void(TargetObject&)>& rescue) {
   // Under its own name, another run of this task could move it to the root meanwhile.
   const Bytes doomed = attempt_ + '-' + freshName();
-  if (veil.move(name, top(), doomed, TargetObject::IfTaken::kFail) == 0) removeTree(top(), doomed, 1);
+  if (veil.move(name, top(), doomed, TargetObject::IfTaken::kFail) != 0) return;
+  rescue(*requireOwn(top().lookUp(doomed)));
+  removeTree(top(), doomed, 1);
 }
 
 void Staging::clear(Area area) {

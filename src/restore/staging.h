@@ -74,8 +74,8 @@ class Staging {
   // As TargetObject::createBelow() and removeBelow(), for a directory in the veil.
   std::unique_ptr<TargetObject> createVeiled(const Handle& directory, ByteView name, uint32_t mode);
   void removeVeiled(const Handle& directory, ByteView name) { top().removeBelow(directory, name); }
-  // Removes a whole tree that cannot be moved to the root.
-  void discardVeiled(TargetObject& veil, ByteView name);
+  // Removes a whole tree that cannot be moved to the root, once `rescue` has had it to itself.
+  void discardVeiled(TargetObject& veil, ByteView name, const std::function<void(TargetObject&)>& rescue);
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
   // The same, but a look that has only just been made is not repeated.

@@ -78,19 +78,27 @@ TEST(Veil, ATaskThatIsPausedInAnyCallChangesNothingAfterTheEnd) {
   }
 }
 
-TEST(Veil, ADirectoryThatAUserMakesMeanwhileIsEnteredAsAnyOther) {
-  withTree([](Scene& scene) {
-    scene.before_stage = [&](Repeating&, const std::string& name) {
-      if (name != "clearing" || scene.at({}).children.contains("top")) return;
-      const Attributes saved = scene.site.filesystem.find(scene.site.filesystem.at({kRoot, "top"}))->attributes;
-      scene.target->add(scene.target->add(MemoryTarget::kRoot, "top", {saved}), "own", {{.type = FileType::kRegular}});
-    };
-    scene.restore();
-    EXPECT_THAT(scene.remarks, IsEmpty());
-    EXPECT_THAT(scene.namesIn(), ElementsAre("top"));
-    EXPECT_THAT(scene.namesIn({"top"}), ElementsAre("d", "own"));
-    EXPECT_EQ(scene.namesIn({"top", "d"}).size(), kFiles);
-  });
+TEST(Veil, WhatIsMadeGoesIntoADirectoryThatHasTakenItsNameUnlessThatIsAnotherUsers) {
+  for (const uint32_t owner : {0, 1000}) {
+    withTree([&](Scene& scene) {
+      ObjectId made;
+      scene.before_stage = [&](Repeating&, const std::string& name) {
+        if (name != "clearing" || made) return;
+        std::vector<Bytes> path = pathOfVeil(scene);
+        path.insert(path.end(), {"top", "d", "0"});
+        made = scene.idOf(path);
+        Attributes saved = scene.site.filesystem.find(scene.site.filesystem.at({kRoot, "top"}))->attributes;
+        saved.uid = owner;
+        const ObjectId below = scene.target->add(scene.target->add(MemoryTarget::kRoot, "top", {saved}), "d", {saved});
+        scene.target->add(below, "own", {{.type = FileType::kRegular}});
+      };
+      scene.restore();
+      EXPECT_THAT(scene.namesIn(), ElementsAre("top"));
+      EXPECT_EQ(scene.namesIn({"top", "d"}).size(), owner == 0 ? kFiles + 1 : 1);
+      if (owner == 0) EXPECT_EQ(scene.idOf({"top", "d", "0"}), made);
+      EXPECT_EQ(scene.causes.contains("top"), owner != 0);
+    });
+  }
 }
 
 TEST(Veil, ARestoreThatStartsAnewKeepsWhatIsWholeAndReplacesTheRest) {
