@@ -173,6 +173,20 @@ def test_requests_for_each_file(repo, server, tmp_path, version, full):
         assert made.total() < most * files, made
 
 
+@pytest.mark.parametrize("version, most", [("3", 6.5), ("4.2", 10)])
+def test_requests_for_each_restored_file(repo, server, tmp_path, version, most):
+    files = 2000
+    (tmp_path / "tree").mkdir()
+    run(BIN / "bare", "make", tmp_path / "tree", files, "tiny", "per=10")
+    repo.backup(tmp_path / "tree", *FEW)
+    with fresh_mount(tmp_path / "mount", version) as mount:
+        repo("restore", "latest", mount / server.name / "copy", *FEW)
+        made = requests(mount)
+    assert_identical(tmp_path / "tree", server / "copy")
+    print(version, made.total() / files, made)
+    assert made.total() < most * files, made
+
+
 @pytest.mark.parametrize("version", ["3", "4.2"])
 def test_a_warm_client_sees_what_changed_just_before_the_run(repo, server, tmp_path, version):
     names = [f"top/d{number % 3}/f{number}" for number in range(30)]

@@ -1,4 +1,4 @@
-"""What a backup of small files asks of a mounted source. test_nfs.py has the same for NFS."""
+"""What a backup or a restore of small files asks of a mount. test_nfs.py has the same for NFS."""
 
 import collections
 import json
@@ -45,3 +45,24 @@ def test_system_calls_on_a_disk(repo, owned, tmp_path):
         calls = (tmp_path / "calls").read_text(errors="replace")
         counts.append(collections.Counter(re.findall(rf"(?m)^\d+ +(\w+)\(.*<{tree}", calls)))
     assert counts[0].total() < 10.5 * FILES and counts[1].total() < 2 * FILES, counts
+
+
+def test_operations_of_a_restore_through_the_simfs_mount(repo, owned, simfs_up):
+    source, target = simfs_up("--files", FILES, "--sizes", "tiny"), simfs_up("--preset", "empty")
+    repo.backup(source, *FEW)
+    mount = owned(SimfsMount, target).path
+    before = operations(target)
+    assert repo("restore", "latest", mount, "--no-layouts", "--json", code=None).summary["files"] == FILES
+    assert (operations(target) - before) / FILES < 40
+
+
+@needs_strace
+def test_system_calls_of_a_restore_to_a_disk(repo, owned, tmp_path):
+    (tmp_path / "tree").mkdir()
+    run(BIN / "bare", "make", tmp_path / "tree", FILES, "tiny", "threads=1")
+    repo.backup(tmp_path / "tree", *FEW)
+    out = owned(Local, "ext4").path
+    repo.prefix = ["strace", "--follow-forks", "--decode-fds=path", "--output", tmp_path / "calls"]
+    assert repo("restore", "latest", out, "--json").summary["files"] == FILES
+    calls = collections.Counter(re.findall(rf"(?m)^\d+ +(\w+)\(.*<{out}", (tmp_path / "calls").read_text("latin-1")))
+    assert calls["linkat"] + calls["unlinkat"] < FILES / 10 and calls.total() < 16 * FILES, calls
