@@ -149,7 +149,8 @@ def to_ext4(bench: Bench, sizes: str, files: int) -> Figures:
                 tool.backup()
                 run("mkfs.ext4", "-qF", "-N", 2 * expected[0] + 100_000, "-E", "nodiscard,lazy_itable_init=0", image)
                 with mounted_image(bench, image) as target:
-                    figures[f"{name}_s"] = timed(lambda: tool.restore(target)) + timed(lambda: run("sync", "-f", target))
+                    figures[f"{name}_s"] = timed(lambda: tool.restore(target))
+                    figures[f"{name}_s"] += timed(lambda: run("sync", "--file-system", target))
                     assert digest(target) == expected, f"{name} did not restore the source"
     return figures
 

@@ -286,8 +286,12 @@ bool Staging::isCleared(Area area) {
 }
 
 void Staging::requireLatelyUncleared(Area area) {
+  const Instant wanted = now();
+  if (wanted < believed_until_[area]) return;
+  // One look serves all who wait for it.
+  const Budget::Lease turn = looking_.take();
+  if (wanted < believed_until_[area]) return;
   const Instant asked = now();
-  if (asked < believed_until_[area]) return;
   requireUncleared(area);
   believed_until_[area] = asked + kLookLasts;
 }

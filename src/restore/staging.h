@@ -141,6 +141,7 @@ class Staging {
   std::unique_ptr<TargetObject> top_;
   std::map<Area, OpenArea> open_;
   Budget opening_{1};
+  Budget looking_{1};
   std::map<Area, Instant> believed_until_;
 };
 
