@@ -1,14 +1,16 @@
 """What the number of segments costs. A few files get tiny segments, and so as many as 10 billion files have."""
 
 import os
+import statistics
 from pathlib import Path
 
 from dated_site import costs, dated_site
-from growth import LOG_ALONE, flatten
-from harness import Bench, Figures, Measured, Site
+from growth import LOG_ALONE, WEEK, flatten, mean
+from harness import Bench, Figures, Measured, Site, simfs
 
 # Plain bytes in a segment (src/table/table.h).
 SMALL_SEGMENTS = "SHEAF_TEST_SEGMENT_BYTES"
+NIGHTS = 200
 
 
 def count_objects(folder: Path) -> int:
@@ -56,4 +58,29 @@ def segments(bench: Bench) -> Figures:
     return flatten(scenes)
 
 
-BENCHMARKS = (lead, segments)
+def most_jobs(bench: Bench) -> Figures:
+    """The memory of 1,000 jobs of one walker: a full run of 10 million files, a night that changes 1%, and a prune."""
+    with bench.site(10_000_000, mds=8) as site:
+        width = ("--jobs", 1000, "--walkers", 1)
+        scenes = {"full": site.backup(*width, memory=True, judge=False)}
+        simfs("churn", site.source, "--files", bench.scaled(100_000))
+        scenes["night"] = site.backup(*width, mode="log", memory=True)
+        site.repo("forget", "--keep-last", 1)
+        scenes["prune"] = site.measure(site.source, "prune", "--json", *width, memory=True)
+        return {"leads": scenes["full"].summary["leads"],
+                **flatten({name: figures_of(measured) for name, measured in scenes.items()})}
+
+
+def layers(bench: Bench) -> Figures:
+    """200 nights that change 1% of 2 million files, by the log alone and with no prune: later weeks over the first."""
+    with dated_site(bench, 2_000_000) as site:
+        site.backup(judge=False)
+        nights = [costs(site.night(bench.scaled(20_000), *LOG_ALONE)) for _ in range(NIGHTS)]
+        site.judge()
+    requests = [night["reads"] + night["writes"] + night["listings"] for night in nights]
+    return {"first": requests[0], "last": requests[-1], "most": max(requests),
+            **{f"week_to_{end}": statistics.mean(requests[end - WEEK:end]) for end in (7, 30, 100, NIGHTS)},
+            **flatten({"first": nights[0], "mean": mean(nights)})}
+
+
+BENCHMARKS = (lead, segments, most_jobs, layers)
