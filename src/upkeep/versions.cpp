@@ -170,6 +170,7 @@ std::vector<VersionRange::Share> SharedSegments::shares() const {
   std::map<std::vector<uint64_t>, Table> by_holders;
   for (const auto& [identity, held] : held_) by_holders[held.snapshots.words()].push_back(held.segment);
   std::vector<VersionRange::Share> shares;
+  shares.reserve(by_holders.size());
   for (auto& [snapshots, table] : by_holders) shares.push_back({snapshots, std::move(table)});
   return shares;
 }
@@ -181,6 +182,7 @@ void VersionPlanner::add(size_t place, const Snapshot& snapshot, TableId table) 
 
 std::vector<VersionRange> VersionPlanner::finish() const {
   std::vector<VersionRange> ranges;
+  ranges.reserve(by_source_.size());
   for (const auto& [source, segments] : by_source_) ranges.push_back({segments.shares()});
   return ranges;
 }
