@@ -10,7 +10,7 @@ constexpr int64_t kStart = 1704110400;
 // One snapshot for each letter, `step` apart: c is complete, p partial, u unproved, i incomplete, and s one that
 // supersedes the last. Those that go come back as dots.
 std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t step = kDay,
-                 int64_t now = kStart + 9999 * kDay) {
+                 int64_t now = kStart + 9999 * kDay, Time settled = {}) {
   setenv("TZ", "UTC", 1);
   tzset();
   std::vector<SnapshotInfo> snapshots;
@@ -18,13 +18,14 @@ std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t st
   for (size_t i = 0; i < verdicts.size(); ++i) {
     snapshots.push_back({.id = std::to_string(i),
                          .started = {kStart + static_cast<int64_t>(i) * step},
+                         .finished = {kStart + static_cast<int64_t>(i) * step},
                          .verdict = verdicts[i] == 'c'                         ? Verdict::kComplete
                                     : verdicts[i] == 'p' || verdicts[i] == 'u' ? Verdict::kPartial
                                                                                : Verdict::kIncomplete,
                          .supersedes = verdicts[i] == 's',
                          .unproved = verdicts[i] == 'u' ? 1U : 0U});
   }
-  const auto reasons = applyPolicy(policy, snapshots, {now});
+  const auto reasons = applyPolicy(policy, snapshots, {now}, settled);
   for (size_t i = 0; i < verdicts.size(); ++i) {
     if (reasons[i].empty()) verdicts[i] = '.';
   }
@@ -47,15 +48,23 @@ TEST(Retention, KeepsWhatAShortNightMayLack) {
   EXPECT_EQ(kept(count(Period::kEach, 1), "sssisss"), "..si..s");
   EXPECT_EQ(kept(count(Period::kEach, 1), "sis"), "sis");
   EXPECT_EQ(kept(count(Period::kEach, 1), "sisc"), "...c");
-  EXPECT_EQ(kept(count(Period::kEach, 1), "sips"), "..ps");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "sips"), "...s");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "ciiiii"), "ciiiii");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "ciiiii", kDay, kStart + 9 * kDay, {kStart + 4 * kDay}), "...iii");
 }
 
-TEST(Retention, CountsNightsThatAreOnlyUnproved) {
-  EXPECT_EQ(kept(count(Period::kEach, 3), "cccuuuuuuu"), "..c....uuu");
-  EXPECT_EQ(kept(count(Period::kDay, 2), "cccuuupp"), "..c..upp");
-  EXPECT_EQ(kept(within(Period::kEach, "2d"), "ccuuuu"), ".c..uu");
-  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccuuuuuuuc"), ".c....u..c");
-  EXPECT_EQ(kept(count(Period::kEach, 2), "uuuuc"), "...uc");
+TEST(Retention, CountsEveryNightWhateverItsVerdict) {
+  EXPECT_EQ(kept(count(Period::kEach, 3), "cccuuuuuuu"), ".......uuu");
+  EXPECT_EQ(kept(count(Period::kDay, 2), "cccuuupp"), "......pp");
+  EXPECT_EQ(kept(within(Period::kEach, "3d"), "ccccpppppp"), ".......ppp");
+  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccccccsccc"), "......s..c");
+  EXPECT_EQ(kept(count(Period::kEach, 2), "ccsc"), "..sc");
+  EXPECT_EQ(kept(count(Period::kEach, 2), "cssss"), "...ss");
+}
+
+TEST(Retention, KeepsWhatTheLastUnprovedNightMayLack) {
+  EXPECT_EQ(kept(count(Period::kEach, 1), "ccu"), ".cu");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "ccuuu"), "...uu");
 }
 
 TEST(Retention, KeepsTheNewestOfEachPeriod) {
@@ -83,26 +92,6 @@ TEST(Retention, AMonthBeforeAMonthsEndIsTheEndOfTheMonthBefore) {
   EXPECT_EQ(kept(within(Period::kEach, "1m"), std::string(91, 'c')), std::string(60, '.') + std::string(31, 'c'));
   EXPECT_EQ(kept(within(Period::kEach, "1m1d"), std::string(91, 'c')), std::string(59, '.') + std::string(32, 'c'));
   EXPECT_EQ(kept(within(Period::kEach, "1000000y"), "ccc"), "ccc");
-}
-
-TEST(Retention, APartialSnapshotNeverTakesThePlaceOfItsPeriodsCompleteOne) {
-  EXPECT_EQ(kept(count(Period::kEach, 1), "ccpp"), ".c.p");
-  EXPECT_EQ(kept(count(Period::kEach, 2), "ccpc"), "..pc");
-  EXPECT_EQ(kept(count(Period::kEach, 2), "ccsc"), ".c.c");
-  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccccccpccc"), ".....cp..c");
-  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccccccsccc"), ".....c...c");
-  EXPECT_EQ(kept(within(Period::kEach, "1h"), "cppp"), "c..p");
-}
-
-TEST(Retention, ALastingErrorDoesNotStopExpiry) {
-  EXPECT_EQ(kept(within(Period::kEach, "3d"), "ccccpppppp"), "...c...ppp");
-  EXPECT_EQ(kept(count(Period::kDay, 3), "ccccpppppp"), "...c...ppp");
-  EXPECT_EQ(kept(count(Period::kEach, 3), "uuuupppppp"), "...u...ppp");
-}
-
-TEST(Retention, PartialSnapshotsServeThePeriodsThatHaveNoOther) {
-  EXPECT_EQ(kept(count(Period::kDay, 3), "ppppc"), "..ppc");
-  EXPECT_EQ(kept(count(Period::kEach, 2), "pppp"), "..pp");
 }
 
 TEST(Retention, TheNewestStaysEvenIfItsClockWasBehind) {
@@ -188,21 +177,6 @@ TEST(Retention, ARunThatReadOnAfterMidnightDoesNotTakeTheDayOfItsStart) {
   // Nor does the oldest keep the rest of its day.
   snapshots[1] = night("friday too", midnight - 2 * kDay - 5, midnight - 2 * kDay - 4);
   EXPECT_THAT(applyPolicy(count(Period::kWeek, 2), snapshots, {midnight + kDay})[1], testing::IsEmpty());
-}
-
-TEST(Retention, NoRunOfOtherNightsCostsTheNewestCompleteOne) {
-  constexpr std::string_view kVerdicts = "cpuis";
-  for (size_t number = 0; number < 3125; ++number) {
-    std::string nights;
-    for (size_t rest = number; nights.size() < 5; rest /= kVerdicts.size())
-      nights += kVerdicts[rest % kVerdicts.size()];
-    const size_t complete = nights.rfind('c');
-    if (complete == std::string::npos) continue;
-    for (const int64_t step : {kDay, -kDay}) {
-      for (const uint64_t last : {1, 2})
-        ASSERT_EQ(kept(count(Period::kEach, last), nights, step)[complete], 'c') << nights;
-    }
-  }
 }
 
 }  // namespace

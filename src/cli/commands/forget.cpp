@@ -83,6 +83,7 @@ void print(const Session& session, const ForgetReport& report, bool dry_run) {
     warn(fmt::format("the fall of {} to {} files is accepted", newest.source, newest.files));
   for (const std::string& problem : report.problems) warn(problem);
   for (const std::string& overdue : report.overdue) warn(overdue);
+  for (const std::string& warning : report.warnings) warn(warning);
 }
 
 // The names that were typed for this configuration's backups of its source. Their location alone could be another

@@ -12,6 +12,7 @@
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
 #include "source/view.h"
+#include "upkeep/forget/by_project.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -167,7 +168,7 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
     fail(Fault::kNotFound, "there is no snapshot of {}", options.source);
   if (options.force) requireOneFall(repository.store(), by_source);
   for (const auto& [source, infos] : by_source) {
-    const auto reasons = applyPolicy(options.policy, infos, wallClock());
+    const auto reasons = applyPolicy(options.policy, infos, wallClock(), twoRoundsAgo(repository, infos));
     std::vector<Decision> decisions;
     decisions.reserve(infos.size());
     for (size_t i = 0; i < infos.size(); ++i) {
@@ -176,8 +177,10 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
       if (!listed.holds.empty()) decisions.back().reasons.push_back(describeHolds(repository, listed));
     }
     keepLastOfEachFilesystem(repository, decisions, report);
+    keepLastSavedOfEachProject(repository, decisions);
     keepWhatIsInDoubt(repository, decisions, options.force, report);
     guardAgainstFall(repository.store(), decisions, options, report);
+    warnOfFallenProjects(repository, decisions, report);
     report.decisions.insert(report.decisions.end(), decisions.begin(), decisions.end());
   }
 }

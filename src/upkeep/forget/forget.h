@@ -30,10 +30,11 @@ struct ForgetReport {
   std::vector<std::string> problems;
   // One for each source with snapshots that have long stayed only for a blind place.
   std::vector<std::string> overdue;
+  std::vector<std::string> warnings;  // that keep nothing
 };
 
-// A held snapshot is never forgotten. Nor is the newest of a source, which backups build on, or its newest complete
-// one, except with `all`. Naming one throws before anything has changed.
+// A held snapshot is never forgotten. Nor is the newest of a source, which backups build on, except with `all`. Naming
+// one of those, or the newest complete one, throws before anything has changed.
 ForgetReport forget(Repository& repository, const ForgetOptions& options);
 
 }  // namespace sheaf

@@ -54,11 +54,6 @@ Time before(Time time, const Age& age) {
   return {time.seconds - int64_t{age.hours} * 3600, time.nanoseconds};
 }
 
-bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; }
-
-// What could not be read has kept its last version, so errors are no reason to keep more.
-bool counts(const SnapshotInfo& info) { return info.verdict != Verdict::kIncomplete; }
-
 bool tookOneNight(const SnapshotInfo& info) { return info.finished.seconds - timeOf(info).seconds <= kNightSeconds; }
 
 bool endedOnItsDay(const SnapshotInfo& info) {
@@ -83,8 +78,8 @@ class Keeper {
     return places;
   }
 
-  // Only those that pass `wanted` are kept; the others still use up their periods. Returns those that it keeps.
-  std::set<size_t> apply(Period period, const std::vector<size_t>& series, const std::function<bool(size_t)>& wanted) {
+  // Returns those that it keeps.
+  std::set<size_t> apply(Period period, const std::vector<size_t>& series) {
     std::set<size_t> kept;
     const Age& age = policy_.within.at(static_cast<size_t>(period));
     const Time oldest_within = before(newestPast(series), age);
@@ -107,7 +102,7 @@ class Keeper {
       last_counted = std::move(counted);
       const std::string name = fmt::format("{}{}", oldest ? "oldest " : "", periodName(period));
       const bool young = age != Age{} && countedTime(info) > oldest_within;
-      if (!(has_room || young) || !wanted(place)) continue;
+      if (!has_room && !young) continue;
       kept.insert(place);
       if (has_room) keep(place, name);
       if (young) keep(place, period == Period::kEach ? "within" : name + " within");
@@ -149,55 +144,28 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now) {
   if (snapshots.empty()) return {};
   Keeper keeper(policy, snapshots, now);
-  const auto any = [](size_t) { return true; };
-  const std::vector<size_t> complete = keeper.series([&](size_t place) { return isComplete(snapshots[place]); });
-  const std::vector<size_t> counted = keeper.series([&](size_t place) { return counts(snapshots[place]); });
-  const auto keepEarlierContents = [&](Period period, const std::set<size_t>& kept, bool must_count) {
-    const auto those = [&](bool (*ended_in_time)(const SnapshotInfo&)) {
-      return keeper.series([&](size_t place) {
-        const SnapshotInfo& info = snapshots[place];
-        return (!must_count || counts(info)) && (info.proof == Proof::kFrozen || ended_in_time(info));
-      });
-    };
+  const auto those = [&](bool (*ended_in_time)(const SnapshotInfo&)) {
+    return keeper.series([&](size_t place) { return snapshots[place].proof == Proof::kFrozen || ended_in_time(snapshots[place]); });
+  };
+  for (size_t i = 0; i < kPeriods; ++i) {
+    const auto period = static_cast<Period>(i);
+    const std::set<size_t> kept = keeper.apply(period, keeper.series([](size_t) { return true; }));
     // One that was resumed days later has later contents.
     keeper.keepAlso("prompt", period, period, kept, those(tookOneNight));
     // So has one that read on after midnight. Most nights do, so only one of its own day stays beside it.
     keeper.keepAlso("same-day", period, std::min(period, Period::kDay), kept, those(endedOnItsDay));
-  };
-  const size_t after_counted = counted.empty() ? 0 : std::ranges::max(counted) + 1;
-  for (size_t i = 0; i < kPeriods; ++i) {
-    const auto period = static_cast<Period>(i);
-    const std::set<size_t> kept = keeper.apply(period, counted, any);
-    // A partial snapshot may lack what a complete one has.
-    keeper.keepAlso("complete", period, period, kept, complete);
-    keepEarlierContents(period, kept, true);
-    std::set<std::string> served;
-    for (const size_t place : counted) served.insert(periodOf(period, snapshots[place]));
-    std::set<size_t> others = keeper.apply(period, keeper.series(any), [&](size_t place) {
-      if (place >= after_counted) return true;
-      if (served.contains(periodOf(period, snapshots[place]))) return false;
-      return period != Period::kEach || policy.within[i] != Age{};
-    });
-    std::erase_if(others, [&](size_t place) { return counts(snapshots[place]); });
-    keepEarlierContents(period, others, false);
   }
-  if (!complete.empty()) keeper.keep(std::ranges::max(complete), "newest complete");
-  const std::vector<size_t> error_free = keeper.series([&](size_t place) { return snapshots[place].isErrorFree(); });
-  if (const size_t place = error_free.empty() ? snapshots.size() : std::ranges::max(error_free);
-      place + 1 < snapshots.size() && !isComplete(snapshots[place]))
-    keeper.keep(place, "newest without errors");
-  if (!isComplete(snapshots.back())) keeper.keep(snapshots.size() - 1, "newest");
   return std::move(keeper).reasons();
 }
 
 // A night that was cut short cannot tell a move from a removal. What it has dropped may have no other copy until a look
 // at the whole tree has ended. The night itself stays too, or the next `forget` would not know.
-void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots,
+void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots, Time settled,
                              std::vector<std::vector<std::string>>& reasons) {
   // A look that is unproved may have missed what moved behind it, which the next one finds.
   for (size_t i = snapshots.size(), looks = 0; i-- > 1;) {
     if (snapshots[i].verdict != Verdict::kIncomplete && (snapshots[i].unproved == 0 || ++looks == 2)) break;
-    if (snapshots[i].supersedes) continue;
+    if (snapshots[i].supersedes || snapshots[i].finished < settled) continue;
     if (reasons[i - 1].empty()) reasons[i - 1] = {"has what the next may lack"};
     if (reasons[i].empty()) reasons[i] = {"may lack what the last has"};
   }
@@ -209,7 +177,7 @@ void keepLastPulls(uint64_t left, const std::vector<SnapshotInfo>& snapshots,
   std::set<Time> pulls;
   for (size_t i = snapshots.size(); i-- > 0 && left > 0;) {
     const std::optional<PullDates>& arrival = snapshots[i].arrival;
-    if (!counts(snapshots[i]) || (arrival && !arrival->is_first && !pulls.insert(arrival->pulled).second)) continue;
+    if (arrival && !arrival->is_first && !pulls.insert(arrival->pulled).second) continue;
     if (reasons[i].empty() && !pulls.empty()) reasons[i] = {"last, by pulls"};
     --left;
   }
@@ -238,16 +206,16 @@ const char* periodName(Period period) {
 }
 
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
-                                                  const std::vector<SnapshotInfo>& snapshots, Time now) {
+                                                  const std::vector<SnapshotInfo>& snapshots, Time now, Time settled) {
   std::vector<std::vector<std::string>> reasons = applyByTime(policy, snapshots, now);
-  keepWhatShortNightsLack(snapshots, reasons);
+  if (!reasons.empty() && reasons.back().empty()) reasons.back() = {"newest"};
+  keepWhatShortNightsLack(snapshots, settled, reasons);
   keepLastPulls(policy.counts.at(static_cast<size_t>(Period::kEach)), snapshots, reasons);
   const auto later = [](const SnapshotInfo& a, const SnapshotInfo& b) { return timeOf(a) > timeOf(b); };
   const auto fell = std::is_sorted_until(snapshots.rbegin(), snapshots.rend(), later).base();
   if (fell == snapshots.begin()) return reasons;
   uint64_t left = policy.counts.at(static_cast<size_t>(Period::kEach));
   for (size_t i = snapshots.size(); i-- > 0 && left > 0;) {
-    if (!counts(snapshots[i])) continue;
     if (reasons[i].empty()) reasons[i] = {"last made"};
     --left;
   }

@@ -37,11 +37,11 @@ struct RetentionPolicy {
 // "last" or "daily", and so on.
 const char* periodName(Period period);
 
-// For the snapshots of one source, oldest first: why each is kept, or nothing. A period that is kept also keeps its
-// newest complete one. One that was cut short stays only for a period that has no other, or while only such ones have
-// followed it. The newest snapshot and the newest complete one always stay. If the times fall back, it is unknown which
-// clock was right, so the policy is also applied to just the snapshots since then, and the last N that were made stay.
+// For the snapshots of one source, oldest first: why each is kept, or nothing. Each counts, whatever its verdict, since
+// what a night cannot read or reach keeps its last version. The newest always stays. If the times fall back, it is
+// unknown which clock was right, so the policy is also applied to just the snapshots since then, and the last N that
+// were made stay. Every project has been saved twice since `settled`, so what had moved by then has been found.
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
-                                                  const std::vector<SnapshotInfo>& snapshots, Time now);
+                                                  const std::vector<SnapshotInfo>& snapshots, Time now, Time settled = {});
 
 }  // namespace sheaf
