@@ -13,12 +13,19 @@ bool mayGoOn(const NightFacts& facts) {
          !facts.last.may_lack_names;
 }
 
+// What is pending would be read before anything shows that it is excluded now.
+bool logServesNewRules(const NightFacts& facts) {
+  return facts.base && facts.base->pending == 0 && facts.log == NightFacts::kLasting && !facts.parameters.changes &&
+         changedAnchoredPatterns(facts.last.rules, facts.parameters);
+}
+
 // Whatever a log or a list says.
 std::optional<std::string> reasonToWalk(const NightFacts& facts) {
   if (resumesLook(facts)) return "it goes on with the rescan of an earlier night";
   if (facts.parameters.rescan) return "--rescan was given";
   if (facts.last.rescan_cut_short) return "the last run closed before its rescan had ended";
-  if (facts.last.rules != describeRules(facts.parameters)) return "the rules for what is left out have changed";
+  if (facts.last.rules != describeRules(facts.parameters) && !logServesNewRules(facts))
+    return "the rules for what is left out have changed";
   if (facts.last.may_lack_names) return "the last snapshot was made by an older release, and may lack names";
   return std::nullopt;
 }

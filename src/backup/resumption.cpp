@@ -48,6 +48,7 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
       found.push_back("before the repository was moved to " + place);
   }
   compareFlag("--exclude-caches", begun.exclude_caches, wanted.exclude_caches);
+  if (begun.markers != wanted.markers) found.emplace_back("with other names for --exclude-if-present");
   compareFlag("--cross-mounts", begun.cross_mounts, wanted.cross_mounts);
   compareFlag("--recall", begun.recall, wanted.recall);
   compareFlag("--make-view", !begun.view.path.empty(), !wanted.view.path.empty());

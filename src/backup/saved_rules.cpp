@@ -15,7 +15,9 @@ SavedRules rulesOf(const Snapshot& snapshot) {
   Decoder in(stored);
   SavedRules rules{in.get<std::vector<Bytes>>(), in.get<bool>(), in.get<bool>()};
   // Format 1 names no release, and has ids here.
-  if (!snapshot.facts.release.empty()) in.get(rules.own_directories);
+  if (snapshot.facts.release.empty()) return rules;
+  in.get(rules.own_directories);
+  if (!in.done()) in.get(rules.markers);
   return rules;
 }
 

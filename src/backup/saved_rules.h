@@ -1,5 +1,6 @@
 #pragma once
 
+#include "exclude/tags.h"
 #include "format/snapshot.h"
 
 namespace sheaf {
@@ -10,8 +11,10 @@ struct SavedRules {
   bool exclude_caches = false;
   bool cross_mounts = false;
   std::vector<Bytes> own_directories;
+  std::vector<Bytes> markers;
 
   std::vector<Bytes> allPatterns() const;
+  Tags tags() const { return {exclude_caches, markers}; }
 };
 
 SavedRules rulesOf(const Snapshot& snapshot);

@@ -5,6 +5,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
+#include "backup/catchup/new_rules.h"
 #include "backup/catchup/writers.h"
 #include "backup/keep/kept.h"
 #include "backup/keep/last_copies.h"
@@ -139,6 +140,7 @@ const Row kStages[] = {
                                           {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
+  {.id = "catch-up/new rules",  .shown = "excluding", .due = followsLogWithNewRules, .plan = planNewRules},
   {.id = "catch-up/read",       .shown = "reading logs", .plan = readToTheCuts,
                                 .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/migrations", .shown = "refreshing", .due = has<kMigrations>, .reads = {kCatalog, kMigrations},

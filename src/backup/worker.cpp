@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
+#include "backup/catchup/new_rules.h"
 #include "backup/catchup/writers.h"
 #include "backup/keep/last_copies.h"
 #include "backup/keep/survivors.h"
@@ -40,6 +41,7 @@ class BackupWorker final : public Worker {
     addDatingTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
     addSurvivorTasks(kinds_, walk_);
+    addNewRuleTasks(kinds_, context, walk_);
     addRereadTasks(kinds_, walk_);
     addTwinTasks(kinds_, context);
     tidier_.addTasks(kinds_);

@@ -13,19 +13,13 @@
 #include <vector>
 
 #include "exclude/glob.h"
+#include "exclude/tags.h"
 
 namespace sheaf {
 
 // The patterns of an exclude file, without comments, blank lines, line ends or a byte-order mark.
 // Throws an Error that names the file and the cause.
 std::vector<std::string> readExcludeFile(const std::string& path);
-
-// For --exclude-caches: a directory is a cache if it holds a regular file of this name whose contents
-// pass isCacheTag().
-constexpr ByteView kCacheTagName = "CACHEDIR.TAG";
-inline bool isCacheTag(ByteView contents) {
-  return contents.starts_with("Signature: 8a477f597d28d172789f06886806bc55");
-}
 
 // The parts between a pattern's slashes, with "**" where it allows any number of directories. Throws as ExcludeRules.
 std::vector<std::string> globsOf(ByteView pattern);

@@ -1,1 +1,1 @@
-sheaf_library(restore sheaf_browse sheaf_engine sheaf_exclude sheaf_target)
+sheaf_library(restore sheaf_backup sheaf_browse sheaf_engine sheaf_exclude sheaf_target)

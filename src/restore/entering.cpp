@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "backup/saved_rules.h"
 #include "target/xattrs.h"
 
 namespace sheaf::restoring {
@@ -25,13 +26,16 @@ bool isInGroup(gid_t group) {
   return group == ::getegid() || std::ranges::count(groups, group) > 0;
 }
 
-// A cache tag gives the same note as a mount, and keeps nothing but itself.
+// A cache tag or a marker gives the same note as a mount, and keeps nothing but itself.
 bool isEmptiedCache(SnapshotReader& snapshot, ObjectId directory) {
-  if (!snapshot.lookUp(directory, kCacheTagName)) return false;
+  const Tags tags = rulesOf(snapshot.snapshot()).tags();
+  bool has_tag = false;
   for (Cursor names = snapshot.names().scan(prefixRange(idKey(directory))); names.row() != nullptr; names.next()) {
-    if (!decodeName(names.row()->value).excluded && names.row()->key.substr(kIdBytes) != kCacheTagName) return false;
+    if (decodeName(names.row()->value).excluded) continue;
+    if (!tags.has(names.row()->key.substr(kIdBytes))) return false;
+    has_tag = true;
   }
-  return true;
+  return has_tag;
 }
 
 }  // namespace

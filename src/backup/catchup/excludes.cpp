@@ -37,31 +37,49 @@ void askAgain(const CatchUpTools& tools, const Place& place, const NameRow& row,
   putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = EAGAIN});
 }
 
-}  // namespace
-
 // A tag that came or changed later says nothing of what the directory held before.
-std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
-  const std::optional<NameRow> row = tools.catalog.name({directory, Bytes(kCacheTagName)});
+std::optional<bool> hadTag(CatchUpTools& tools, ObjectId directory, const Bytes& name) {
+  const std::optional<NameRow> row = tools.catalog.name({directory, name});
   if (!row || tools.table(kLateTags).get(idKey(directory))) return false;
   std::unique_ptr<Directory> opened;
   if (!tools.context.source.openDirectory({directory}, opened).ok()) return std::nullopt;
   Capture live;
-  const std::optional<bool> cache = tools.walk.filter.isCache(tools.context.source, {directory}, *opened, live);
+  const std::optional<bool> cache = tools.walk.filter.hasTag(tools.context.source, {directory}, *opened, name, live);
   if (cache != true || row->excluded) return cache;
+  if (!tools.walk.filter.tags().needsSignature(name)) return live.handle.id == row->id;
   if (writtenLate(tools, row->id, live.attributes)) return std::nullopt;
   const std::optional<ObjectRecord> record = tools.catalog.record(row->id);
   return live.handle.id == row->id && record && record->version == live.version;
 }
 
-bool hasStoredCacheTag(CatchUpTools& tools, ObjectId directory) {
-  const std::optional<NameRow> row = tools.catalog.name({directory, Bytes(kCacheTagName)});
+bool hasStoredTag(CatchUpTools& tools, ObjectId directory, const Bytes& name) {
+  const std::optional<NameRow> row = tools.catalog.name({directory, name});
   const std::optional<ObjectRecord> tag = row && !row->excluded ? tools.catalog.record(row->id) : std::nullopt;
-  if (!tag || tag->old || tag->content.size == 0 || tag->attributes.size > kLargestCacheTag) return false;
+  if (!tag || tag->old || tag->attributes.type != FileType::kRegular) return false;
   const std::optional<ObjectRecord> own = tools.catalog.record(directory);
   if (!own || (tag->attributes.uid != 0 && tag->attributes.uid != own->attributes.uid)) return false;
+  if (!tools.walk.filter.tags().needsSignature(name)) return true;
+  if (tag->content.size == 0 || tag->attributes.size > kLargestCacheTag) return false;
   Bytes bytes;
   tolerate(Fault::kDamaged, [&] { bytes = tools.walk.storedContents().read(tag->content); });
   return isCacheTag(bytes);
+}
+
+}  // namespace
+
+std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
+  std::optional<bool> answer = false;
+  for (const Bytes& name : tools.walk.filter.tags().names()) {
+    const std::optional<bool> had = hadTag(tools, directory, name);
+    if (had == true) return true;
+    if (!had) answer.reset();
+  }
+  return answer;
+}
+
+bool hasStoredCacheTag(CatchUpTools& tools, ObjectId directory) {
+  return std::ranges::any_of(tools.walk.filter.tags().names(),
+                             [&](const Bytes& name) { return hasStoredTag(tools, directory, name); });
 }
 
 void findMoved(CatchUpTools& tools, Rows rows, Step& step) {

@@ -100,14 +100,14 @@ void noteNewBytes(const Change& change, const LogTraits& traits, Step& step) {
 // Only cache tags and the rolling rescan ask for these.
 void noteWrites(const CatchUpTools& tools, const Change& change, Step& step) {
   const bool judges_share = hasRows(tools.walk.tables, kDifferencesTable);
-  if (!tools.context.parameters.exclude_caches && !judges_share) return;
+  if (!tools.walk.filter.excludesCaches() && !judges_share) return;
   if (!change.from && !change.to) step.put(kLateWrites, idKey(change.id), {});
   if (change.from && judges_share) step.put(kLateWrites, idKey(change.from->parent), {});
   if (change.to && judges_share) step.put(kLateWrites, idKey(change.to->parent), {});
 }
 
 void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
-  if (!tools.context.parameters.exclude_caches) return;
+  if (!tools.walk.filter.excludesCaches()) return;
   if (change.from && tools.isCacheTag(*change.from)) {
     step.put(kLateTags, idKey(change.from->parent), {});
     // What it lets in may be the last link of a hidden victim.

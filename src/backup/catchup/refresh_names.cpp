@@ -64,7 +64,7 @@ void listIfUsersHide(CatchUpTools& tools, const DirtyPlace& dirty, const NameRow
   const std::optional<size_t> rule = filter.match({}, dirty.place.name, row.type, row.id);
   if (rule && filter.isRestoreRule(*rule)) return listRestoreStaging(tools.walk, dirty.place, step);
   const bool was_saved = dirty.old && !dirty.old->excluded;
-  if (was_saved && !rule && tools.context.parameters.exclude_caches && tools.wasCache(dirty.place.parent, step))
+  if (was_saved && !rule && tools.walk.filter.excludesCaches() && tools.wasCache(dirty.place.parent, step))
     putNote(step, {.reason = Note::kHidden, .id = dirty.place.parent});
 }
 

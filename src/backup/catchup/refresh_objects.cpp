@@ -100,9 +100,10 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
     if (const std::set<Bytes> states = tools.ancestry.states(object.id); !states.empty()) visit.rules = *states.begin();
   }
   // Whether a tag counts depends on the directory's owner.
-  const Place tag{object.id, Bytes(kCacheTagName)};
-  if (type == FileType::kDirectory && tools.isCacheTag(tag) && tools.catalog.name(tag))
-    step.put(kDirtyPlaces, placeKey(tag), {});
+  for (const Bytes& name : tools.walk.filter.tags().names()) {
+    const Place tag{object.id, name};
+    if (type == FileType::kDirectory && tools.catalog.name(tag)) step.put(kDirtyPlaces, placeKey(tag), {});
+  }
   if (visitObject(tools.walk, visit, step)) {
     if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());
   } else if (object.changes.flags & ObjectChanges::kChanged) {
@@ -138,7 +139,7 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     }
     if (object.record && (object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName))) {
       markMoved(tools, object, held.summary, step);
-    } else if (type == FileType::kRegular && tools.context.parameters.exclude_caches) {
+    } else if (type == FileType::kRegular && tools.walk.filter.excludesCaches()) {
       markIfCacheTag(tools, held.summary, step);
     }
     if (object.record ? seemsDeleted(*object.record, object.changes.flags) : object.changes.writers.open() == 0)

@@ -174,7 +174,7 @@ bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type, Step
   // They cost a lookup for each ancestor. Without any, only the rules for all depths are left.
   std::set<Bytes> states = rules.dependsOnPath(place.name) ? ancestry.states(place.parent) : std::set<Bytes>{};
   if (states.empty()) states.emplace();
-  const bool cache = context.parameters.exclude_caches && wasCache(place.parent, step);
+  const bool cache = walk.filter.excludesCaches() && wasCache(place.parent, step);
   return std::ranges::all_of(states, [&](const Bytes& above) {
     const auto matches = [&](FileType as) {
       return walk.filter.match({.rules = above, .cache = cache}, place.name, as, id).has_value();
@@ -188,7 +188,7 @@ bool CatchUpTools::wasCache(ObjectId directory, Step& step) {
   const std::optional<bool> cache = hadCacheTag(*this, directory);
   if (caches_.size() >= kMostCachesRemembered) caches_.clear();
   if (cache) return caches_[directory] = *cache;
-  oweLookup(step, walk.state, {directory, Bytes(kCacheTagName)});
+  oweLookup(step, walk.state, {directory, walk.filter.tags().names().front()});
   return !context.source.allows(ClosingSource::Calls::kAll) && hasStoredCacheTag(*this, directory);
 }
 

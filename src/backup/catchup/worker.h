@@ -42,7 +42,7 @@ class CatchUpTools {
   bool excluded(const Place& place, ObjectId id, FileType type, Step& step);
   // Has the rules applied again below the object, if it is a directory and they depend on paths.
   void notePathChanged(ObjectId id, FileType type, Step& step) const;
-  bool isCacheTag(const Place& place) const { return context.parameters.exclude_caches && place.name == kCacheTagName; }
+  bool isCacheTag(const Place& place) const { return walk.filter.tags().has(place.name); }
   bool wasCache(ObjectId directory, Step& step);
   // Whether anything can be excluded at all.
   bool excludes() const { return walk.filter.hasRules(); }

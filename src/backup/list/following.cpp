@@ -104,8 +104,9 @@ void hintTagsLinkedTo(Walk& walk, PathFinder& finder, ByteView path, Step& step)
   if (stop.name.empty() && held && held->type == FileType::kRegular) files.insert(held->id);
   for (const ObjectId id : files) {
     for (const Place& place : walk.catalog.places(id, SIZE_MAX)) {
-      const std::optional<Bytes> cache = place.name == kCacheTagName ? walk.catalog.path(place.parent) : std::nullopt;
-      if (cache && (*cache != above || name != kCacheTagName)) step.put(kHintsTable, hintKey(*cache, Hint::kBelow), {});
+      const std::optional<Bytes> cache =
+          walk.filter.tags().has(place.name) ? walk.catalog.path(place.parent) : std::nullopt;
+      if (cache && (*cache != above || name != place.name)) step.put(kHintsTable, hintKey(*cache, Hint::kBelow), {});
     }
   }
 }
@@ -121,7 +122,7 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
     auto hint = static_cast<Hint>(rows.row()->key.back());
     if (walk.filter.excludesCaches() && hint == Hint::kEntry) hintTagsLinkedTo(walk, finder, path, step);
     // A tag decides about everything beside it.
-    if (walk.filter.excludesCaches() && splitOffName(path).second == kCacheTagName) {
+    if (walk.filter.tags().has(splitOffName(path).second)) {
       path = splitOffName(path).first;
       hint = Hint::kBelow;
     }

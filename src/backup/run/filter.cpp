@@ -1,6 +1,7 @@
 #include "backup/run/filter.h"
 
 #include <algorithm>
+#include <set>
 
 namespace sheaf {
 namespace {
@@ -22,7 +23,8 @@ std::vector<Bytes> allPatterns(const BackupParameters& parameters) {
 
 }  // namespace
 
-Filter::Filter(const BackupParameters& parameters) : parameters_(parameters), rules_(allPatterns(parameters)) {}
+Filter::Filter(const BackupParameters& parameters)
+    : parameters_(parameters), rules_(allPatterns(parameters)), tags_(parameters.exclude_caches, parameters.markers) {}
 
 Bytes Filter::stateAt(ByteView path) const {
   Bytes state = rules_.rootState();
@@ -35,23 +37,30 @@ Bytes Filter::stateAt(ByteView path) const {
 }
 
 std::optional<bool> Filter::isCache(Source& source, const Handle& handle, Directory& directory) const {
-  if (!parameters_.exclude_caches) return false;
-  Capture capture;
-  return isCache(source, handle, directory, capture);
+  std::optional<bool> answer = false;
+  for (const Bytes& name : tags_.names()) {
+    Capture capture;
+    const std::optional<bool> has = hasTag(source, handle, directory, name, capture);
+    if (has == true) return true;
+    if (!has) answer.reset();
+  }
+  return answer;
 }
 
-std::optional<bool> Filter::isCache(Source& source, const Handle& handle, Directory& directory,
-                                    Capture& capture) const {
-  DirectoryEntry tag{Bytes(kCacheTagName)};
+std::optional<bool> Filter::hasTag(Source& source, const Handle& handle, Directory& directory, ByteView name,
+                                   Capture& capture) const {
+  const bool is_signed = tags_.needsSignature(name);
+  DirectoryEntry tag{Bytes(name)};
   Handle found;
   Outcome outcome = directory.lookUp(tag.name, found, tag.type);
   tag.id = found.id;
   if (outcome.ok() && tag.type == FileType::kRegular) {
-    outcome = directory.capture(tag, {.read_limit = kLargestCacheTag}, capture);
+    outcome = directory.capture(tag, {.read_limit = is_signed ? kLargestCacheTag : 0}, capture);
   }
   capture.handle = std::move(found);
   if (!outcome.ok() && !outcome.gone()) return std::nullopt;
-  if (!capture.contents || !isCacheTag(capture.contents->bytes)) return false;
+  if (!outcome.ok() || capture.attributes.type != FileType::kRegular) return false;
+  if (is_signed && (!capture.contents || !isCacheTag(capture.contents->bytes))) return false;
   // An owner that cannot be seen is shown as the overflow id, which equals every other.
   if (capture.lacks == EOVERFLOW) return false;
   if (capture.attributes.uid == 0) return true;
@@ -67,14 +76,17 @@ std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType 
       return *rule < parameters_.excludes.size() ? *rule : parameters_.excludes.size() + 1;
     }
   }
-  if (parent.cache && name != kCacheTagName) return parameters_.excludes.size();
+  if (parent.cache && !tags_.has(name)) return parameters_.excludes.size();
   if (directory && isRestoreStaging(name)) return parameters_.excludes.size() + 2;
   return std::nullopt;
 }
 
 std::vector<Bytes> Filter::ruleNames() const {
   std::vector<Bytes> names = parameters_.excludes;
-  names.insert(names.end(), {"--exclude-caches", "(the repository)", "(an open restore)"});
+  const char* tags = parameters_.markers.empty()  ? "--exclude-caches"
+                     : parameters_.exclude_caches ? "--exclude-caches or --exclude-if-present"
+                                                  : "--exclude-if-present";
+  names.insert(names.end(), {tags, "(the repository)", "(an open restore)"});
   return names;
 }
 
@@ -89,7 +101,25 @@ std::string_view ruleCounter(size_t rule) {
 
 Bytes describeRules(const BackupParameters& parameters) {
   return encode(parameters.excludes) + encode(parameters.exclude_caches) + encode(parameters.cross_mounts) +
-         encode(parameters.own_directories);
+         encode(parameters.own_directories) + (parameters.markers.empty() ? "" : encode(parameters.markers));
+}
+
+std::optional<std::vector<Bytes>> changedAnchoredPatterns(ByteView described, const BackupParameters& parameters) {
+  Decoder in(described);
+  auto before = in.get<std::vector<Bytes>>();
+  std::vector<Bytes> after = parameters.excludes;
+  if (in.rest() != describeRules(parameters).substr(encode(after).size())) return std::nullopt;
+  const std::set<Bytes> had(before.begin(), before.end());
+  const std::set<Bytes> has(after.begin(), after.end());
+  std::vector<Bytes> changed;
+  std::ranges::set_symmetric_difference(had, has, std::back_inserter(changed));
+  const auto has_changed = [&](const Bytes& pattern) { return std::ranges::binary_search(changed, pattern); };
+  std::erase_if(before, has_changed);
+  std::erase_if(after, has_changed);
+  // The last one that matches decides.
+  if (before != after) return std::nullopt;
+  const auto is_anchored = [](const Bytes& pattern) { return globsOf(pattern).front() != "**"; };
+  return std::ranges::all_of(changed, is_anchored) ? std::optional(changed) : std::nullopt;
 }
 
 }  // namespace sheaf

@@ -13,7 +13,9 @@ class Filter {
   explicit Filter(const BackupParameters& parameters);
 
   const ExcludeRules& rules() const { return rules_; }
-  bool excludesCaches() const { return parameters_.exclude_caches; }
+  // A directory with any of them is called a cache.
+  const Tags& tags() const { return tags_; }
+  bool excludesCaches() const { return !tags_.empty(); }
   bool hasRules() const { return !rules_.empty() || excludesCaches(); }
   // The state of the directory at `path`.
   Bytes stateAt(ByteView path) const;
@@ -21,8 +23,9 @@ class Filter {
   // A tag counts only if it belongs to root or to the directory's owner, or anyone could hide what others keep in a
   // directory that all may write to.
   std::optional<bool> isCache(Source& source, const Handle& handle, Directory& directory) const;
-  // The same, which also gives the tag's handle and version.
-  std::optional<bool> isCache(Source& source, const Handle& handle, Directory& directory, Capture& capture) const;
+  // The same for one of the names, which also gives that file's handle and version.
+  std::optional<bool> hasTag(Source& source, const Handle& handle, Directory& directory, ByteView name,
+                             Capture& capture) const;
   // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
   std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
   bool isCacheRule(size_t rule) const { return rule == parameters_.excludes.size(); }
@@ -33,6 +36,7 @@ class Filter {
  private:
   const BackupParameters& parameters_;
   ExcludeRules rules_;
+  Tags tags_;
 };
 
 // For so many of the user's first patterns, the run counts the entries that each leaves out or takes back.
@@ -42,5 +46,8 @@ std::string_view ruleCounter(size_t rule);
 
 // Handover::rules.
 Bytes describeRules(const BackupParameters& parameters);
+// The patterns that only one of the two has, if each of them starts at the root, and all else is alike. An entry that
+// none of them matches is then judged as before.
+std::optional<std::vector<Bytes>> changedAnchoredPatterns(ByteView described, const BackupParameters& parameters);
 
 }  // namespace sheaf

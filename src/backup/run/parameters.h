@@ -40,6 +40,7 @@ struct BackupParameters {
   Bytes landmarks;              // Source::landmarks()
   bool in_joiner = false;       // only in the processes of `join`
   std::vector<Bytes> projects;  // patterns for their top directories; none for each directory in the root
+  std::vector<Bytes> markers;   // of --exclude-if-present
 };
 
 }  // namespace sheaf

@@ -87,7 +87,7 @@ class Listing {
   Outcome read() {
     if (isWhole()) {
       const std::optional<bool> cache = walk_.filter.isCache(walk_.source, task_.directory.handle, *directory_);
-      if (!cache) oweLookup(step_, walk_.state, {id_, Bytes(kCacheTagName)});
+      if (!cache) oweLookup(step_, walk_.state, {id_, walk_.filter.tags().names().front()});
       task_.directory.cache = cache.value_or(false);
       // The catch-up must ask whether the tag was there at its instant.
       if (task_.directory.cache && walk_.state.in("catch-up")) step_.put(kMovedDirectories, idKey(id_), {});

@@ -164,6 +164,7 @@ void completeParameters(Session& session, Options& options) {
     std::ranges::copy(session.excludeFile(file), std::back_inserter(patterns));
   parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
   const ExcludeRules checked(parameters.excludes);
+  const Tags checked_tags(parameters.exclude_caches, parameters.markers);
   reviewPatterns(parameters.excludes);
   const std::string typed = parameters.location;
   parameters.location = normalLocation(typed);
@@ -257,6 +258,10 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
       ->allow_extra_args(false);
   app.add_flag("--exclude-caches", parameters.exclude_caches,
                "Leave out the contents of directories with a CACHEDIR.TAG");
+  app.add_option("--exclude-if-present", parameters.markers, "Likewise of directories that hold a file of this name")
+      ->type_name("NAME")
+      ->each([](const std::string& name) { const Tags checked(false, {name}); })
+      ->allow_extra_args(false);
   app.add_flag("--cross-mounts", parameters.cross_mounts,
                "Go into other filesystems that are mounted below the source");
   app.add_flag("--recall", parameters.recall, "Read files that are on tape, and so bring them back to disk");

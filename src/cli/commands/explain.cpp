@@ -173,14 +173,14 @@ Explanation withDamage(Explanation explanation, bool damaged) {
   return explanation;
 }
 
-bool isCache(Repository& repository, SnapshotReader& snapshot, ObjectId directory) {
-  const std::optional<NameRow> row = snapshot.lookUp(directory, kCacheTagName);
+bool hasTag(Repository& repository, SnapshotReader& snapshot, ObjectId directory, ByteView name, bool is_signed) {
+  const std::optional<NameRow> row = snapshot.lookUp(directory, name);
   if (!row) return false;
   const ObjectRecord tag = snapshot.requireRecord(row->id);
-  if (tag.data != ObjectRecord::kWhole) return false;
+  if (is_signed ? tag.data != ObjectRecord::kWhole : row->type != FileType::kRegular) return false;
   if (tag.attributes.uid != 0 && tag.attributes.uid != snapshot.requireRecord(directory).attributes.uid) return false;
   ContentReader contents(repository.store(), repository.sealer());
-  return isCacheTag(readRange(snapshot, contents, row->id, tag, {0, kKiB}));
+  return !is_signed || isCacheTag(readRange(snapshot, contents, row->id, tag, {0, kKiB}));
 }
 
 // `was_directory` is what the last snapshot to have the path says.
@@ -205,8 +205,10 @@ std::optional<Explanation> explainAbsent(Repository& repository, SnapshotReader&
     setBytes(excluded.details, "pattern", pattern);
     return excluded;
   }
-  if (rules.saved.exclude_caches && isCache(repository, snapshot, way.reached)) {
-    return {{"excluded", fmt::format("is NOT backed up: {} is marked as a cache", shownPath(way.path))}};
+  for (const Tags tags = rules.saved.tags(); const Bytes& name : tags.names()) {
+    if (!hasTag(repository, snapshot, way.reached, name, tags.needsSignature(name))) continue;
+    return {{"excluded", fmt::format("is NOT backed up: {} is marked {}", shownPath(way.path),
+                                     tags.needsSignature(name) ? "as a cache" : "by " + sheaf::quoted(name))}};
   }
   if (const auto note = firstNoteOn(snapshot, {}, {way.reached, Bytes(way.missing)})) {
     return skippedAs("skipped", "is NOT backed up: " + left_out, *note);

@@ -64,16 +64,16 @@ void keepLastSavedOfEachProject(Repository& repository, std::vector<Decision>& d
       if (unsaved.contains("") && !newest.contains(path) && known.insert(path).second) unsaved.insert(path);
     }
     // A project that is newer than a snapshot is in none before it either.
-    const bool has_some = std::ranges::any_of(unsaved, [&](const Bytes& path) {
-      return hasSaved(rows, path) && (rows.contains(path) || rows.size() == 1);
-    });
+    const bool has_some = std::ranges::any_of(
+        unsaved, [&](const Bytes& path) { return hasSaved(rows, path) && (rows.contains(path) || rows.size() == 1); });
     if (has_some && decisions[i].reasons.empty()) decisions[i].reasons = {"last to have a project saved"};
     std::erase_if(unsaved, [&](const Bytes& path) { return hasSaved(rows, path); });
   }
 }
 
 void warnOfFallenProjects(Repository& repository, const std::vector<Decision>& decisions, ForgetReport& report) {
-  const auto goes = std::ranges::find_if(decisions | std::views::reverse, [](const Decision& each) { return each.reasons.empty(); });
+  const auto goes =
+      std::ranges::find_if(decisions | std::views::reverse, [](const Decision& each) { return each.reasons.empty(); });
   if (goes == decisions.rend()) return;
   std::map<ObjectId, uint64_t> files;
   // Under a new id it still has its path.
@@ -85,10 +85,11 @@ void warnOfFallenProjects(Repository& repository, const std::vector<Decision>& d
     if (!path.empty() && row.files >= kLeastFallenFiles && row.files > 2 * now) fallen.push_back(path);
   }
   if (fallen.empty()) return;
-  report.warnings.push_back(fmt::format(
-      "the project {:?}{} had over twice as many files in snapshot {} as now. If that is a mishap, hold a snapshot that "
-      "still has them",
-      fallen[0], fallen.size() > 1 ? fmt::format(" and {} more", fallen.size() - 1) : "", goes->info.id));
+  report.warnings.push_back(
+      fmt::format("the project {:?}{} had over twice as many files in snapshot {} as now. If that is a mishap, hold a "
+                  "snapshot that "
+                  "still has them",
+                  fallen[0], fallen.size() > 1 ? fmt::format(" and {} more", fallen.size() - 1) : "", goes->info.id));
 }
 
 }  // namespace sheaf

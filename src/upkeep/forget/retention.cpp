@@ -145,7 +145,8 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
   if (snapshots.empty()) return {};
   Keeper keeper(policy, snapshots, now);
   const auto those = [&](bool (*ended_in_time)(const SnapshotInfo&)) {
-    return keeper.series([&](size_t place) { return snapshots[place].proof == Proof::kFrozen || ended_in_time(snapshots[place]); });
+    return keeper.series(
+        [&](size_t place) { return snapshots[place].proof == Proof::kFrozen || ended_in_time(snapshots[place]); });
   };
   for (size_t i = 0; i < kPeriods; ++i) {
     const auto period = static_cast<Period>(i);

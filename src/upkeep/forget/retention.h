@@ -42,6 +42,7 @@ const char* periodName(Period period);
 // unknown which clock was right, so the policy is also applied to just the snapshots since then, and the last N that
 // were made stay. Every project has been saved twice since `settled`, so what had moved by then has been found.
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
-                                                  const std::vector<SnapshotInfo>& snapshots, Time now, Time settled = {});
+                                                  const std::vector<SnapshotInfo>& snapshots, Time now,
+                                                  Time settled = {});
 
 }  // namespace sheaf

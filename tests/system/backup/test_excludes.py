@@ -45,6 +45,16 @@ def test_patterns_mean_what_they_mean_to_git_or_are_refused(repo, tmp_path):
 
 
 @needs_root
+def test_an_empty_marker_leaves_out_its_directory_and_explains_that(repo, tmp_path):
+    source = write(tmp_path / "source/kept", b"x").parent
+    write(source / "out/deep/file", b"x")
+    write(source / "out/.nobackup", b"")
+    repo.backup(source, "--exclude-if-present", ".nobackup")
+    assert files_of(repo) == [b"kept", b"out/.nobackup"]
+    assert "marked by .nobackup" in repo("explain", source / "out/deep/file").stdout
+    assert "name of a file" in repo("backup", source, "--exclude-if-present", "a/b", code=2).stderr
+
+
 def test_a_cache_tag_counts_only_from_the_owner_and_is_listed_when_it_hides_saved_files(repo, tmp_path):
     source = tmp_path / "source"
     for name, owner in (("shared", 0), ("own", 5002)):
