@@ -32,3 +32,7 @@ A file that is left with more names than links keeps them all, and is pending. T
 
 A look that is not disturbed has not passed the name, so it comes to it. A disturbed one is unproved anyway, and the next look lists every directory.
 `ShortNightNames.ALinkThatGoesAsItIsReadCostsNoNameThatStays` lost the name in 10 of its 200 scenes before, and loses it in none. 3,000 new seasons of `EqualNights` pass.
+
+**One count is proof after all.** The rule brought an old fault back: a file that had been moved by day was in a cut night's snapshot under both names, and was restored as two links. No link can have come or gone as its count was read,
+since its ctime was from before the walk. So a count of one, with such a ctime and just one name seen, decides. Counts above one still do not: a link that is made later can make up the number.
+What this leaves is a server whose clock is behind, in as many seconds at the start of the walk.

@@ -23,6 +23,7 @@ struct tagged::Schema<ProjectRow> {
     visit(optional(11), &ProjectRow::kept);
     visit(required(12), &ProjectRow::gone);
     visit(required(13), &ProjectRow::disturbed);
+    visit(optional(14), &ProjectRow::turn_began);
   }
 };
 

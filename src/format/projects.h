@@ -32,6 +32,8 @@ struct ProjectRow {
   bool gone = false;    // it is itself kept so
   // Some directory of it has changed between the beginning of the open look and its listing (backup/night/look.h).
   bool disturbed = false;
+  // When the night began that last took it from its top, in a look that is still open.
+  std::optional<Time> turn_began;
 
   bool operator==(const ProjectRow&) const = default;
   void encodeTo(Encoder& out) const;

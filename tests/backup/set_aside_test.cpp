@@ -23,6 +23,7 @@ TEST(SetAside, ANameIsLookedAtThoughItsOwedFileTurnsUpElsewhere) {
         fs.rename({logs, "0"}, {logs, "1"});
         const ObjectId fresh = fs.make({logs, "0"}, FileType::kRegular);
         sleepFor(24h);
+        site.parameters.excludes = {"other rules"};  // so that a new look begins
         const SnapshotInfo info = Night(site, {.begin = 100'000}).run([] {});
         const SnapshotRows rows(site.repository, info);
         EXPECT_EQ(info.verdict, Verdict::kComplete);

@@ -32,8 +32,8 @@ TEST(ShortNightNames, NoneThatWasSavedAndIsStillThereIsDropped) {
 }
 
 // An editor keeps the saved file under another name, and renames a new one over it. A night that sees only the other
-// name must not take that for a move.
-Verdict expectSavedOverFileIsKept(const Night::Plan& plan) {
+// name takes that for a move. It may supersede the last snapshot, so it must have the saved bytes.
+Verdict expectSavedOverFileIsKept(const Night::Plan& plan, int& slipped) {
   Verdict verdict = Verdict::kComplete;
   onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Trust::Ids::kStable);
@@ -50,7 +50,13 @@ Verdict expectSavedOverFileIsKept(const Night::Plan& plan) {
     verdict = info.verdict;
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(rows.contents.at(saved), before.contents.at(saved));
-    EXPECT_TRUE(rows.at({"home", "project", "0"}));
+    if (!rows.at({"home", "project", "0"})) {
+      EXPECT_EQ(verdict, Verdict::kIncomplete);
+      EXPECT_EQ(rows.at({"old"}), saved);
+      const auto tells = [&](const Note& note) { return note.reason == Note::kSlipped && note.place == name; };
+      EXPECT_TRUE(std::ranges::any_of(rows.notes, tells));
+      slipped += info.supersedes;
+    }
     const SnapshotRows next(site.repository, Night(site, {}).run([] {}));
     EXPECT_EQ(next.at({"home", "project", "0"}), fresh);
     EXPECT_EQ(next.at({"old"}), saved);
@@ -59,13 +65,15 @@ Verdict expectSavedOverFileIsKept(const Night::Plan& plan) {
 }
 
 TEST(ShortNightNames, AFileThatIsLinkedAndSavedOverKeepsItsCopyWhereverTheNightCloses) {
+  int slipped = 0;
   for (const bool loses_source : {false, true}) {
     Verdict verdict = Verdict::kIncomplete;
     for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
       SCOPED_TRACE(testing::Message() << calls << " calls, loses its source: " << loses_source);
-      verdict = expectSavedOverFileIsKept({calls, calls, loses_source});
+      verdict = expectSavedOverFileIsKept({calls, calls, loses_source}, slipped);
     }
   }
+  EXPECT_GT(slipped, 0);
 }
 
 // The walk sees three names of a file with two links. Only a lookup would tell which of them it has left.
@@ -94,6 +102,33 @@ TEST(ShortNightNames, ALinkThatMovesDuringTheNightCostsNoNameThatStays) {
       });
     }
   }
+}
+
+TEST(ShortNightNames, AFileThatHasMovedByDayIsThereOnce) {
+  int counted = 0;
+  for (const bool large : {false, true}) {
+    Verdict verdict = Verdict::kIncomplete;
+    for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
+      onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        mount(site, Trust::Ids::kStable);
+        const Place from{makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 0), "deep"}, 0), "file"};
+        const ObjectId file = filesystem.make(from, FileType::kRegular, large);
+        sleepFor(1h);
+        backUp(site);
+        filesystem.rename(from, {kRoot, "moved"});
+        filesystem.write(file);
+        sleepFor(1h);
+        const SnapshotInfo info = Night(site, {calls, calls}).run([] {});
+        verdict = info.verdict;
+        const SnapshotRows rows(site.repository, info);
+        // Unless the night has closed before it had the count.
+        if (rows.records.at(file).attributes.links > 0) EXPECT_EQ(rows.backlinks.at(file).size(), 1) << calls;
+        EXPECT_TRUE(rows.contents.contains(file));
+        counted += rows.at({"moved"}) == file && !rows.at({"home", "deep", "file"}) && !rows.notes.empty();
+      });
+    }
+  }
+  EXPECT_GT(counted, 20);
 }
 
 // The link goes between its lookup and the reading of the count, so the night sees what a move would show.

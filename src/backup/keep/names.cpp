@@ -97,6 +97,13 @@ bool isCutShort(const Walk& walk) {
   return !walk.source.allows(ClosingSource::Calls::kAll) || walk.state.closing.lost_log;
 }
 
+bool hasMovedBefore(Walk& walk, ObjectId id, const ObjectRecord& record, size_t seen) {
+  if (seen != 1 || record.attributes.links != 1 || record.attributes.ctime.seconds >= walk.state.walk_began.seconds)
+    return false;
+  // One that is pending has an older ctime, and no count if it has changed since (walk/write_objects.cpp).
+  return walk.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp > walk.state.base_stamp;
+}
+
 void keepAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t names, Step& step) {
   // Such a look may have passed the name that is gone. After one more try, it leaves the file to the next look.
   const std::optional<ObjectRecord> last = walk.base().record(id);

@@ -279,8 +279,10 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   // Such a count may be older than some of the names that were seen.
   if (file && (record->attributes.links > 1 || record->old || record->data == ObjectRecord::kMissing))
     keeps = std::max<size_t>({1, record->attributes.links, places.size()});
+  const size_t seen = places.size();
   places.insert(places.end(), unseen.begin(), unseen.end());
-  if (file && places.size() > keeps && isCutShort(walk_)) return keepAllNames(walk_, id, *record, places.size(), step);
+  if (file && places.size() > keeps && isCutShort(walk_) && !hasMovedBefore(walk_, id, *record, seen))
+    return keepAllNames(walk_, id, *record, places.size(), step);
   for (const Place& place : places | std::views::drop(keeps)) {
     takeName(id, place, step);
     if (file) putNote(step, {.reason = Note::kSlipped, .place = place});

@@ -253,6 +253,7 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   const ClosingState& closing = run.state.closing;
   Look& look = next.look = closing.look;
   next.rescan_cut_short = look.marked || cutRescanShort(run);
+  next.first_round = !run.state.base || run.handover().first_round;
   if (!keepsPlace(run.state)) return;
   look.disturbed = isDisturbed(run);
   look.lost_reader |= closing.lost_log;
@@ -263,7 +264,10 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   const int64_t share = look.was_cut && !look.found_changes ? kShareOfStillTree : 1;
   // One more night is likely to make it complete, where a new look would take several.
   const bool nearly_done = closing.goes_on && look.was_cut && 2 * info.pending <= run.state.base->pending;
-  look.open = isClosing(run) && (!looked_at_all || nearly_done || look.worked_ms < share * look.spent_ms);
+  // What has never been saved goes before any rescan, for as long as the nights find more of it.
+  const SnapshotInfo base = run.state.base.value_or(SnapshotInfo{});
+  const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;
+  look.open = isClosing(run) && (!looked_at_all || explores || nearly_done || look.worked_ms < share * look.spent_ms);
   next.rescan_cut_short |= closing.goes_on || !looked_at_all;
 }
 

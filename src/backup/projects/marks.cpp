@@ -88,6 +88,12 @@ void runMarks(Walk& walk, const MarkTask& task, Step& step) {
   postings.write("marks" + encode(task), step);
 }
 
+bool mayHaveOtherNames(Walk& walk, ObjectId id) {
+  const std::optional<ObjectRecord> record = id ? walk.catalog.record(id) : std::nullopt;
+  if (!record || record->attributes.type == FileType::kDirectory) return false;
+  return record->attributes.links != 1 || walk.catalog.places(id, 2).size() > 1;
+}
+
 // A look has seen the name gone. It is pending only as a place for what may have moved (backup/keep/last_places.h).
 bool isAtKeptName(Walk& walk, const Note& note) {
   if (!hasRows(walk.tables, kKeptNamesTable)) return false;
@@ -98,13 +104,13 @@ bool isAtKeptName(Walk& walk, const Note& note) {
 
 }  // namespace
 
-NightClaim claimOf(Planner& run, Time time) {
+NightClaim claimOf(Planner& run, Time tonight) {
   const BackupState& state = run.state;
   const Look& look = state.closing.look;
   const bool follows = state.mode == BackupMode::kLog || state.mode == BackupMode::kList;
   // No notes tell what these have left.
   if (state.closing.lost_log || (follows ? droppedTasks(run) : cutRescanShort(run) && rescansById(run))) return {};
-  NightClaim claim{time};
+  NightClaim claim{state.closing.goes_on ? look.date : tonight, tonight};
   if (state.rolling.is_late) return claim;
   if (state.logged) {
     // What it has not looked at may have moved to where it has, so the log does not bring that up to its cut.
@@ -128,8 +134,7 @@ Marks marksOf(Walk& walk, const Note& note) {
   // A pass is a proof whatever came before it. A look is not (backup/night/look.cpp).
   if (lack.why == Lack::kUnproved || note.reason == Note::kSlipped) return {.disturbed = 1};
   // It was sought under one name. Only the passes try the others, which may have stood still.
-  if (note.reason == Note::kVanished && note.id && !walk.relists && !walk.state.logged &&
-      walk.catalog.places(note.id, 2).size() > 1)
+  if (note.reason == Note::kVanished && !walk.relists && !walk.state.logged && mayHaveOtherNames(walk, note.id))
     return {.pending = 1};
   return {.errors = lack.why != Lack::kSkipped};
 }

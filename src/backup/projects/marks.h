@@ -11,12 +11,13 @@ namespace sheaf {
 // It holds for each project that has no mark against it.
 struct NightClaim {
   std::optional<Time> saved;  // unless something in it is pending
+  Time tonight;               // that of a project which a look has only come to tonight
   bool by_instant = false;    // it is then proved unless it is restless,
   bool by_stillness = false;  // or unless it is disturbed
 };
 
-// `time` is the snapshot's.
-NightClaim claimOf(Planner& run, Time time);
+// `tonight` is the time of the snapshot's own night.
+NightClaim claimOf(Planner& run, Time tonight);
 
 // What a note of the snapshot means for the project that it lies in.
 Marks marksOf(Walk& walk, const Note& note);

@@ -2,6 +2,7 @@
 
 #include "backup/projects/tops.h"
 #include "backup/run/project_patterns.h"
+#include "backup/walk/look_entries.h"
 #include "engine/merge.h"
 
 namespace sheaf {
@@ -90,6 +91,16 @@ class RowWriter {
     }
   }
 
+  // Whether all that the look sees of the project, it sees tonight or later.
+  bool beginsTurn(const ProjectTop& top, bool is_new) {
+    if (!walk_.state.closing.goes_on || !claim_.saved || walk_.state.closing.look.undated || top.path.empty())
+      return false;
+    const Bytes key = idKey(top.id);
+    if (is_new) return !walk_.base().record(top.id);
+    if (hasRow(walk_, kLastUnlookedTable, key)) return true;
+    return hasRow(walk_, kLastPendingTable, key) && walk_.base().names.scan(prefixRange(key)).row() == nullptr;
+  }
+
   void write(const ProjectTop& top, const DirectorySums& below) {
     const auto last = last_rows_.find(top.id);
     const bool is_new = last == last_rows_.end();
@@ -110,7 +121,12 @@ class RowWriter {
     // What could not be read stays a lack until it has been tried again.
     row.errors = advances ? errors : std::max(row.errors, errors);
     row.proved = advances && ((claim_.by_instant && marks.restless == 0) || (claim_.by_stillness && !row.disturbed));
-    if (advances) row.saved = claim_.saved;
+    if (!walk_.state.closing.goes_on) row.turn_began.reset();
+    if (beginsTurn(top, is_new)) row.turn_began = claim_.tonight;
+    // What has moved meanwhile may still have the names that the look's earlier nights gave it.
+    if (row.disturbed) row.turn_began.reset();
+    if (advances)
+      row.saved = walk_.state.closing.goes_on ? std::max({row.saved, claim_.saved, row.turn_began}) : claim_.saved;
     if (row.proved && row.errors == 0) {
       row.last_proved = row.saved;
       row.last_proved_in = context_.services.run;

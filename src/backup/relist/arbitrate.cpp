@@ -149,7 +149,8 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
     const bool tonight = !walk.state.closing.goes_on || each.stamp > walk.state.base_stamp;
     return each.confirmed || (each.current && each.listed && tonight);
   };
-  const bool cut_short = isCutShort(walk);
+  const bool cut_short =
+      isCutShort(walk) && !hasMovedBefore(walk, id, record, std::ranges::count_if(sightings, is_seen));
   const bool keeps_all = cut_short && current > links;
   if (keeps_all) {
     keepAllNames(walk, id, record, current, step);

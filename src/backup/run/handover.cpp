@@ -24,6 +24,7 @@ struct tagged::Schema<Handover> {
     visit(required(13), &Handover::writers_counted);
     visit(required(14), &Handover::rota);
     visit(required(20), &Handover::projects);
+    visit(required(21), &Handover::first_round);
   }
 };
 

@@ -38,6 +38,7 @@ struct Handover {
   // What the whole tree is owed.
   Look look;
   bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
+  bool first_round = false;       // no night has yet come to the end of the tree
   bool full_goes_on = false;      // the run was a --full one, and has left work for the next
   Rota rota;
   std::optional<OlderRota> older_rota;  // readHandover() makes `rota` of it

@@ -62,7 +62,8 @@ struct BackupState {
 inline bool keepsPlace(const BackupState& state) {
   const bool walks = state.mode == BackupMode::kFull || state.mode == BackupMode::kRescan;
   const bool log_keeps_it = state.logged && state.catch_up.persistent && state.closing.look.gaps < kMostGaps;
-  return walks && state.closing.has_deadline && state.walksOverRows() && !log_keeps_it;
+  // What a run on a new filesystem has not come to is the old one's, which the next must look at from the root.
+  return walks && state.closing.has_deadline && (state.walksOverRows() || !state.former) && !log_keeps_it;
 }
 
 }  // namespace sheaf

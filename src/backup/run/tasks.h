@@ -112,6 +112,7 @@ struct FileTask {
   Reading reading = kIfChanged;
   std::optional<Unfinished> unfinished;  // of tonight's attempt that an error has spoiled
   Time born;                             // as Capture::born
+  bool links_stood = false;              // at that capture it had not changed since the walk began
 };
 
 // Some names of one directory.

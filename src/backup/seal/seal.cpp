@@ -15,6 +15,7 @@
 #include "backup/run/project_patterns.h"
 #include "backup/seal/blind_places.h"
 #include "backup/seal/dating.h"
+#include "backup/walk/look_entries.h"
 #include "backup/walk/sightings.h"
 #include "base/fiber.h"
 #include "engine/partition.h"
@@ -171,9 +172,7 @@ bool sealFailed(Planner& run) { return !run.state.seal_failure.empty(); }
 void planPacksAndProjects(Planner& run) {
   planPackCheck(run);
   const BackupParameters& parameters = run.context.parameters;
-  const ClosingState& closing = run.state.closing;
-  planProjectRows(
-      run, closing.goes_on ? closing.look.date : timeOfContents(parameters, run.state).value_or(parameters.started));
+  planProjectRows(run, timeOfContents(parameters, run.state).value_or(parameters.started));
 }
 
 void stageSnapshot(Planner& run) {
@@ -294,6 +293,10 @@ void Sealing::audit(const Task& task, Step& step) {
 
 // Whether a note that some stage wrote is still true of the catalog.
 bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record) {
+  // An earlier night of the look kept it, and this one has found it.
+  if (record && lackOf(note).is_lost && !record->old && hasRow(walk_, kLastNotesTable, noteKey(note)) &&
+      catalog_.placeOf(note.id) != walk_.base().placeOf(note.id))
+    return false;
   if (record && lackOf(note).explains_skip) {
     // One reason stands for them all.
     const bool skipped = record->old || record->data == ObjectRecord::kMissing;

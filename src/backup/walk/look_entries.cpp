@@ -201,7 +201,8 @@ void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step) {
 }
 
 void leaveListing(Walk& walk, const Node& directory, Step& step) {
-  if (!keepsPlace(walk.state) || !walk.state.in("walk")) return;
+  // The catch-up tries again what the walk could not list.
+  if (!keepsPlace(walk.state) || !(walk.state.in("walk") || walk.state.in("catch-up"))) return;
   const Bytes key = idKey(directory.handle.id);
   if (directory.takes == Node::kUnlooked) return copyUnlooked(walk, prefixRange(key), step);
   if (directory.takes == Node::kAll && walk.catalog.names.scan(prefixRange(key)).row())

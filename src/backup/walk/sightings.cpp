@@ -87,9 +87,13 @@ void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step)
   if (!directory.listed_before) step.put(kLossesTable, lossKey(directory.handle.id, LossRow::kOwedListing), {});
 }
 
-void oweListingIfCut(const Walk& walk, const Node& directory, Outcome outcome, Step& step) {
-  if (isPostponed(outcome) && walk.state.base && walk.state.in("relist") && !directory.listed_before)
-    step.put(kLossesTable, lossKey(directory.handle.id, LossRow::kOwedListing), {});
+void oweListingIfCut(Walk& walk, const Node& directory, Outcome outcome, Step& step) {
+  if (!isPostponed(outcome) || !walk.state.base || !walk.state.in("relist")) return;
+  const ObjectId id = directory.handle.id;
+  if (!directory.listed_before) step.put(kLossesTable, lossKey(id, LossRow::kOwedListing), {});
+  // The walk has not seen what lies below it, and its note no longer says so.
+  if (keepsPlace(walk.state) && (directory.policy.visit_known || walk.table(kUnlistedTable).get(idKey(id))))
+    oweLook(step, {id});
 }
 
 void noteLoss(const Walk& walk, ObjectId directory, Step& step) {

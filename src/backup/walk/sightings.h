@@ -77,7 +77,7 @@ void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step);
 void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step);
 // Some of its entries could not be taken. If that is because the run has closed in a pass's first listing of it, the
 // walk may have dropped those that the last snapshot had, so the listing is owed like a lost one.
-void oweListingIfCut(const Walk& walk, const Node& directory, Outcome outcome, Step& step);
+void oweListingIfCut(Walk& walk, const Node& directory, Outcome outcome, Step& step);
 void noteLoss(const Walk& walk, ObjectId directory, Step& step);
 void oweFile(ObjectId id, Step& step);
 void noteUncaught(const Walk& walk, ObjectId parent, uint64_t number, Step& step);

@@ -260,7 +260,8 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
     const bool recounts = !directory && (isPostponed(outcome) || (walk.state.logged && walk.state.in("walk")));
     if ((!walk.state.logged || recounts) && file.links > 0) record.attributes.links = file.links;
     // The last count proves nothing, since a new name may be a new link. Zero says so.
-    if (recounts && file.links == 0) record.attributes.links = 0;
+    if (recounts && (file.links == 0 || (isPostponed(outcome) && file.links == 1 && !file.links_stood)))
+      record.attributes.links = 0;
     keepContents(walk, file, std::move(record), previous, step);
   } else {
     ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
@@ -319,6 +320,8 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   file.size = attributes.size;
   file.born = std::max(file.born, capture.born);
   if (attributes.type != FileType::kUnknown) file.links = attributes.links;
+  if (attributes.type != FileType::kUnknown)
+    file.links_stood = attributes.ctime.seconds < walk.state.walk_began.seconds;
   if (!outcome.ok()) ++file.tries;
   const bool owed = file.node.policy == kFillIn && previous && !previous->detached;
   if (!file.node.policy.enter_known && !owed) {
