@@ -81,6 +81,13 @@ std::set<std::string> Session::sourceNames() {
   return names;
 }
 
+bool Session::hasSnapshotsOf(const std::string& name) {
+  if (name.empty() || !couldBeName(name)) return false;
+  if (!known_sources_.contains(name) && !std::ranges::all_of(repository().listing(name), &Listed::forgotten))
+    known_sources_.insert(name);
+  return known_sources_.contains(name);
+}
+
 std::string Session::configurationPlace() const {
   return fmt::format("{}:{}", hostName(), std::filesystem::absolute(config_file).lexically_normal().string());
 }
@@ -106,7 +113,7 @@ void Session::failForUnknownSource(const std::string& text) {
 }
 
 std::string Session::sourceNamed(const std::string& text) {
-  if (text.empty()) return text;
+  if (text.empty() || hasSnapshotsOf(text)) return text;
   const std::set<std::string> names = sourceNames();
   const bool is_name = names.contains(text) || configured_paths.contains(text) || text == configured_name;
   std::string name = is_name ? text : sourceAt(text);
@@ -116,7 +123,7 @@ std::string Session::sourceNamed(const std::string& text) {
 
 std::string Session::sourceToRemoveFrom(const std::string& text) {
   if (!couldBeName(text)) return sourceAt(text);
-  if (text.empty() || configured_paths.contains(text) || sourceNames().contains(text)) return text;
+  if (text.empty() || configured_paths.contains(text) || hasSnapshotsOf(text)) return text;
   if (!std::filesystem::is_directory(text)) failForUnknownSource(text);
   fail(Fault::kNotFound, "there is no snapshot of a source named {0}. For the directory, write ./{0}", text);
 }
@@ -149,7 +156,7 @@ SnapshotInfo Session::findSnapshot(const std::string& name, const std::string& s
   if (of.empty() && name == "latest") {
     of = configuredSourceName();
     // It may have been given a name on the command line.
-    if (configured_name.empty() && !of.empty() && !sourceNames().contains(of)) of = resolvedLocation(configured_source);
+    if (configured_name.empty() && !of.empty() && !hasSnapshotsOf(of)) of = resolvedLocation(configured_source);
   }
   SnapshotInfo info = repository().findSnapshot(name, sourceNamed(of));
   if (isAmbiguous(name, source)) {

@@ -53,6 +53,8 @@ class Session : public Caller {
   // directory cannot change what is removed. The source need not have a snapshot.
   std::string sourceToRemoveFrom(const std::string& text);
   std::set<std::string> sourceNames();
+  // Whether that is one of them. It lists no other source.
+  bool hasSnapshotsOf(const std::string& name);
   // The configuration file, as HOST:PATH.
   std::string configurationPlace() const;
   // The name under which `backup` saves the configuration's source; empty without one.
@@ -69,6 +71,7 @@ class Session : public Caller {
   bool isAmbiguous(const std::string& name, const std::string& source);
 
  private:
+  std::set<std::string> known_sources_;
   std::string sourceAt(const std::string& location);
   [[noreturn]] void failForUnknownSource(const std::string& text);
 

@@ -19,8 +19,9 @@ void requireKnown(const std::set<std::string>& needed, std::string_view to) {
 }  // namespace
 
 Features ownFeatures() {
-  return {
-      .to_read = {"bundles", "handover", "lists", kPackLayersFeature}, .to_write = {"twins"}, .to_delete = {"holds"}};
+  return {.to_read = {"bundles", "handover", "lists", kGraveyardsFeature, kPackLayersFeature},
+          .to_write = {"twins"},
+          .to_delete = {"holds"}};
 }
 
 void requireFeatures(const Features& features, Use use) {

@@ -21,7 +21,8 @@ struct Features {
   bool operator==(const Features&) const = default;
 };
 
-// Prune may have to do without it, where it cannot upgrade the repository.
+// Forget and prune do without these where they cannot upgrade the repository.
+constexpr const char* kGraveyardsFeature = "graveyards";
 constexpr const char* kPackLayersFeature = "pack-layers";
 
 // All that this release knows. It gives them to each repository that it writes to.

@@ -91,4 +91,9 @@ void writeConfig(Store& store, const Config& config) {
   for (const std::string& key : {twinKey(stored::kConfig.key()), stored::kConfig.key()}) store.put(key, textOf(config));
 }
 
+bool hasFeature(Store& store, const std::string& name) {
+  const std::optional<Config> config = readConfig(store);
+  return !config || config->features.to_read.contains(name);
+}
+
 }  // namespace sheaf

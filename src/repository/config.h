@@ -20,6 +20,8 @@ struct Config {
 Config parseConfig(ByteView text);
 // Likewise. Nothing if there is none.
 std::optional<Config> readConfig(Store& store);
+// Whether it takes that feature to read the repository, so that no release opens it which would misread what uses it.
+bool hasFeature(Store& store, const std::string& name);
 // Of a new repository. False, and nothing is written, if there is one.
 bool createConfig(Store& store, const Config& config);
 // For an upgrade.

@@ -21,9 +21,22 @@ Hold newHold(const SnapshotInfo& snapshot, const std::string& reason) {
   return {snapshot, reason, wallClock(), hostName()};
 }
 
+// It is written before its hold, and removed after it.
+std::string pointerTo(const std::string& hold) {
+  return stored::kOpenRestores.key(hold.substr(stored::kSnapshots.prefix.size()));
+}
+
+// Some may have gone.
+std::vector<std::string> keysOfRestores(Store& store) {
+  std::vector<std::string> keys = listKeys(store, stored::kOpenRestores.folder());
+  for (std::string& key : keys) key = stored::kSnapshots.key(key.substr(stored::kOpenRestores.prefix.size()));
+  return keys;
+}
+
 // Twice the twin, since a repair may write it again.
-void removeHolds(Store& store, const std::vector<std::string>& keys) {
+void removeHolds(Store& store, std::vector<std::string> keys) {
   removeWithTwins(store, keys);
+  for (size_t i = keys.size(); i-- > 0;) keys.push_back(pointerTo(keys[i]));
   removeWithTwins(store, keys);
 }
 
@@ -106,6 +119,7 @@ void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std:
   Store& store = repository.store();
   const std::string key = holdKey(snapshot, holderOf(run));
   try {
+    if (!restore.empty() && !isWhole(store, pointerTo(key), 0)) putWithTwin(store, pointerTo(key), {});
     if (isWhole(store, key, 1) || isWhole(store, twinKey(key), 1)) return;
     Hold hold = newHold(snapshot, reason);
     hold.restore = std::move(restore);
@@ -146,12 +160,21 @@ std::vector<std::string> takeLapsedHolds(Repository& repository, Listed& listed)
   return lapsed;
 }
 
-void releaseForRun(Repository& repository, const std::string& run) {
+std::vector<Hold> holdsOfRestores(Repository& repository) {
+  std::vector<Hold> holds = readHolds(repository, {.holds = keysOfRestores(repository.store())});
+  std::erase_if(holds, [](const Hold& hold) { return hold.restore.empty(); });
+  return holds;
+}
+
+void releaseForRun(Repository& repository, const std::string& run, const std::string& source) {
   try {
-    for (const Listed& listed : readListing(repository)) {
-      const std::string key = holdKey({listed.id, listed.source, listed.sequence}, holderOf(run));
-      if (std::ranges::count(listed.holds, key) > 0) removeHolds(repository.store(), {key});
-    }
+    std::vector<std::string> keys = keysOfRestores(repository.store());
+    for (const Listed& listed : readListing(repository, source))
+      keys.insert(keys.end(), listed.holds.begin(), listed.holds.end());
+    std::erase_if(keys, [end = '-' + holderOf(run) + ".held"](const std::string& key) { return !key.ends_with(end); });
+    std::ranges::sort(keys);
+    keys.erase(std::ranges::unique(keys).begin(), keys.end());
+    if (!keys.empty()) removeHolds(repository.store(), keys);
   } catch (const Error& error) {
     warnUser(fmt::format("the snapshot may still be held for the run: {}", error.what()));
   }

@@ -7,6 +7,7 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "format/upkeep.h"
+#include "repository/graveyards.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
@@ -14,7 +15,6 @@
 namespace sheaf {
 namespace {
 
-constexpr std::string_view kForgotten = ".forgotten";
 constexpr std::string_view kHeld = ".held";
 constexpr size_t kSequenceDigits = 10;
 constexpr int kMostListings = 3;
@@ -50,7 +50,7 @@ Listed& append(std::vector<Listed>& series, Listed listed) {
 
 std::vector<std::string>& keysLike(Listed& listed, std::string_view key) {
   if (key.ends_with(kHeld)) return listed.holds;
-  return key.ends_with(kForgotten) ? listed.tombstones : listed.entries;
+  return key.ends_with(kTombstoneSuffix) ? listed.tombstones : listed.entries;
 }
 
 // It has neither an entry that authenticates, nor a manifest.
@@ -59,30 +59,56 @@ bool isUnfounded(Store& store, Sealer& sealer, const Listed& listed) {
          listKeys(store, stored::kManifests.folder(listed.id)).empty();
 }
 
-std::vector<Listed> listOnce(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
-  std::map<std::string, std::vector<Listed>> by_source;
-  for (std::string& key :
-       listKeys(store, fmt::format("{}{}{}", stored::kSnapshots.prefix, source, source.empty() ? "" : "/"))) {
+using BySource = std::map<std::string, std::vector<Listed>>;
+
+// Each key has its graveyard's, if any.
+BySource parseBySource(const std::map<std::string, std::string>& keys) {
+  BySource by_source;
+  for (const auto& [key, graveyard] : keys) {
     const std::optional<Listed> parsed = parseKey(key);
     if (!parsed) continue;
     Listed& listed = append(by_source[parsed->source], *parsed);
-    keysLike(listed, key).push_back(std::move(key));
+    keysLike(listed, key).push_back(key);
+    if (!graveyard.empty()) listed.graveyard = graveyard;
   }
+  return by_source;
+}
+
+std::vector<Listed> joined(BySource by_source) {
+  std::vector<Listed> listing;
+  for (auto& [name, series] : by_source) std::ranges::move(series, std::back_inserter(listing));
+  return listing;
+}
+
+// A graveyard that has gone since it was listed has a successor, and its tombstones show as a gap until that is listed.
+std::vector<Listed> listOnce(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
+  const std::vector<std::string> listed =
+      listKeys(store, source.empty() ? stored::kSnapshots.folder() : stored::kSnapshots.folder(source));
+  std::map<std::string, std::string> keys;
+  for (const std::string& key : listed) keys.emplace_hint(keys.end(), key, "");
+  for (const auto& [graveyard, tombstones] : readGraveyards(store, listed)) {
+    for (const std::string& key : tombstones) keys[key] = graveyard;
+  }
+  BySource by_source = parseBySource(keys);
   for (const SnapshotInfo& head : heads) {
     if (!source.empty() && head.source != source) continue;
     std::vector<Listed>& series = by_source[head.source];
     if (series.empty() || series.back().sequence < head.sequence)
       append(series, {.source = head.source, .sequence = head.sequence, .id = head.id, .unlisted = head});
   }
-  std::vector<Listed> listing;
-  for (auto& [name, series] : by_source) std::ranges::move(series, std::back_inserter(listing));
-  return listing;
+  return joined(std::move(by_source));
 }
 
 }  // namespace
 
+std::vector<Listed> parseKeys(const std::vector<std::string>& keys) {
+  std::map<std::string, std::string> loose;
+  for (const std::string& key : keys) loose.emplace_hint(loose.end(), key, "");
+  return joined(parseBySource(loose));
+}
+
 std::string Listed::tombstoneKey(const std::string& writer) const {
-  return newKey(source, sequence, id, writer).append(kForgotten);
+  return newKey(source, sequence, id, writer).append(kTombstoneSuffix);
 }
 
 bool Listed::hasTombstoneOf(const std::string& writer) const {

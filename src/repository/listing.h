@@ -3,7 +3,7 @@
 // The store's list of snapshots: "snapshots/<source>/<sequence>-<id>-<writer>" holds a SnapshotInfo,
 // and a key with ".forgotten" appended is a tombstone. Publishing may be repeated, so a snapshot may
 // have several entries; one tombstone that `forget` wrote outweighs them all. A key with ".held" appended is a
-// hold (repository/holds.h), which outweighs a tombstone.
+// hold (repository/holds.h), which outweighs a tombstone. Old tombstones are gathered (repository/graveyards.h).
 
 #include <set>
 
@@ -12,6 +12,8 @@
 #include "store/store.h"
 
 namespace sheaf {
+
+constexpr std::string_view kTombstoneSuffix = ".forgotten";
 
 // What the keys alone tell of a snapshot.
 struct Listed {
@@ -23,6 +25,7 @@ struct Listed {
   std::vector<std::string> holds;
   std::optional<SnapshotInfo> unlisted;      // a head, if only the ledger tells of it
   std::vector<std::string> void_tombstones;  // see readListing()
+  std::string graveyard;                     // that has one of its tombstones, which may then be no object
 
   bool forgotten() const { return !tombstones.empty() && holds.empty(); }
   std::string tombstoneKey(const std::string& writer) const;
@@ -31,6 +34,8 @@ struct Listed {
   bool lost() const { return entries.empty() && tombstones.empty() && holds.empty() && !unlisted; }
 };
 
+// Of keys in order, without what their graveyards hold.
+std::vector<Listed> parseKeys(const std::vector<std::string>& keys);
 // By source and sequence. An empty `source` means all. A listing cannot show that it lacks a source's newest
 // snapshots: for that, give the `heads` that the ledger held before the call. It believes every tombstone.
 std::vector<Listed> parseListing(Store& store, const std::string& source = {},

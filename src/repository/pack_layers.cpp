@@ -63,7 +63,7 @@ std::optional<PackLayer> storeLayer(Store& store, Sealer& sealer, TableReader& r
   }
   for (const auto& [key, value] : more) add(key, value);
   if (written == 0) return std::nullopt;
-  const PackLayer layer{stored::kPackLayers.key(id), writer.finish()};
+  PackLayer layer{stored::kPackLayers.key(id), writer.finish()};
   sink.storeIn(store);
   parallelFor(layer.segments.size(), kSegmentsAtOnce, [&](size_t i) {
     if (layer.segments[i].object.empty()) return;

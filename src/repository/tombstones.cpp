@@ -29,8 +29,8 @@ std::vector<Listed> readListing(Repository& repository, const std::string& sourc
   return listing;
 }
 
-std::set<std::string> forgottenIds(Repository& repository) {
-  const std::vector<Listed> listing = readListing(repository);
+std::set<std::string> forgottenIds(Repository& repository, const std::string& source) {
+  const std::vector<Listed> listing = readListing(repository, source);
   std::set<std::string> ids;
   for (const Listed& listed : listing) {
     if (listed.forgotten()) ids.insert(listed.id);

@@ -39,11 +39,7 @@ void holdForRestore(Repository& repository, const RestoreParameters& parameters)
 
 std::vector<OpenRestore> restoresWithHolds(Repository& repository) {
   std::vector<OpenRestore> restores;
-  for (const Listed& listed : readListing(repository)) {
-    for (const Hold& hold : readHolds(repository, listed)) {
-      if (!hold.restore.empty()) restores.push_back(decode<OpenRestore>(hold.restore));
-    }
-  }
+  for (const Hold& hold : holdsOfRestores(repository)) restores.push_back(decode<OpenRestore>(hold.restore));
   return restores;
 }
 

@@ -305,7 +305,9 @@ class RestoreProgram final : public Program {
                                   Moment{progress.wave, progress.pass, veils}, unwritten_notes_});
   }
 
-  void conclude(const Stage& /*last*/) override { releaseForRun(repository_, parameters_.holder); }
+  void conclude(const Stage& /*last*/) override {
+    releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
+  }
 
  private:
   const Snapshot& snapshot() {

@@ -52,8 +52,7 @@ Duration timeAfter(const History& history, const std::string& phase) {
 Forecast forecastBackup(Repository& repository, const BackupParameters& parameters, BackupMode mode) {
   const bool walks = mode == BackupMode::kFull || mode == BackupMode::kRescan;
   Forecast forecast{.main_phase = walks ? kWalkPhase : ""};
-  std::vector<Listed> listing = repository.listing();
-  std::erase_if(listing, [&](const Listed& listed) { return listed.source != parameters.name; });
+  const std::vector<Listed> listing = repository.listing(parameters.name);
   std::vector<SnapshotInfo> earlier = repository.describe(listing, [](const Error& /*damage*/) {});
   std::erase_if(earlier, [](const SnapshotInfo& info) { return info.verdict == Verdict::kIncomplete; });
   if (earlier.empty()) return forecast;

@@ -78,7 +78,7 @@ class RestoreRun {
     beginning.makeRoom();
     ScratchRun scratch(caller_, request_.runner, small_);
     if (!open(scratch, display)) {
-      releaseForRun(repository_, parameters_.holder);
+      releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
       return concludeLate(repository_, *target_, parameters_, request_.parameters.snapshot.id, handed_over_,
                           display.remarks);
     }
@@ -92,7 +92,8 @@ class RestoreRun {
       return std::nullopt;
     }
     if (report.exit == Exit::kComplete) {
-      if (!scratch.isInMemory() || may_have_hold) releaseForRun(repository_, parameters_.holder);
+      if (!scratch.isInMemory() || may_have_hold)
+        releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
       showRemarksOfRun(parameters_, scratch.cache(), report.run, display.remarks);
       endSeries(repository_, parameters_);
       // If it has been mounted anew meanwhile, the root that is open here has lost the mounts below it.
@@ -197,7 +198,7 @@ class RestoreRun {
   RunReport driveUnderHold(ScratchRun& scratch) {
     if (!scratch.isInMemory()) holdForRestore(repository_, parameters_);
     if (earlier_.parameters && earlier_.parameters->holder != parameters_.holder)
-      releaseForRun(repository_, earlier_.parameters->holder);
+      releaseForRun(repository_, earlier_.parameters->holder, earlier_.parameters->snapshot.source);
     removeEarlierStaging(*target_, parameters_);
     RunReport report;
     const auto work = [&] { report = drive(scratch, *target_); };

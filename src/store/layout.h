@@ -47,6 +47,7 @@ inline constexpr ObjectKind kFindings{.prefix = "findings/"};
 inline constexpr ObjectKind kDrills{.prefix = "drills/"};
 inline constexpr ObjectKind kAcceptedFalls{.prefix = "accepted/"};
 inline constexpr ObjectKind kReceipts{.prefix = "receipts/", .twinned = true};
+inline constexpr ObjectKind kOpenRestores{.prefix = "restores/", .twinned = true};
 inline constexpr ObjectKind kMarkers{.prefix = "markers/"};
 inline constexpr ObjectKind kReserve{.prefix = "reserve"};
 inline constexpr ObjectKind kReserveFiles{.prefix = "reserve-files/"};
@@ -55,7 +56,7 @@ inline constexpr std::array kAll{kConfig,     kKeys,          kLedgerNotes,   kS
                                  kPackTables, kSegments,      kManifests,     kRunStates,  kLogCopies,   kHistories,
                                  kParameters, kAbandonedRuns, kDamageReports, kDamageRows, kCheckPlaces, kFindings,
                                  kDrills,     kAcceptedFalls, kReceipts,      kMarkers,    kReserve,     kReserveFiles,
-                                 kPackLayers, kPackRows};
+                                 kPackLayers, kPackRows,      kOpenRestores};
 
 }  // namespace stored
 

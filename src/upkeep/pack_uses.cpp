@@ -93,6 +93,7 @@ void putCopy(Step& step, TableId table, const PackId& pack, const PackPlace& pla
 
 std::vector<uint32_t> shelvesOf(const std::vector<SnapshotInfo>& snapshots) {
   std::vector<uint32_t> shelves;
+  shelves.reserve(snapshots.size());
   for (const SnapshotInfo& info : snapshots) shelves.push_back(shelfOf(info.source));
   return shelves;
 }

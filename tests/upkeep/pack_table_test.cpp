@@ -204,9 +204,9 @@ TEST(PackTable, ALostBundleIsSoughtOnceForAllOfItsFiles) {
       if (pruned) site.prune();
       SegmentCache cache(site.store, site.repository.sealer());
       TableReader objects(cache, site.repository.load(site.repository.findSnapshot("latest")).tables.at(kObjectsTable));
-      std::vector<ContentRef> contents;
-      for (uint64_t file = 0; file < 2000; ++file)
-        contents.push_back(decodeRecord(objects.get(recordKey({2, file})).value()).content);
+      std::vector<ContentRef> contents(2000);
+      for (uint64_t file = 0; file < contents.size(); ++file)
+        contents[file] = decodeRecord(objects.get(recordKey({2, file})).value()).content;
       std::vector<std::string> errors;
       const auto restore = [&] {
         ContentReader reader(site.store, site.repository.sealer());

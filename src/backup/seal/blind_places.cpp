@@ -155,7 +155,7 @@ std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
 
   std::vector<Doubt> doubts = last.facts.doubts;
   if (!doubts.empty()) {
-    const std::set<std::string> forgotten = forgottenIds(run.context.repository);
+    const std::set<std::string> forgotten = forgottenIds(run.context.repository, run.context.parameters.name);
     std::erase_if(doubts, [&](const Doubt& doubt) { return forgotten.contains(doubt.snapshot); });
   }
   const std::vector<ObjectId> stirred = doubts.empty() ? std::vector<ObjectId>() : places.stirred(/*files_too=*/true);

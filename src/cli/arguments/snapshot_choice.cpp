@@ -261,7 +261,9 @@ std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& sourc
                                       const std::function<void(const Error&)>& damaged) {
   const std::set<std::string> names =
       source.empty() ? sourcesHolding(session, typed) : std::set{session.sourceNamed(source)};
-  std::vector<SnapshotInfo> snapshots = session.repository().snapshots(damaged);
+  Repository& repository = session.repository();
+  std::vector<SnapshotInfo> snapshots =
+      repository.describe(repository.listing(names.size() == 1 ? *names.begin() : ""), damaged);
   std::erase_if(snapshots, [&](const SnapshotInfo& info) { return !names.empty() && !names.contains(info.source); });
   std::ranges::sort(snapshots, {}, [](const SnapshotInfo& info) { return std::tie(info.source, info.sequence); });
   return snapshots;

@@ -7,6 +7,7 @@
 #include "repository/bundles.h"
 #include "repository/config.h"
 #include "repository/damage.h"
+#include "repository/graveyards.h"
 #include "repository/holds.h"
 #include "repository/keys.h"
 #include "repository/pack_layers.h"
@@ -98,8 +99,9 @@ class RecordCheck {
     const std::vector<Listed> listing = readListing(repository_);
     for (const Listed& listed : listing) {
       if (!listed.holds.empty() && !hasOnlyTwinsOfHolds(store_)) add(listed.holds);
-      add(listed.forgotten() ? listed.tombstones : listed.entries);
+      if (!listed.forgotten() || listed.graveyard.empty()) add(listed.forgotten() ? listed.tombstones : listed.entries);
     }
+    std::ranges::copy_if(listKeys(store_, stored::kSnapshots.folder()), std::back_inserter(sealed), isGraveyardKey);
     std::map<std::string, std::string> twinned;  // manifests, with their snapshots
     for (const SnapshotInfo& info : repository_.describe(listing, [](const Error&) {})) {
       sealed.push_back(info.manifest);
@@ -134,7 +136,8 @@ class RecordCheck {
 
   check::PairState checkSealedPair(const std::string& key) {
     const auto open = [&](ByteView bytes) {
-      if (!key.ends_with(".forgotten")) repository_.sealer().open(key, bytes);
+      if (isGraveyardKey(key)) return void(parseGraveyard(key, bytes));
+      if (!key.ends_with(kTombstoneSuffix)) repository_.sealer().open(key, bytes);
     };
     return check::checkObjectPair(store_, key, open, repair_);
   }

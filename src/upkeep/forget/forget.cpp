@@ -7,6 +7,8 @@
 #include "backup/run/handover.h"
 #include "base/fiber.h"
 #include "base/retry.h"
+#include "repository/config.h"
+#include "repository/graveyards.h"
 #include "repository/holds.h"
 #include "repository/listing.h"
 #include "repository/reserve.h"
@@ -248,6 +250,19 @@ void removeHead(Repository& repository, const std::vector<SnapshotInfo>& heads, 
   if (!removed) fail(Fault::kFailed, "{} has just got another snapshot, so nothing was forgotten", source);
 }
 
+// An older release would take the gathered ones for lost.
+void gatherAfter(Store& store, const ForgetReport& report) {
+  std::set<std::string> thinned;
+  for (const Decision& decision : report.decisions) {
+    if (decision.reasons.empty()) thinned.insert(decision.info.source);
+  }
+  if (thinned.empty() || !hasFeature(store, kGraveyardsFeature)) return;
+  const std::vector sources(thinned.begin(), thinned.end());
+  parallelFor(sources.size(), kForgottenAtOnce, [&](size_t i) {
+    damageIn([&] { tolerate(Fault::kNoSpace, [&] { gatherTombstones(store, sources[i]); }); });
+  });
+}
+
 }  // namespace
 
 ForgetReport forget(Repository& repository, const ForgetOptions& options) {
@@ -300,6 +315,7 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
     if (!tolerate(Fault::kNoSpace, [&] { forgetIfDue(i); })) without_room.push_back(i);
   });
   for (const size_t i : without_room) forgetIfDue(i);
+  gatherAfter(repository.store(), report);
   return report;
 }
 

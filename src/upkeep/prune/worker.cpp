@@ -184,6 +184,7 @@ class PruneWorker final : public Worker {
       return std::ranges::any_of(each.second.successors, [&](const auto& next) { return gone.contains(next.first); });
     });
     std::vector<std::string> keys;
+    keys.reserve(retired.size());
     for (const auto& [key, retirement] : retired) keys.push_back(key);
     if (!remove(keys, step)) return;
     for (const auto& [key, retirement] : retired) {

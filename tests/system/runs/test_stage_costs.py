@@ -4,6 +4,7 @@ import os
 import re
 import signal
 from collections import Counter
+from urllib.parse import unquote
 
 import pytest
 
@@ -111,3 +112,17 @@ def test_every_kind_of_run_tells_its_stages(repo, tmp_path, width):
         assert all(list(stage) == FIELDS for stage in summary["stages"])
         assert total(summary)["read_bytes"] >= least_read, command
         assert (total(summary)["written_bytes"] >= size) == writes_contents, command
+
+
+def test_a_command_that_names_its_source_lists_no_other(proxied, tmp_path):
+    repo, proxy = proxied
+    tree = write(tmp_path / "tree/file", b"text").parent
+    for name in ("a", "b"):
+        repo.backup(tree, "--name", name, "--jobs", 1, "--walkers", 1)
+    proxy.requests.clear()
+    repo("dump", "latest:file", "--source", "a")
+    repo("restore", "latest", tmp_path / "one", "--source", "a", "--path", "file")
+    repo("restore", "latest", tmp_path / "held", "--source", "a", "--jobs", 1, "--walkers", 1)
+    listed = {re.search(r"prefix=([^&]*)", unquote(path))[1] for _, path, _ in proxy.requests if "list-type=2" in path}
+    assert {folder for folder in listed if "snapshots/" in folder} == {"snapshots/a/", "twin/snapshots/a/"}
+    assert not repo.json("hold")
