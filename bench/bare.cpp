@@ -236,9 +236,10 @@ void look(Worker& worker, int at, const Task& task) {
 void digest(Worker& worker, int at, const Task& task) {
   char* room = worker.frame.get();
   for (const auto& [name, inode, type] : task.names) {
+    if (type != DT_REG && type != DT_LNK) continue;
     const Status status = statusOf(at, name.c_str());
     const std::string path = task.path + "/" + name;
-    const uint64_t seed = status.stx_mode + (type == DT_REG ? status.stx_mtime.tv_sec << 16 : 0);
+    const uint64_t seed = (status.stx_mode & ACCESSPERMS) + (type == DT_REG ? status.stx_mtime.tv_sec << 16 : 0);
     uint64_t hash = XXH3_64bits_withSeed(path.data(), path.size(), seed);
     if (type == DT_LNK)
       hash = XXH3_64bits_withSeed(room, must(::readlinkat(at, name.c_str(), room, kFrame), path), hash);
@@ -306,7 +307,8 @@ class Walk {
         list(at, task);
       }
       visit_(worker, at, task);
-      count += task.names.size();
+      count += std::ranges::count_if(task.names,
+                                     [](const Name& each) { return each.type == DT_REG || each.type == DT_LNK; });
       ::close(at);
       lock.lock();
       if (--busy_ == 0) changed_.notify_all();

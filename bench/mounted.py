@@ -41,7 +41,7 @@ class Bare(Tool):
 
 def digest(root: Path) -> tuple[int, ...]:
     """The count of files comes first."""
-    return tuple(map(int, run(BIN / "bare", "digest", root, f"threads={4 * CORES}", timeout=MOST_SECONDS).out.split()))
+    return tuple(map(int, run(BIN / "bare", "digest", root, "threads=256", timeout=MOST_SECONDS).out.split()))
 
 
 def cpu_of_children() -> float:

@@ -156,7 +156,7 @@ Status Node::status(int flags) const {
 
 void Node::refresh(Status& status, int flags) const {
   const uint64_t mount = status.stx_mnt_id;
-  checked(::statx(fd(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &status));
+  checked(::statx(fd(), "", AT_EMPTY_PATH | flags, kStatusButAtime, &status));
   status.stx_mnt_id = mount;
 }
 

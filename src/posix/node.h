@@ -36,6 +36,8 @@ Result checked(Result result) {
 }
 
 using Status = struct statx;
+// To ask for the atime of what has been read costs a request on NFS.
+constexpr unsigned kStatusButAtime = STATX_BASIC_STATS & ~STATX_ATIME;
 FileType typeOf(uint32_t mode);
 inline Time timeOf(const statx_timestamp& time) { return {time.tv_sec, time.tv_nsec}; }
 // All but the link target, the xattrs, the project and the layout.

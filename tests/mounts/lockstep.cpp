@@ -156,7 +156,8 @@ int name_to_handle_at(int fd, const char* name, file_handle* handle, int* mount,
 
 int statx(int fd, const char* name, int flags, unsigned mask, struct statx* status) noexcept {
   if (fails("stat", fd, name) || REAL(statx)(fd, name, flags, mask, status) != 0) return -1;
-  for (statx_timestamp* time : {&status->stx_mtime, &status->stx_ctime, &status->stx_btime}) shift(*time);
+  for (statx_timestamp* time : {&status->stx_atime, &status->stx_mtime, &status->stx_ctime, &status->stx_btime})
+    shift(*time);
   return 0;
 }
 

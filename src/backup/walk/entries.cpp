@@ -88,29 +88,29 @@ std::vector<bool> EntryTaker::takeUnchanged(std::span<const Entry> entries, std:
   return taken;
 }
 
-void EntryTaker::takeRun(std::span<const Entry> entries, std::span<const Prefetched> prefetched, size_t width,
-                         const std::function<void(size_t)>& spend) {
+// Facts are made anew after the call: kept through it, they would have left the processor's cache.
+void EntryTaker::takeRun(std::span<const Entry> entries, std::span<Prefetched> prefetched, size_t width,
+                         absl::FunctionRef<void(size_t)> spend) {
   const std::optional<CaptureRequest> request = requestForNew(walk_, parent_);
-  std::vector<Facts> facts;
+  const bool is_first = parent_.policy == kFirstWalk;
+  const auto is_new = [&](const Entry& entry) {
+    const DirectoryEntry& listed = entry.listed;
+    const bool is_plain = listed.id ? listed.type != FileType::kUnknown : listed.type == FileType::kRegular;
+    if (!request || !is_plain || !entry.shown || !entry.isUnheld()) return false;
+    if (is_first && !parent_.filled) return !walk_.filter.match(parent_, listed.name, listed.type, listed.id);
+    return needs(listedFacts(walk_.source, walk_.filter, parent_, entry), Need::kCapture);
+  };
   std::vector<EntryCapture> captures;
-  std::vector<Prefetched> ahead(prefetched.begin(), prefetched.end());
-  facts.reserve(entries.size());
   captures.reserve(entries.size());
-  for (const Entry& entry : entries) {
-    const Facts& each = facts.emplace_back(listedFacts(walk_.source, walk_.filter, parent_, entry));
-    const bool is_plain = entry.listed.id ? each.type != FileType::kUnknown : each.type == FileType::kRegular;
-    if (!request || !is_plain || !entry.shown || !entry.isUnheld() || !needs(each, Need::kCapture)) continue;
-    ahead[facts.size() - 1].capture = &captures.emplace_back();
-    captures.back().entry = &entry.listed;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (is_new(entries[i])) (prefetched[i].capture = &captures.emplace_back())->entry = &entries[i].listed;
   }
   if (!captures.empty()) directory_.captureAll(*request, captures);
   // In a first walk nothing is looked up after a capture.
   std::vector<size_t> waiting;
-  for (size_t i = 0; i < entries.size(); ++i) {
-    const bool waits = facts[i].excluded == Facts::kIncluded && (parent_.policy != kFirstWalk || !ahead[i].capture);
-    waits ? waiting.push_back(i) : spend(take(facts[i], ahead[i]));
-  }
-  parallelFor(waiting.size(), width, [&](size_t k) { spend(take(facts[waiting[k]], ahead[waiting[k]])); });
+  for (size_t i = 0; i < entries.size(); ++i)
+    is_first&& prefetched[i].capture != nullptr ? spend(take(entries[i], prefetched[i])) : waiting.push_back(i);
+  parallelFor(waiting.size(), width, [&](size_t k) { spend(take(entries[waiting[k]], prefetched[waiting[k]])); });
 }
 
 void EntryTaker::finish() {

@@ -2,6 +2,8 @@
 
 // The entries of one open directory, from their listing to their rows.
 
+#include <absl/functional/function_ref.h>
+
 #include <set>
 
 #include "backup/walk/deferred.h"
@@ -22,8 +24,8 @@ class EntryTaker {
   // others keep its answer in `prefetched`, which must have their records.
   std::vector<bool> takeUnchanged(std::span<const Entry> entries, std::span<Prefetched> prefetched);
   // As take() for each, with one call of the source for the new files. The others are taken `width` at a time.
-  void takeRun(std::span<const Entry> entries, std::span<const Prefetched> prefetched, size_t width,
-               const std::function<void(size_t)>& spend);
+  void takeRun(std::span<const Entry> entries, std::span<Prefetched> prefetched, size_t width,
+               absl::FunctionRef<void(size_t)> spend);
   // After the last entry.
   void finish();
   // Instead of both, for the entries that the batches of a large directory have not found.

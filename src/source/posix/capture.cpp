@@ -18,6 +18,7 @@ namespace {
 // Turned over in the version of a file that lacks attributes. Its status alone then never vouches for it, and so every
 // run tries for them again, but without reading the contents.
 constexpr uint64_t kLacking = uint64_t{1} << 63;
+constexpr Duration kLongestWaitForDirectory = 100ms;
 
 // Whatever else a directory has changes only with its ctime, unless it is shown the root's default layout.
 bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& request) {
@@ -98,12 +99,17 @@ void requireReadable(const Found& file) {
   if (file.unreadable != 0) refuseErrno(file.unreadable);
 }
 
-void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
+// Returns Version::wait, and then has not finished.
+Duration takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, bool may_wait,
+                       Capture& capture) {
   if (isLocked(found.node, found.status)) refuse(Outcome::kHidden, ENOKEY);
   noticeOtherMount(tree, found, request, capture);
   const bool known = isKnownDirectory(found, capture.handle.id, request);
   const Version version = found.parts->versions->of(found.node, found.status, moment,
                                                     known ? std::optional(versionOf(found.status)) : std::nullopt);
+  // One that is not settled has the run ask for every directory once more. That is dearer than a tick of a fine clock.
+  if (may_wait && !request.status_only && version.wait > 0s && version.wait < kLongestWaitForDirectory)
+    return version.wait;
   if (known) {
     capture.attributes = *request.known_directory;
   } else if (!request.status_only) {
@@ -119,6 +125,7 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
   // Nor must the next run take the xattrs from this one.
   capture.settled =
       version.settled && (capture.lacks == 0 || (capture.lacks == EOVERFLOW && capture.attributes.xattrs.empty()));
+  return {};
 }
 
 // Where the start of a view's making is not known, most files that changed near its end are sound. One page is written
@@ -182,11 +189,8 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
   const bool shows_nobody = attributes.uid == kNobody || attributes.gid == kNobody;
   if (shows_nobody && tree.doubtsNobody() && !parts.traits().local) capture.lacks = EOVERFLOW;
-  if (attributes.type == FileType::kDirectory) {
-    // It is not waited for: one that is not settled is only listed again.
-    takeDirectory(tree, found, moment, request, capture);
-    return {};
-  }
+  if (attributes.type == FileType::kDirectory)
+    return {.wait = takeDirectory(tree, found, moment, request, may_wait, capture)};
 
   noticeOtherMount(tree, found, request, capture);
   const bool online = readAttributes(tree, found, capture);

@@ -28,7 +28,7 @@ bool hasVersion(const Tree& tree, const Found& directory, std::optional<int> syn
   Status status;
   const auto ask = [&](int how) {
     return ::statx(directory.node.fd(), file.name, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | how,
-                   STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0;
+                   kStatusButAtime | STATX_MNT_ID, &status) == 0;
   };
   // The server of something that is mounted there may not answer.
   if (!ask(AT_STATX_DONT_SYNC) || !isOnMountOf(status, directory.status)) return false;

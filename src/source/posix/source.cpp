@@ -124,7 +124,7 @@ class PosixSource : public Source {
   template <typename Perform>
   Outcome atServer(Meter meter, const Perform& perform) {
     if (meter == kByteMeter) return throttle_.window(meter).run(perform);
-    const Budget::Lease room = width_.enter();
+    const auto room = width_.enter();
     return throttle_.window(meter).run([&] {
       const absl::Cleanup note = [this, began = now()] { width_.noteCall(now() - began); };
       return perform();

@@ -1,7 +1,7 @@
 #include "source/posix/width.h"
 
 #include <algorithm>
-#include <cmath>
+#include <numbers>
 
 namespace sheaf::posix {
 namespace {
@@ -13,10 +13,11 @@ constexpr int kRestingDecisions = 16;
 
 }  // namespace
 
-Budget::Lease Width::enter() {
-  const size_t share = kMost / width_;
-  if (room_.used() + share > kMost) ++waits_;
-  return room_.take(share);
+void Width::awaitRoom() {
+  const Budget::Lease turn = turn_.take();
+  if (in_flight_ >= width_) ++waits_;
+  freed_.await([this] { return in_flight_ < width_; });
+  ++in_flight_;
 }
 
 void Width::noteCall(Duration took) {
@@ -29,14 +30,16 @@ void Width::noteCall(Duration took) {
 }
 
 void Width::decide(Duration mean) {
-  narrow_mean_ = width_ == kLeast ? mean : std::min(narrow_mean_, mean);
-  if (toSeconds(mean) > toSeconds(narrow_mean_) * std::sqrt(width_ / kLeast)) {
+  for (Duration& narrower : narrower_means_) narrower = std::min(narrower, mean);
+  if (!narrower_means_.empty() && mean > std::numbers::sqrt2 * narrower_means_.back()) {
+    narrower_means_.pop_back();
     width_ /= 2;
     decisions_to_rest_ = kRestingDecisions;
   } else if (decisions_to_rest_ > 0) {
     --decisions_to_rest_;
-  } else if (4 * waits_ > calls_) {
-    width_ = std::min(2 * width_, kMost);
+  } else if (4 * waits_ > calls_ && width_ < kMost) {
+    narrower_means_.push_back(mean);
+    width_ *= 2;
   }
 }
 

@@ -33,15 +33,18 @@ inline Duration tickOf(Time time) {
 // has shown, and has run on since at the pace of ours.
 class ServerClock {
  public:
-  // The least that `ctime` can have been old at `moment`, which came before it was read. Any thread may call it.
-  Duration leastAge(Time ctime, Moment moment) {
-    const Duration stamp = -ageOf(ctime, {});
+  // The server's clock has reached `stamp`. Any thread may call these.
+  void note(Time stamp, Time ours) {
     // One from our future may be wrong, and would then make all others seem old.
-    if (ctime <= moment.wall) {
-      const Duration lead = stamp - now().time_since_epoch();
-      for (Duration known = lead_; lead > known && !lead_.compare_exchange_weak(known, lead);) continue;
-    }
-    return moment.steady.time_since_epoch() + lead_.load() - stamp;
+    if (stamp > ours) return;
+    const Duration lead = -ageOf(stamp, {}) - now().time_since_epoch();
+    for (Duration known = lead_; lead > known && !lead_.compare_exchange_weak(known, lead);) continue;
+  }
+
+  // The least that `ctime` can have been old at `moment`, which came before it was read.
+  Duration leastAge(Time ctime, Moment moment) {
+    note(ctime, moment.wall);
+    return moment.steady.time_since_epoch() + lead_.load() + ageOf(ctime, {});
   }
 
  private:

@@ -1,5 +1,6 @@
 #include "source/versions/times.h"
 
+#include <unistd.h>
 #include <xxhash.h>
 
 namespace sheaf::posix {
@@ -41,7 +42,7 @@ Versions::Comparison TimeVersions::compare(const Status& status, uint64_t known)
   return versionOf(status) == known ? kSame : kChanged;
 }
 
-Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, std::optional<uint64_t> known) const {
+Version TimeVersions::of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const {
   Version version{.number = numberOf(status)};
   if (traits_.local) {
     const Time ctime = timeOf(status.stx_ctime);
@@ -50,7 +51,14 @@ Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, st
     version.settled = age > traits_.tick + (ctime.nanoseconds == 0 ? 1s : 0s);
     version.second_read = age < kLongestLocalWrite;
   } else {
-    judgeRemote(status, moment, known && known != version.number, version);
+    const bool changed = known && known != version.number;
+    judgeRemote(status, moment, changed, version);
+    const bool is_read = known != version.number && S_ISREG(status.stx_mode) && !node.pathOnly() && status.stx_size > 0;
+    const bool old_to_us = ageOf(timeOf(status.stx_ctime), moment.wall) >= kLongestRemoteWrite;
+    if (is_read && version.second_read && old_to_us && readings_left_ > 0) {
+      readServersClock(node);
+      judgeRemote(status, moment, changed, version = {.number = version.number});
+    }
   }
   if (known == version.number) return {.number = version.number};
   // Whatever could tear this copy could also change the file after it, with no new time.
@@ -78,6 +86,19 @@ void TimeVersions::judgeRemote(const Status& status, Moment moment, bool changed
   const bool may_be_young = std::max(least_age, moment.stood_for) < kLongestRemoteWrite &&
                             (!traits_.data_versions || age < kWorstClockError || changed);
   version.second_read = age < kLongestRemoteWrite || may_be_young || unbounded;
+}
+
+// An NFS server stamps a file that is read, and its clients do not. Anybody can set an atime, but not without a new
+// ctime.
+void TimeVersions::readServersClock(const Node& file) const {
+  --readings_left_;
+  const Status before = file.status(AT_STATX_DONT_SYNC);
+  ::posix_fadvise(file.fd(), 0, 0, POSIX_FADV_DONTNEED);
+  char first = 0;
+  if (::pread(file.fd(), &first, 1, 0) != 1) return;
+  const Status after = file.status(AT_STATX_FORCE_SYNC);
+  if (versionOf(after) == versionOf(before) && timeOf(after.stx_atime) != timeOf(before.stx_atime))
+    server_clock_.note(timeOf(after.stx_atime), wallClock());
 }
 
 void TimeVersions::beforeReading(const Node& file, const Status& status, Moment /*moment*/, Version& version) const {

@@ -9,7 +9,7 @@ namespace sheaf::posix {
 class TimeVersions : public Versions {
  public:
   explicit TimeVersions(const Volume& volume, const std::optional<Making>& making = std::nullopt)
-      : traits_(volume.traits()) {
+      : traits_(volume.traits()), readings_left_(volume.mount().keeps_status ? kMostReadingsOfClock : 0) {
     if (making) view_ages_.emplace(*making);
   }
 
@@ -44,8 +44,13 @@ class TimeVersions : public Versions {
 
  private:
   void judgeRemote(const Status& status, Moment moment, bool changed, Version& version) const;
+  void readServersClock(const Node& file) const;
+
+  // An export may keep no atimes.
+  static constexpr int kMostReadingsOfClock = 256;
 
   mutable ServerClock server_clock_;
+  mutable std::atomic<int> readings_left_;
 };
 
 }  // namespace sheaf::posix

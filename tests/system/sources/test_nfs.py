@@ -145,11 +145,10 @@ def requests(point):
     return collections.Counter({name: int(count) for name, count in re.findall(r"(?m)^\s+([A-Z_]+): ([1-9]\d*) ", own)})
 
 
-def age(repo, tree):
-    """Two days pass for Sheaf, and the top of the tree shows that they have passed for its server."""
+def age(repo):
+    """Two days pass, for Sheaf and for the times that are stamped from now on."""
     repo.env |= {"LD_PRELOAD": str(BIN / "lockstep.so"), "LOCKSTEP_DAYS": " ".join([str(time.time_ns())] * 2)}
     time.sleep(0.1)
-    write(tree / "newest")
 
 
 def back_up_after_the_cache(repo, tree):
@@ -164,12 +163,13 @@ def test_requests_for_each_file(repo, server, tmp_path, version, full):
     files = 2000
     (server / "top").mkdir()
     run(BIN / "bare", "make", server / "top", files, "tiny", "per=10")
-    age(repo, server)
+    age(repo)
     for most in (full, 0.7):
         with fresh_mount(tmp_path / "mount", version, *SHORT_CACHE) as mount:
-            assert back_up_after_the_cache(repo, mount / server.name)["verdict"] == "complete"
+            summary = back_up_after_the_cache(repo, mount / server.name)
+            assert summary["verdict"] == "complete"
             made = requests(mount)
-        print(version, made.total() / files, made)
+        print(version, made.total() / files, made, [stage["name"] for stage in summary["stages"]])
         assert made.total() < most * files, made
 
 
@@ -192,7 +192,7 @@ def test_a_warm_client_sees_what_changed_just_before_the_run(repo, server, tmp_p
     names = [f"top/d{number % 3}/f{number}" for number in range(30)]
     for name in names:
         write(server / name, b"old")
-    age(repo, server)
+    age(repo)
     with fresh_mount(tmp_path / "mount", version, *SHORT_CACHE) as mount:
         tree = mount / server.name
         repo.backup(tree, *FEW)
