@@ -116,9 +116,10 @@ struct EntryCapture {
   Capture capture;
 };
 
-// A name, and the settled version of the regular file that had it.
+// A name, the regular file that had it, and that file's settled version.
 struct KnownFile {
   const char* name = nullptr;
+  ObjectId id;  // for a source whose versions do not tell files apart
   uint64_t version = 0;
   std::optional<bool> unchanged;  // with its attributes; false also if that takes a capture to tell
 };

@@ -172,7 +172,7 @@ POSIX_TEST(Reading, KnownVersionIsNotReadUntilItChanges) {
   struct statfs about;
   ASSERT_EQ(::statfs(root_.c_str(), &about), 0);
   const auto confirmed = [&] {
-    KnownFile file{"a", first.version};
+    KnownFile file{"a", first.handle.id, first.version};
     top_->confirm({&file, 1});
     return file.unchanged.value();
   };

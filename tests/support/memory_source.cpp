@@ -232,7 +232,8 @@ class MemoryDirectory : public Directory {
     for (KnownFile& file : files.first(std::min<size_t>(files.size(), 2))) {
       Handle handle;
       FileType type = FileType::kUnknown;
-      file.unchanged = lookUp(file.name, handle, type).ok() && source_.hasVersion(handle.id, file.version);
+      file.unchanged =
+          lookUp(file.name, handle, type).ok() && handle.id == file.id && source_.hasVersion(file.id, file.version);
     }
   }
 

@@ -216,7 +216,9 @@ void observe(Need need, Walk& walk, Directory& directory, const Node& parent, co
   }
 }
 
-KnownFile knownFile(const Facts& facts) { return {facts.entry->listed.name.c_str(), facts.previous->record.version}; }
+KnownFile knownFile(const Facts& facts) {
+  return {facts.entry->listed.name.c_str(), facts.previous->id, facts.previous->record.version};
+}
 
 std::optional<CaptureRequest> requestForNew(Walk& walk, const Node& parent) {
   if (walk.crosses_mounts && parent.former) return {};
