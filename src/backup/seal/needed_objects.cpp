@@ -57,6 +57,7 @@ NeededObjects::NeededObjects(BackupContext& context, const Stage& stage, const B
       gone_(context.services.cache, tableOf(stage.tables, kGoneTable)),
       places_(store_, sealer_),
       knows_none_(baseListsNoObjects(context, state)),
+      covers_base_(state.base && !knows_none_),
       own_run_(context.services.run) {}
 
 // A page may reach over the folders of many runs, and the next starts at what is sought next.

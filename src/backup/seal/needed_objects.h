@@ -20,6 +20,8 @@ class NeededObjects {
   NeededObjects(BackupContext& context, const Stage& stage, const BackupState& state);
 
   TableReader& table() { return needed_; }
+  // Whether check() covers it. A run refers only to its own packs and to those of its base.
+  bool vouchesFor(const PackId& pack) const { return covers_base_ && runOfPack(pack) != own_run_; }
   // Replaces the rows of those that prune has removed, and moves those of lost ones to kGoneTable.
   void check(const KeyRange& range, Step& step);
 
@@ -42,6 +44,7 @@ class NeededObjects {
   TableReader gone_;
   PackTables places_;
   const bool knows_none_;
+  const bool covers_base_;
   const std::string own_run_;
 };
 

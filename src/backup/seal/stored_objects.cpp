@@ -90,7 +90,8 @@ PackChecker::PackChecker(BackupContext& context, const Stage& stage, const Backu
       contents_(context.repository.store(), context.repository.sealer()),
       objects_(context, stage, state),
       width_(context.source.info().width),
-      gives_up_(gives_up) {
+      gives_up_(gives_up),
+      has_met_loss_(counter(stage.counters, kLostPacksCounter) > 0) {
   contents_.useOpenRun(context.services.run, tableOf(stage.tables, kPackPlacesTable));
 }
 
@@ -117,7 +118,9 @@ void PackChecker::check(const ContentRef& content, Step& step) {
 void PackChecker::checkUses(const KeyRange& range, Step& step) {
   if (spawnPartitions(uses_, range, checking(width_), step)) return;
   const std::vector<ContentRef> contents = usesIn(range);
-  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) { check(contents[i], step); });
+  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) {
+    if (!objects_.vouchesFor(contents[i].pack) || has_met_loss_) check(contents[i], step);
+  });
 }
 
 void PackChecker::checkObjects(const KeyRange& range, Step& step) {

@@ -24,7 +24,7 @@ class PackUses {
   std::map<PackId, ContentRef> last_;
 };
 
-// Looks for each pack that a row of this run refers to, once, and for the objects that the last snapshot needed.
+// Looks for the objects that the last snapshot needed, and once for each other pack that a row of this run refers to.
 void planPackCheck(Planner& run);
 // If one of those has gone: finds the catalog's packs that may have lain in it, and then looks for each.
 bool mustFindOlderPacks(Planner& run);
@@ -63,6 +63,7 @@ class PackChecker {
   NeededObjects objects_;
   size_t width_;
   bool gives_up_;
+  bool has_met_loss_;  // then the table of needed objects has given up what rows may still refer to
 };
 
 }  // namespace sheaf
