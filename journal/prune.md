@@ -3,6 +3,8 @@
 **The problem.** Small files share blocks, so after some months nearly every block is partly dead. Space must come back
 without rewriting a catalog of billions of rows, beside running backups and restores, after any crash, and on a full disk.
 
+Survivors have since been joined again, and the limit is now for the whole repository: [the pack table](pack-table.md).
+
 ## Where the forwarding table goes
 
 The first plan was to move live blocks into new packs, and write a forwarding table for each old one. Working it through,
