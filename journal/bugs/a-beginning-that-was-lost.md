@@ -24,6 +24,9 @@ Its files keep their old ctimes, so they were replaced. A rename does move the d
 The restore moves both itself, so a resumed one would keep all that is left to do. It therefore notes where it has found each directory, before it changes anything there.
 That costs one empty file for each directory that was there before. The parent's ctime was tried first, but the staging directory moves the root's, and a restore in order that of each parent which it hands over.
 
+That rule stopped short of TARGET itself. The beginning was noted for one directory, so another that was moved to its path, or came with a directory above it, made the same command a new restore.
+It replaced a user's only copy, and exited 0. The cache now also notes which directory had the path, for each machine, and nothing in another is replaced until the restore has ended.
+
 ## `damaged` for what was only not served
 
 `check` had learnt to [tell the two apart](check-claimed-more-than-it-saw.md), but `restore` and `dump` went by the error's fault alone, which is the same. A restore now says `unread`, and neither

@@ -128,6 +128,7 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
   const SavedRoot saved = savedRoot(repository, parameters);
   const auto passes = static_cast<uint32_t>(parameters.wishes.order.size() + 1) * kPasses;
   parameters.staging.attempt = randomName();
+  const bool came_later = parameters.root.came_later;
   parameters.root = {target.root(), Origin::kForeign};
   insist(parameters, "prepare", [&] {
     Staging staging(target, parameters.staging, Staging::RootTime::kKept);
@@ -139,7 +140,8 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
     const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
     std::set<Bytes> unused;
     Originals originals(parameters, staging, unused);
-    const Overwrite rule = originals.ruleFor(parameters.overwrite, *root, root->status());
+    const Overwrite rule =
+        came_later ? Overwrite::kNever : originals.ruleFor(parameters.overwrite, *root, root->status());
     const std::optional<Origin> origin = enterRoot(*root, saved, parameters, staging, first_attempt, rule);
     if (!origin) {
       staging.clearAll();
@@ -161,7 +163,7 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
       parameters.clock_ahead = std::max<int64_t>(time.seconds - wallClock().seconds, 0);
     }
     if (!owner && parameters.overwrite != Overwrite::kNever) outwaitTick(root->status());
-    parameters.root = {target.root(), *origin, /*stages_locally=*/!owner, saved.unseen};
+    parameters.root = {target.root(), *origin, /*stages_locally=*/!owner, saved.unseen, came_later && !isOwn(*origin)};
     const bool veils = owner && shouldVeil(target, parameters, first_attempt);
     parameters.veil = veils ? staging.makeVeil(parameters.snapshot.id) : Handle();
     target.sync();

@@ -52,9 +52,10 @@ class Preview {
   }
 
   Directory top() const {
+    const bool keeps_all = parameters_.root.came_later || isTopUnseen(snapshot_, parameters_);
     return {parameters_.places.top, {},
             scope_.topState(),      target_ ? std::optional(target_->root()) : std::nullopt,
-            Origin::kForeign,       isTopUnseen(snapshot_, parameters_) ? Overwrite::kNever : parameters_.overwrite};
+            Origin::kForeign,       keeps_all ? Overwrite::kNever : parameters_.overwrite};
   }
 
   // Judges the top as enterRoot() does, and returns it unless the restore would be refused.

@@ -34,7 +34,7 @@ struct RestoreParameters {
   RestoreWishes wishes;
   RestorePlaces places;
   uint32_t first_wave = 0;  // the paths before it have receipts
-  // These are set by prepareTarget(), but for the restore's name and the root's handle.
+  // These are set by prepareTarget(), but for the restore's name, and the root's handle and `came_later`.
   restoring::StagingNames staging;
   TargetDirectory root;
   uint32_t own_user = 0;

@@ -1,6 +1,7 @@
 #include "runner/restore_beginning.h"
 
 #include "base/codec.h"
+#include "base/process.h"
 #include "runner/restore_scratch.h"
 
 namespace sheaf {
@@ -9,7 +10,13 @@ NotedBeginning::NotedBeginning(Caller& caller, const RestoreParameters& paramete
     : overwrites_(parameters.overwrite != Overwrite::kNever), folder_(cacheFolder(caller)) {
   if (!folder_.empty()) folder_ += "/begun";
   const OpenRestore restore = OpenRestore::of(parameters);
-  key_ = toHex(caller.repository().sealer().digest(caller.access().id + restore.name + restore.root));
+  const auto key_of = [&](const Bytes& place) {
+    return toHex(caller.repository().sealer().digest(caller.access().id + restore.name + place));
+  };
+  root_ = restore.root;
+  key_ = key_of(root_);
+  // Machines may share the cache, and each have a disk of its own at that path.
+  root_key_ = key_of(hostName());
 }
 
 std::optional<std::string> NotedBeginning::inCache(const std::function<void(Store&)>& call) const {
@@ -29,12 +36,21 @@ std::optional<Time> NotedBeginning::read() const {
   return began;
 }
 
+bool NotedBeginning::wasInAnother() const {
+  bool was = false;
+  inCache([&](Store& cache) { was = cache.get(root_key_) != root_; });
+  return was;
+}
+
 void NotedBeginning::makeRoom() const {
   inCache([&](Store& cache) { cache.put("folder", {}); });
 }
 
 void NotedBeginning::write(const RestoreParameters& prepared) const {
-  const auto failure = inCache([&](Store& cache) { cache.put(key_, encode(prepared.began.value_or(Time{}))); });
+  const auto failure = inCache([&](Store& cache) {
+    cache.put(key_, encode(prepared.began.value_or(Time{})));
+    if (!prepared.root.came_later) cache.put(root_key_, root_);
+  });
   if (!failure || !prepared.staging.attempt.empty()) return;
   fail(Fault::kUsage,
        "you can write neither to {} nor to Sheaf's cache ({}), and --overwrite must note when it began. Set "
@@ -43,7 +59,7 @@ void NotedBeginning::write(const RestoreParameters& prepared) const {
 }
 
 void NotedBeginning::remove() const {
-  inCache([&](Store& cache) { cache.remove({key_}); });
+  inCache([&](Store& cache) { cache.remove({key_, root_key_}); });
 }
 
 }  // namespace sheaf

@@ -16,6 +16,8 @@ class NotedBeginning {
   NotedBeginning(Caller& caller, const RestoreParameters& parameters);
 
   std::optional<Time> read() const;
+  // Whether the same command has begun on this machine in another directory, which had the target's path then.
+  bool wasInAnother() const;
   // Before the restore begins, since the cache may lie in its target.
   void makeRoom() const;
   // Throws Error(kUsage) if it cannot, unless the target has the beginning.
@@ -28,7 +30,9 @@ class NotedBeginning {
 
   bool overwrites_;
   std::string folder_;  // empty if there is no cache
+  Bytes root_;
   std::string key_;
+  std::string root_key_;
 };
 
 }  // namespace sheaf

@@ -135,7 +135,11 @@ class RestoreRun {
     AskedRestore asked{parameters_, request_.any_source, lack_of_paths_.has_value()};
     asked.parameters.snapshot = request_.parameters.snapshot;
     RestoreHistory history = gatherHistory(repository_, earlier_, target_.get(), asked.parameters);
-    if (target_) history.noted_beginning = NotedBeginning(caller_, parameters_).read();
+    if (target_) {
+      const NotedBeginning noted(caller_, parameters_);
+      history.noted_beginning = noted.read();
+      parameters_.root.came_later = noted.wasInAnother();
+    }
     const Resumed resumed = decideResumption(asked, history);
     if (!resumed.refusal.empty()) fail(Fault::kUsage, "{}", resumed.refusal);
     if (lack_of_paths_ && resumed.snapshot.id == asked.parameters.snapshot.id) throw Error(*lack_of_paths_);

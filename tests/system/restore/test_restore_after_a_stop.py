@@ -167,3 +167,24 @@ def test_a_restore_keeps_its_beginning_until_its_verdict_is_told(repo, tmp_path,
     assert repo(*command, "--json", code=3).summary["kept"] == 1 and thesis.read_bytes() == b"edited"
     repo(*command)
     assert thesis.read_bytes() == b"saved"
+
+
+@pytest.mark.parametrize("moved, what, where", [
+    ("home", "latest", "home"), ("home/ann", "latest:/ann", "home/ann"),
+    ("home", "latest:/ann/thesis", "home/ann/thesis")])
+def test_nothing_is_replaced_in_a_directory_that_has_come_to_the_targets_path(repo, tmp_path, moved, what, where):
+    thesis = write(tmp_path / "home/ann/thesis", b"only copy")
+    shutil.copytree(tmp_path / moved, tmp_path / "mine")
+    repo.backup(write(thesis, b"saved").parents[1])
+    command = ("restore", what, tmp_path / where, "--overwrite", "if-changed")
+
+    def stop_before_the_verdict():
+        assert repo.start(*command, prefix=("sh", "-c", '"$@" >/dev/full', "-")).wait(code=None).code != 0
+    stop_before_the_verdict()
+    (tmp_path / moved).rename(tmp_path / "old")
+    (tmp_path / "mine").rename(tmp_path / moved)
+    assert "replace" not in [line["action"] for line in repo.json(*command, "--dry-run") if "action" in line]
+    stop_before_the_verdict()
+    assert repo(*command, "--json", code=3).summary["kept"] >= 1 and thesis.read_bytes() == b"only copy"
+    repo(*command)
+    assert thesis.read_bytes() == b"saved"
