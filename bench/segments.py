@@ -8,6 +8,8 @@ from dated_site import costs, dated_site
 from growth import LOG_ALONE, WEEK, flatten, mean
 from harness import Bench, Figures, Measured, Site, simfs
 
+from programs import Line
+
 # Plain bytes in a segment (src/table/table.h).
 SMALL_SEGMENTS = "SHEAF_TEST_SEGMENT_BYTES"
 NIGHTS = 200
@@ -71,16 +73,24 @@ def most_jobs(bench: Bench) -> Figures:
                 **flatten({name: figures_of(measured) for name, measured in scenes.items()})}
 
 
+def catalog_requests(summary: Line) -> int:
+    """Without the search for older packs, which follows the runs that are kept."""
+    return sum(stage["reads"] + stage["writes"] + stage["listings"]
+               for stage in summary["stages"] if stage["name"] != "seal/packs")
+
+
 def layers(bench: Bench) -> Figures:
     """200 nights that change 1% of 2 million files, by the log alone and with no prune: later weeks over the first."""
     with dated_site(bench, 2_000_000) as site:
         site.backup(judge=False)
-        nights = [costs(site.night(bench.scaled(20_000), *LOG_ALONE)) for _ in range(NIGHTS)]
+        summaries = [site.night(bench.scaled(20_000), *LOG_ALONE) for _ in range(NIGHTS)]
         site.judge()
-    requests = [night["reads"] + night["writes"] + night["listings"] for night in nights]
+    nights = [costs(summary) for summary in summaries]
+    requests = [catalog_requests(summary) for summary in summaries]
     return {"first": requests[0], "last": requests[-1], "most": max(requests),
             **{f"week_to_{end}": statistics.mean(requests[end - WEEK:end]) for end in (7, 30, 100, NIGHTS)},
-            **flatten({"first": nights[0], "mean": mean(nights)})}
+            "most_written_MB": max(night["written_MB"] for night in nights),
+            **flatten({"first": nights[0], "last": nights[-1], "mean": mean(nights)})}
 
 
 BENCHMARKS = (lead, segments, most_jobs, layers)
