@@ -1,4 +1,4 @@
-# Ordered rescans can fill the nights (open)
+# Ordered rescans can fill the nights
 
 **Found by** seed 9407407 of `EqualNights.LoseNothingGainAndEndComplete`, one of about 16,000: two nights in a row gained nothing.
 
@@ -11,7 +11,7 @@ Nothing is lost, each snapshot says `incomplete`, and a night without the option
 |---|---|
 | Pass over `--rescan` after a whole rescan that left work | It is given for changes that the log lacks. The night could end `complete` without them. |
 | Do what is owed first | The day's changes would wait behind a `--full` of many nights |
-| Put the rescan off until what is owed has had as much time, as is done without a log | This looks right. The handover must then carry the order, and no night may be `complete` until it is met. It is not built. |
+| Put the rescan off until what is owed has had as much time, as is done without a log | Chosen, with one night for the time. The handover carries the order, and that night lists the root as pending. |
 | Count a whole rescan as a gain | The test would no longer see this kind of starving |
 
-**Test:** `EqualNights.GainThoughEachIsToldToRescan` builds the scene for each length of a night. It expects that some length starves, and demands that plain nights then end complete.
+**Test:** `EqualNights.GainThoughEachIsToldToRescan` gives the nights every length around that of the rescan.

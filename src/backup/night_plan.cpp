@@ -23,6 +23,7 @@ bool logServesNewRules(const NightFacts& facts) {
 std::optional<std::string> reasonToWalk(const NightFacts& facts) {
   if (resumesLook(facts)) return "it goes on with the rescan of an earlier night";
   if (facts.parameters.rescan) return "--rescan was given";
+  if (facts.last.look.put_off) return "--rescan was given to the last run, which had other work first";
   if (facts.last.rescan_cut_short) return "the last run closed before its rescan had ended";
   if (facts.last.rules != describeRules(facts.parameters) && !logServesNewRules(facts))
     return "the rules for what is left out have changed";
@@ -75,6 +76,11 @@ std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
       plan.marked = plan.marks_all || *facts.has_unseen;
       if (plan.marked) plan.gaps = last.look.gaps;
       if (plan.marked || !facts.parameters.rescan) reason.reset();
+    } else if (!has_list && facts.parameters.rescan && facts.base->mode == BackupMode::kRescan &&
+               facts.base->pending > 0) {
+      // Rescans that just fill the nights would leave no time for what is owed.
+      plan.puts_off_rescan = true;
+      reason.reset();
     }
   }
   if (last.look.missed_name) reason = kMissedName;

@@ -38,6 +38,7 @@ struct NightPlan {
   bool marks_all = false;
   bool marked = false;
   uint32_t gaps = 0;
+  bool puts_off_rescan = false;  // Look::put_off
   bool operator==(const NightPlan&) const = default;
 };
 

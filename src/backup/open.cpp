@@ -54,7 +54,7 @@ void planNight(Planner& run) {
   state.list = {.in_look = plan.list_in_look};
   if (state.closing.goes_on) return;
   state.closing.marks_all = plan.marks_all;
-  state.closing.look = {.marked = plan.marked, .gaps = plan.gaps};
+  state.closing.look = {.marked = plan.marked, .gaps = plan.gaps, .put_off = plan.puts_off_rescan};
   if (state.mode != BackupMode::kLog) beginLook(run);
 }
 

@@ -28,8 +28,8 @@ BackupResult backupResultOf(ByteView state);
 Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std::string& rescan_reason);
 
 // Whether a run that has ended a look of several nights should be followed at once by another, for the changes since it
-// began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log is followed
-// by a rescan.
+// began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log, or put off a
+// rescan, is followed by a rescan.
 bool isWorthAnotherLook(ByteView result, Duration left);
 
 }  // namespace sheaf

@@ -24,6 +24,7 @@ struct tagged::Schema<ProjectRow> {
     visit(required(12), &ProjectRow::gone);
     visit(required(13), &ProjectRow::disturbed);
     visit(optional(14), &ProjectRow::turn_began);
+    visit(required(15), &ProjectRow::lacks_history);
   }
 };
 

@@ -29,7 +29,9 @@ struct ProjectRow {
   uint64_t pending = 0;
   uint64_t errors = 0;  // with what is out of reach
   uint64_t kept = 0;    // that no listing showed, and that stay since they may only have moved
-  bool gone = false;    // it is itself kept so
+  // Since a night that had no catalog to build on, it has not been read whole. So it may lack last versions.
+  bool lacks_history = false;
+  bool gone = false;  // it is itself kept so
   // Some directory of it has changed between the beginning of the open look and its listing (backup/night/look.h).
   bool disturbed = false;
   // When the night began that last took it from its top, in a look that is still open.

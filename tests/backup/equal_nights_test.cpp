@@ -1,7 +1,6 @@
 // Nights of one fixed length, shorter than a look at the tree, through some stormy days and then until it is complete.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "backup/night.h"
 #include "backup/run/tables.h"
@@ -249,7 +248,6 @@ TEST(EqualNights, OverPickedViews) {
   }
 }
 
-// A stated limit, so this is expected to fail (journal/bugs/ordered-rescans-fill-the-nights.md).
 TEST(EqualNights, GainThoughEachIsToldToRescan) {
   std::vector<uint64_t> starving;
   for (uint64_t calls = 28; calls < 64; ++calls) {
@@ -277,7 +275,7 @@ TEST(EqualNights, GainThoughEachIsToldToRescan) {
       for (nights = 0; leaves_work(); ++nights) ASSERT_LT(nights, 20);
     });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(starving, testing::IsEmpty()), "starving");
+  EXPECT_THAT(starving, testing::IsEmpty());
 }
 
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any, NamedTuple
 
+from grades import check_grades
 from lockstep import Call, Lockstep, kill_session
 from oracle import Conditions, Fault, Ids, Judgement
 from stored import DAY_NS, Line, Snapshot, read_archive, read_attributes, read_directory
@@ -204,6 +205,8 @@ class Trial:
         self.tree.trace += [f"listed {json.dumps(line)}" for line in skipped]
         snapshot = Snapshot(entries, summary, skipped)
         self.last = Judgement(run.night, snapshot, self.conditions(summary, run.errors), self.last)
+        rows = self.sheaf("projects", name, "--all", "--json", codes=(0, 3)).splitlines()
+        self.last.faults += check_grades(self.last, [row for row in map(json.loads, rows) if row["type"] == "project"])
         self.tally += self.last.tally + collections.Counter({f"snapshots {summary['verdict']}": 1})
         if self.last.faults:
             raise Failure(*self.last.faults)

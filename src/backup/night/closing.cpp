@@ -130,7 +130,8 @@ bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkC
 bool droppedTasks(const Planner& run) { return counter(run.stage.counters, kDroppedCounter) > 0; }
 
 bool leftTreeUnproved(Planner& run) {
-  return run.state.closing.lost_log || droppedTasks(run) || leftFullUnfinished(run) || (goesOn(run) && leftWork(run));
+  return run.state.closing.lost_log || droppedTasks(run) || leftFullUnfinished(run) || run.state.closing.look.put_off ||
+         (goesOn(run) && leftWork(run));
 }
 
 void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTask::kMarkTree, true)); }

@@ -185,7 +185,8 @@ void endLooking(Planner& run) {
   ClosingState& closing = run.state.closing;
   closing.look_ended = run.context.services.clock();
   closing.look.spent_ms += millisecondsBetween(run.state.walk_began, closing.look_ended);
-  closing.look.found_changes |= counter(run.stage.counters, kLookChangedCounter) > 0;
+  // To a first backup all is new, which tells nothing of whether the tree is still.
+  closing.look.found_changes |= run.state.base && counter(run.stage.counters, kLookChangedCounter) > 0;
 }
 
 void planFindingOwed(Planner& run) {

@@ -86,6 +86,7 @@ class RowWriter {
     TableReader table(walk_.cache, tableOf(context_.base(walk_.state).tables, kProjectsTable));
     for (Cursor rows = table.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
       const auto row = decode<ProjectRow>(rows.row()->value);
+      if (rows.row()->key == "/") history_is_lost_ = row.lacks_history;
       // The rest may have gained a project that was not saved.
       if (same_patterns || rows.row()->key != "/") last_rows_.emplace(row.id, row);
     }
@@ -120,6 +121,7 @@ class RowWriter {
     const bool advances = claim_.saved && marks.pending + top.above.errors == 0 && !top.is_unlisted && !top.is_kept;
     // What could not be read stays a lack until it has been tried again.
     row.errors = advances ? errors : std::max(row.errors, errors);
+    row.lacks_history = (is_new ? history_is_lost_ : row.lacks_history) && !(advances && errors == 0);
     row.proved = advances && ((claim_.by_instant && marks.restless == 0) || (claim_.by_stillness && !row.disturbed));
     if (!walk_.state.closing.goes_on) row.turn_began.reset();
     if (beginsTurn(top, is_new)) row.turn_began = claim_.tonight;
@@ -140,6 +142,8 @@ class RowWriter {
   const NightClaim& claim_;
   Step& step_;
   std::unordered_map<ObjectId, ProjectRow, IdHash> last_rows_;
+  // For a project that has no row yet.
+  bool history_is_lost_ = !walk_.state.base && walk_.state.result.sequence > 1;
   ProjectTotals totals_;
 };
 

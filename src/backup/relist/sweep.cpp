@@ -138,6 +138,16 @@ void spoilListed(Walk& walk, ObjectId directory, Step& step) {
   visits.empty() ? step.count(kSpoiledCounter) : spoil(visits.back().node, Unrest::kChanged, step);
 }
 
+// The catalog keeps a subdirectory that had left by the instant, so nothing is proved of a project there.
+void stirIfLeft(Walk& walk, ObjectId directory, Step& step) {
+  for (Cursor rows = walk.catalog.names.scan(prefixRange(idKey(directory))); rows.row(); rows.next()) {
+    const NameRow held = decodeName(rows.row()->value);
+    if (held.type != FileType::kDirectory || held.excluded || visitsOf(walk, held.id).empty()) continue;
+    const std::optional<Bytes> pinned = walk.table(kInstantTable).get(rows.row()->key);
+    if (!pinned || decode<PinnedEntry>(*pinned).id != held.id) stir(step, held.id, Stir::kLeft);
+  }
+}
+
 // A file that has lost its name was touched, and is listed. Any other may be untouched.
 void checkOwedFile(Walk& walk, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
@@ -196,6 +206,7 @@ void runCheckPinned(Walk& walk, const KeyRange& range, Step& step) {
   forEachListed(walk, BackupTask::kCheckPinned, range, step, [&](const Node& directory, const NewEntries& pinned) {
     if (!wasSwept(walk, directory.handle.id)) return;
     if (!isEntered(walk, directory.handle.id)) return step.count(kSpoiledCounter);
+    stirIfLeft(walk, directory.handle.id, step);
     // A file that keeps moving can have dodged every lookup, but not the instant.
     for (const auto& [place, entry] : pinned) {
       if (isHeld(walk, walk.catalog.name(place), entry)) continue;

@@ -28,6 +28,7 @@ struct Look {
   bool lost_reader = false;    // of that log, again
   bool missed_name = false;    // the night before it has ended for a change that the log lacked
   bool followed_log = false;   // so it is disturbed, and nothing tells where
+  bool put_off = false;        // it was asked for, and what is owed has had the night first
   bool operator==(const Look&) const = default;
 };
 

@@ -37,7 +37,7 @@ Time allSavedSince(Repository& repository, const SnapshotInfo& info) {
 // One that has no row lies in the rest, or has not been come to yet.
 bool hasSaved(const Rows& rows, const Bytes& path) {
   const auto row = rows.contains(path) ? rows.find(path) : rows.find("");
-  return row != rows.end() && row->second.saved;
+  return row != rows.end() && row->second.saved && !row->second.lacks_history;
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ void keepLastSavedOfEachProject(Repository& repository, std::vector<Decision>& d
   const Rows newest = rowsOf(repository, decisions.back().info);
   std::set<Bytes> unsaved;
   for (const auto& [path, row] : newest) {
-    if (!row.saved) unsaved.insert(path);
+    if (!hasSaved(newest, path)) unsaved.insert(path);
   }
   std::set<Bytes> known;
   for (size_t i = decisions.size() - 1; i-- > 0 && !unsaved.empty();) {

@@ -10,7 +10,8 @@ namespace sheaf {
 Time twoRoundsAgo(Repository& repository, const std::vector<SnapshotInfo>& snapshots);
 
 // A snapshot has all that its base had saved. But after a damaged catalog, or a new filesystem, a project has no time
-// until a night has got to it. The last snapshot that has one for it stays until then.
+// until a night has got to it. Nor has what cannot be read a last version. So the last snapshot that has it saved stays
+// until a night has read all of it.
 void keepLastSavedOfEachProject(Repository& repository, std::vector<ForgetReport::Decision>& decisions);
 
 // Tells if a project has lost most of its files since the newest snapshot that is to be forgotten.

@@ -105,9 +105,12 @@ void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& dec
           decisions[i].info.id, damage[i]));
       continue;
     }
+    // Of one that has been replaced, the last complete snapshot stays too.
+    const std::optional<Bytes> present = identityOf(decisions.size() - 1);
+    const bool needs_complete = isComplete(i) && present && !isSameFilesystem(*present, *identityOf(i));
     bool followed = false;
     for (size_t later = i + 1; later < decisions.size() && !followed; ++later) {
-      followed = (isComplete(later) || !isComplete(i)) && identityOf(later) &&
+      followed = (isComplete(later) || !needs_complete) && identityOf(later) &&
                  isSameFilesystem(*identityOf(later), *identityOf(i));
     }
     if (!followed) decisions[i].reasons.emplace_back("last of its filesystem");
@@ -202,13 +205,11 @@ Decision decideByName(const std::vector<Listed>& listing, const std::vector<Snap
   const auto info = std::ranges::find(snapshots, listed.id, &SnapshotInfo::id);
   if (info == snapshots.end()) return {{listed.id, listed.source, listed.sequence}};
   const auto replaces = [&](const SnapshotInfo& other) {
-    return follows(other) && (other.verdict == Verdict::kComplete || (force && other.isErrorFree()));
+    return follows(other) && (other.verdict == Verdict::kComplete || force);
   };
   if (info->verdict == Verdict::kComplete && std::ranges::none_of(snapshots, replaces)) {
-    fail(Fault::kFailed,
-         "snapshot {} is the newest complete one of {}, so it stays. With --force a later one without errors takes its "
-         "place",
-         listed.id, listed.source);
+    fail(Fault::kFailed, "snapshot {} is the newest complete one of {}, so it stays unless --force is given", listed.id,
+         listed.source);
   }
   return {*info};
 }
