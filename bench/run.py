@@ -9,6 +9,7 @@ import time
 import traceback
 from pathlib import Path
 
+import crowd
 import growth
 import large
 import latency
@@ -20,7 +21,7 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, large, simulated, rates, latency, spread, growth, segments, peers)
+MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, peers)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

@@ -3,6 +3,8 @@
 // follow.
 //
 //   sink PORT [MB/s FOR EACH CONNECTION [ms BEFORE EACH ANSWER]]
+//
+// GET /BUCKET?writes= tells how many requests there were that write.
 
 #include <fmt/format.h>
 #include <netinet/in.h>
@@ -76,6 +78,8 @@ class Objects {
     const auto has = [&](const string& name) { return request.query.find('&' + name + '=') != string::npos; };
     const auto value = [&](const string& name) { return unescaped(between(request.query, '&' + name + '=', "&")); };
     const string bucket = request.path.substr(0, request.path.find('/', 1)) + '/';
+    if (has("writes")) return reply(200, std::to_string(writes_));
+    writes_ += request.method == "GET" || request.method == "HEAD" ? 0 : 1;
     if (has("uploads")) return reply(200, tag("InitiateMultipartUploadResult", tag("UploadId", ++last_upload_)));
     if (has("uploadId")) return goOn(request, numberIn(value("uploadId")), numberIn(value("partNumber")));
     if (has("delete")) return remove(bucket, request.body.bytes);
@@ -137,6 +141,7 @@ class Objects {
   std::map<string, Object> objects_;
   std::map<size_t, std::map<size_t, Object>> uploads_;
   size_t last_upload_ = 0;
+  size_t writes_ = 0;
 };
 
 class Connection {
