@@ -36,10 +36,10 @@ Buffer mapSharedSlot(const Descriptor& memory, uint64_t slot, uint64_t size, std
   if (!memory || slot >= kSharedSlots || size == 0 || size > kSharedSlotBytes) {
     fail(Fault::kDamaged, "there are no {} bytes in slot {} of the shared memory", size, slot);
   }
-  const size_t mapped = (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
-  const std::span<char> room = mapAtHugePage(mapped, PROT_READ, MAP_SHARED, memory.get(), slot * kSharedSlotBytes);
+  const std::span<char> room =
+      mapAtHugePage(size, PROT_READ, MAP_SHARED | MAP_POPULATE, memory.get(), slot * kSharedSlotBytes);
   if (room.empty()) failSystem("cannot map shared memory");
-  return {room.first(size), size, [room, release = std::move(release)] {
+  return {room, size, [room, release = std::move(release)] {
             munmap(room.data(), room.size());
             release();
           }};

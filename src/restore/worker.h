@@ -37,14 +37,16 @@ Staging stagingOf(Target& target, const RestoreParameters& parameters);
 void insist(const RestoreParameters& parameters, std::string_view verb, const std::function<void()>& call);
 
 struct Context : WorkerSetting {
-  static constexpr size_t kContentBytesInFlight = 48 * kMiB;
+  // A distant store needs many reads in flight. For a disk they would only be memory to fault in.
+  size_t contentBytesInFlight() const { return repository.store().requestCostBytes() >= kMiB ? 48 * kMiB : 16 * kMiB; }
+
   static constexpr size_t kCatalogCacheBytes = 64 * kMiB;
 
   std::map<TableId, TableReader> readers;
   SegmentCache catalog{repository.store(), repository.sealer(), kCatalogCacheBytes};
   SnapshotReader snapshot{catalog, manifest};
   ContentReader contents{repository.store(), repository.sealer()};
-  Budget content_bytes{kContentBytesInFlight};
+  Budget content_bytes{contentBytesInFlight()};
   Budget room{kWidth};  // a share for each task that has small files staged
   Staging staging = stagingOf(target, parameters);
   Originals originals{parameters, staging, unwritten_notes};

@@ -91,7 +91,7 @@ class Handler(BaseHTTPRequestHandler):
             for part in self.server.hidden if "list-type=2" in self.path else []:
                 answer = re.sub(f"<Contents><Key>[^<]*{re.escape(part)}.*?</Contents>".encode(), b"", answer)
         if fault != "lose":
-            self.send_response(status)
+            self.send_response_only(status)
             for header in ({"content-length": str(len(answer))} | headers).items():
                 self.send_header(*header)
             self.end_headers()
