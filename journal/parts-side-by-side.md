@@ -1,0 +1,44 @@
+# The parts of a bundle go to S3 side by side
+
+**The problem.** A server that gives each connection 90 MB/s, with 20 ms for a request, got under 1 GB/s from 32 cores. A bundle sent one part at a time, and a job had at most one bundle for each walker.
+
+| Option | Verdict |
+|---|---|
+| More bundles, sooner, with twice the memory | A trial gave 1.45 GB/s, but smaller bundles, and so more objects |
+| Each pack as a part, whatever its size | R2 wants one size for all parts but the last |
+| Even parts, with the ends of packs copied together | By arithmetic half of all bytes are copied, and the copies double what a job holds. Not built. |
+| **Even parts of 8 MiB, each sent from the one or two packs that it lies in** | No copy. 192 MiB of packs keep about 20 parts in flight. |
+
+A pack is freed when its last part has arrived. The end of the newest waits for the next pack, so only one bundle takes packs at a time: with several, a walker could have all its slots held by such ends.
+
+**The window** (`engine/part_window.h`). All parts have one size, so the rate is the window over a part's time. It grows by one for each part that took at most 1.5 times the quickest, and shrinks beyond twice.
+That needs no measuring of rates over rounds, which a job's bursts would blur. It never falls below the streams that a job had before, so no slow store gets less than it did.
+On a link that is the limit it stays under three times that.
+
+## What it gains
+
+`./dev bench large_far`, 8 GiB on 32 quiet cores, two runs each: 1.38 and 1.53 GB/s, against 0.4.0's 0.95 and 1.00. The aim was twice. Of a run of 6.2 s, 3.0 were the walk.
+
+We had taken the streams for the whole limit. In mid-run a job has 19 to 23 parts of 115 to 140 ms in flight, which is 1.35 GB/s, or over 5 for the machine. The rest is fixed: **a run makes well over 100 round trips one after another.**
+A log of the sink shows eight or nine for each stage: three to write its record, one to read it, three for the checkpoint, one to read that. Each listing is followed by its twin's.
+
+## A thousand jobs
+
+A checkpoint costs about seven writes whatever it saves, since a bundle, a segment and the checkpoint take [three requests each](bugs/one-version-of-a-key.md).
+
+- Beyond 100 jobs the interval grows with their number, up to 10 s. A crash then loses about 12 s. `./dev bench crowd_writes`, one run each of about a minute: 104,647 requests that write, against 0.4.0's 240,898.
+  That is 0.43, and not the fifth that the interval alone would give. The rest is presumably steals, each of which is a checkpoint.
+- Where the `Server` header names AWS or Ceph, a run's small objects take one PUT. The fault that the three requests guard against is MinIO's, and those two are where requests cost money or grow an index.
+  A list of servers that need the guard would fail open behind a balancer. A `/minio/` path that answers would too, where the balancer hides it. The sink names no server, so the figure above does not have this.
+
+## Uploads that were given up
+
+A job cannot abort them all: it may be killed, and a request to begin whose answer was lost leaves an id that nobody knows. So prune lists them. It gives no prefix, since MinIO then shows only the uploads of that very key.
+"Its run is not open" looked like the rule, but a copy writes under another repository's runs. So it is "its run has ended, or it is a day old". Nothing is aborted by its writer after a completion was sent, which on Ceph can leave an unreadable object.
+
+## Silent addresses and frozen members
+
+libcurl 7.88 stays with a name's first address for minutes. A limit on connecting would make it go on, but each new connection would pay that again, and the service gives a request up sooner. Making each address an endpoint would break certificates and signatures.
+So a request that has no connection after 0.4 s begins again with the next address, and the process remembers the order.
+
+A frozen member of MinIO stalls the requests at the others, and the probe is a read, which may stall too. So the warning goes by a request that needs no disk, sent to every endpoint at most once a minute.
