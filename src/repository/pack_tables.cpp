@@ -66,12 +66,16 @@ PackRows PackTables::inLayers(const PackId& pack) {
   if (runOfPack(pack) == open_run_) return {};
   const std::shared_ptr<const Roots> roots = layers();
   PackRows found{.damage = roots->damage};
-  for (const auto& root : roots->readers) {
+  // A copy that is never pruned has one for each pull.
+  const std::vector<std::pair<std::string, std::shared_ptr<TableReader>>> readers(roots->readers.begin(),
+                                                                                  roots->readers.end());
+  parallelFor(readers.size(), kRootsAtOnce, [&](size_t i) {
     notingDamage(found.damage, [&] {
-      for (Cursor rows = root.second->scan(prefixRange(placeRowKey(pack, {}))); rows.row() != nullptr; rows.next())
-        found.rows.push_back({decode<PackPlace>(rows.row()->value), root.first});
+      for (Cursor rows = readers[i].second->scan(prefixRange(placeRowKey(pack, {}))); rows.row() != nullptr;
+           rows.next())
+        found.rows.push_back({decode<PackPlace>(rows.row()->value), readers[i].first});
     });
-  }
+  });
   std::ranges::sort(found.rows, isLaterCopy, &PackRow::place);
   return found;
 }

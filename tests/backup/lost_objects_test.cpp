@@ -116,6 +116,17 @@ TEST_P(LostPacks, OfAnyEarlierNightAreFound) {
   });
 }
 
+TEST_P(LostPacks, AreFoundAmongTheBundlesOfManySources) {
+  onSite(4, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem&) {
+    const std::vector<std::string> runs = makeNights(site, 6);
+    for (int others = 0; others < 3000; ++others) site.store->put(newBundleKey(randomName()), "x");
+    EXPECT_FALSE(readsCatalogForPacks(site));
+    site.may_fail_seal = true;
+    ASSERT_GT(removeAll(*site.store, "packs/" + std::ranges::max(runs) + "/"), 0);
+    EXPECT_THAT(reasonOf(site, backUp(site).info), HasSubstr("lost"));
+  });
+}
+
 TEST_P(LostPacks, AreToldFromMovedOnesWhichAreThenWatched) {
   onSite(5, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem&) {
     const std::vector<std::string> runs = makeNights(site, 3);

@@ -13,8 +13,8 @@ namespace {
 constexpr size_t kRequestsAtOnce = 16;
 constexpr size_t kListedAtOnce = 1000;
 
-// A directory is listed as a whole. That is given up if it shows so many more objects than are sought.
-constexpr size_t kMostListedForEach = 4;
+// A listing is given up once it has shown so many more objects than it has found.
+constexpr size_t kMostListedForEach = 8;
 // The size in the row of a table whose objects are yet to be named.
 constexpr uint64_t kWholeTable = 0;
 
@@ -60,26 +60,45 @@ NeededObjects::NeededObjects(BackupContext& context, const Stage& stage, const B
       covers_base_(state.base && !knows_none_),
       own_run_(context.services.run) {}
 
-// A page may reach over the folders of many runs, and the next starts at what is sought next.
-void NeededObjects::dropListed(const std::string& folder, bool is_all, Sizes& sought) {
+// A page may reach over the folders of many runs, and the next starts at what is sought next. Returns false if it has
+// given up, since the folder has mostly what other sources need. A directory can only be listed as a whole.
+bool NeededObjects::dropListed(const std::string& folder, Sizes& sought) {
   struct TooMany {};
-  const bool in_order = store_.listsInOrder();
-  if (!in_order && !is_all) return;
-  size_t left = in_order ? SIZE_MAX : kListedAtOnce + kMostListedForEach * sought.size();
+  const size_t page = std::min(kListedAtOnce, kMostListedForEach * sought.size());
+  size_t left = store_.listsInOrder() ? page : kMostListedForEach * sought.size();
   const auto drop = [&](const Store::Entry& entry) {
     if (left-- == 0) throw TooMany();
     const auto found = sought.find(entry.key);
-    if (found != sought.end() && entry.size >= found->second) sought.erase(found);
+    if (found == sought.end() || entry.size < found->second) return;
+    sought.erase(found);
+    if (store_.listsInOrder()) left += kMostListedForEach;
   };
   try {
     for (std::optional<std::string> reached = ""; reached;) {
       const auto next = sought.upper_bound(*reached);
       if (next == sought.end()) break;
+      if (left < page) return false;
       const std::string after = std::max(*reached, next->first.substr(0, next->first.size() - 1));
-      if (!tolerate(Fault::kDamaged, [&] { reached = store_.listSome(folder, after, kListedAtOnce, drop); })) break;
+      if (!tolerate(Fault::kDamaged, [&] { reached = store_.listSome(folder, after, page, drop); })) return false;
     }
-  } catch (const TooMany&) {  // NOLINT(bugprone-empty-catch): a listing can be stopped only by an exception
+    return true;
+  } catch (const TooMany&) {
+    return false;
   }
+}
+
+// Of one kind.
+void NeededObjects::dropListed(Sizes& sought, bool is_all) {
+  if (sought.size() < 2 || (!store_.listsInOrder() && !is_all)) return;
+  if (dropListed(kindOfKey(sought.begin()->first).folder(), sought) || !store_.listsInOrder()) return;
+  std::map<std::string, Sizes> by_run;
+  for (const auto& [key, size] : std::exchange(sought, {})) by_run[kindOfKey(key).folder(runOf(key))][key] = size;
+  std::vector<std::pair<std::string, Sizes>> runs(by_run.begin(), by_run.end());
+  parallelFor(runs.size(), kRequestsAtOnce, [&](size_t i) {
+    auto& [folder, sizes] = runs[i];
+    if (sizes.size() > 1) dropListed(folder, sizes);
+    sought.merge(sizes);
+  });
 }
 
 NeededObjects::Sizes NeededObjects::lacking(Sizes sought, bool is_all) {
@@ -88,8 +107,8 @@ NeededObjects::Sizes NeededObjects::lacking(Sizes sought, bool is_all) {
   std::vector<std::pair<std::string, Sizes>> kinds(by_kind.begin(), by_kind.end());
   std::vector<std::pair<std::string, uint64_t>> unlisted;
   parallelFor(kinds.size(), kinds.size(), [&](size_t i) {
-    auto& [folder, sizes] = kinds[i];
-    if (sizes.size() > 1) dropListed(folder, is_all, sizes);
+    Sizes& sizes = kinds[i].second;
+    dropListed(sizes, is_all);
     unlisted.insert(unlisted.end(), sizes.begin(), sizes.end());
   });
   sought.clear();

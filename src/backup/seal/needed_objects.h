@@ -33,7 +33,8 @@ class NeededObjects {
  private:
   using Sizes = std::map<std::string, uint64_t>;
 
-  void dropListed(const std::string& folder, bool is_all, Sizes& sought);
+  bool dropListed(const std::string& folder, Sizes& sought);
+  void dropListed(Sizes& sought, bool is_all);
   Sizes lacking(Sizes sought, bool is_all);
   bool addObjectsOfTable(const std::string& table, Sizes& objects);
   bool addSuccessors(const std::string& key, Sizes& successors);

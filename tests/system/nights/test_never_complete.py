@@ -95,6 +95,17 @@ def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
     assert s3_repo("dump", "latest", "kept").out == KEPT
 
 
+def test_on_s3_a_night_finds_its_bundles_among_those_of_many_sources(s3_repo, tmp_path):
+    files = (write(tmp_path / "tree" / name, KEPT) for name in "abc")
+    nights = [s3_repo.backup(file.parent, *JOBS)["snapshot"] for file in files]
+    packs = next(tmp_path.glob("minio-*/data/sheaf/repo/packs"))
+    for _ in range(300):
+        shutil.copytree(packs / nights[0], packs / os.urandom(8).hex())
+    assert "seal/older uses" not in [stage["name"] for stage in s3_repo.backup(tmp_path / "tree", *JOBS)["stages"]]
+    shutil.rmtree(packs / max(nights))
+    assert "lost" in s3_repo.backup(tmp_path / "tree", *JOBS)["rescan_reason"]
+
+
 def test_a_bucket_that_was_emptied_under_the_run_gets_no_snapshot(s3_repo, tmp_path):
     make_many(tmp_path / "tree", 2, 20)
     backup = s3_repo.start("backup", tmp_path / "tree", *JOBS, "--max-ops", 1)
