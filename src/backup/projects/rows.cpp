@@ -118,7 +118,8 @@ class RowWriter {
         walk_.state.closing.goes_on && (is_new ? walk_.base().record(top.id).has_value() : row.disturbed);
     row.disturbed = was_disturbed || marks.disturbed > 0;
     const uint64_t errors = std::max<uint64_t>(marks.errors, top.is_unlisted);
-    const bool advances = claim_.saved && marks.pending + top.above.errors == 0 && !top.is_unlisted && !top.is_kept;
+    const bool advances =
+        claim_.saved && marks.pending + top.above.errors == 0 && !top.is_unlisted && !top.is_kept && !top.was_not_found;
     // What could not be read stays a lack until it has been tried again.
     row.errors = advances ? errors : std::max(row.errors, errors);
     row.lacks_history = (is_new ? history_is_lost_ : row.lacks_history) && !(advances && errors == 0);

@@ -15,6 +15,7 @@ void addNote(Walk& walk, const Note& note, ProjectTop& top) {
   if (!lackOf(note).leaves_tree_stale) return;
   Marks marks = marksOf(walk, note);
   top.is_kept |= marks.kept > 0;
+  top.was_not_found |= note.reason == Note::kUnlisted && lackOf(note).why == Lack::kSkipped;
   // A mount may hide a directory from a snapshot that is complete, but it is not saved any more.
   if (note.reason == Note::kHidden && marks.kept == 0) marks.errors = 1;
   top.above = top.above + Marks{.pending = marks.pending, .errors = marks.errors};
@@ -70,6 +71,7 @@ void addOwnNotes(Walk& walk, std::vector<ProjectTop>& tops) {
     ProjectTop own;
     addNotes(walk, notes, idKey(top.id), own);
     top.is_kept |= own.is_kept;
+    top.was_not_found |= own.was_not_found;
     top.is_unlisted = own.above.errors > 0;
   }
 }

@@ -11,8 +11,9 @@ struct ProjectTop {
   ObjectId id;
   // Of the notes on its name, and on the directories above it, that leave all below them as an earlier night had it.
   Marks above;
-  bool is_kept = false;      // it or one of those directories is
-  bool is_unlisted = false;  // for an error of its own
+  bool is_kept = false;        // it or one of those directories is
+  bool was_not_found = false;  // it or one of those had left its path when a look came to it
+  bool is_unlisted = false;    // for an error of its own
 };
 
 // In the order of a walk. Past a million names, or a quarter as many projects, the others count as no projects.
