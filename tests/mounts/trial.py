@@ -54,7 +54,7 @@ class Plan:
     days_pass: bool = False  # whether Sheaf sees a day go by before each night
     renames_over_directories: bool = False
     patience_seconds: float = 300
-    cold: bool = False  # whether large files leave the page cache before each night
+    cold: bool = False  # whether the files leave the page cache before each night
 
 
 def draw_plan(seed: int) -> Plan:
@@ -147,7 +147,7 @@ class Trial:
         self.users.near = None
         for _ in range(steps):
             self.users.step()
-        for node in self.users.large if self.plan.cold else []:
+        for node in [each for each in self.tree.nodes if each.kind == "file"] if self.plan.cold else []:
             self.tree.evict(node)
         if self.plan.days_pass and self.plan.filesystem in LOCAL:
             self.days.append(time.time_ns())
