@@ -96,6 +96,7 @@ class Judgement:
         self.unproved = not self.logged and (self.cut_short or any(
             line["reason"] == "unproved" for line in snapshot.skipped))
         self.last_entries: dict[str, Entry] = last.snapshot.entries if last else {}
+        self.last_skipped: list[dict[str, Any]] = last.snapshot.skipped if last else []
         self.last_kept: dict[Node, int] = last.kept if last else {}
         self.kept: dict[Node, int] = {}  # directories whose removal is unproved, and for how many nights
         self.old: set[Node] = set()  # listed as having an earlier version
@@ -323,7 +324,8 @@ class Judgement:
     def tells_move(self, line: dict[str, Any]) -> bool:
         """Whether it says, as no error and truly, that a directory was not where an earlier night had left it."""
         moved = any(self.night.moves.get(node) for node in self.owners.get(line["path"], ()))
-        return bool(self.earlier) and moved and line["reason"] == "unlisted" and not line["error"]
+        carried = self.cut_short and line in self.last_skipped  # by a night that has not come to it
+        return (bool(self.earlier) and moved or carried) and line["reason"] == "unlisted" and not line["error"]
 
     def check_verdict(self) -> Iterator[Fault]:
         verdict = self.snapshot.summary["verdict"]

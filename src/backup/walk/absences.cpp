@@ -49,11 +49,13 @@ bool keepsItsNames(Walk& walk, const Capture& now) {
 }
 
 // A snapshot also has names that a run has made up, or has only kept.
-bool wasListed(CatalogView& catalog, ObjectId directory, const Entry& entry) {
+bool wasListed(Walk& walk, ObjectId directory, const Entry& entry) {
+  CatalogView& catalog = walk.base();
   const Bytes& name = entry.listed.name;
   if (name.ends_with('~' + formatId(entry.held->id)) || catalog.name({directory, name}) != entry.held) return false;
   const std::optional<ObjectRecord> record = catalog.record(entry.held->id);
-  return record && !record->old;
+  return record && !record->old &&
+         !walk.table(kNotesTable).get(noteKey({.reason = Note::kHidden, .id = entry.held->id}));
 }
 
 // To lose a name moves an object's ctime. That is not sure of a btrfs subvolume, which has no number.
@@ -79,7 +81,7 @@ bool deniesNames(Walk& walk, ObjectId id, const std::vector<Entry>& lacking) {
   parallelFor(lacking.size(), kLookUpsAtOnce, [&](size_t i) {
     const Entry& entry = lacking[i];
     if (denies || entry.held->excluded || entry.listed.type != FileType::kUnknown) return;
-    if (!wasListed(walk.base(), id, entry) || !livesUntouched(walk, *entry.held)) return;
+    if (!wasListed(walk, id, entry) || !livesUntouched(walk, *entry.held)) return;
     if (hadLostNames(walk, id) || (true_names && wasReached(walk.base(), id))) denies = true;
   });
   return denies;
@@ -112,7 +114,7 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
   if (error == kLostNames) error = EIO;
 
   const auto is_there = [](const Entry& entry) { return entry.listed.type != FileType::kUnknown; };
-  const auto was_listed = [&](const Entry& entry) { return is_saved(entry) && wasListed(walk.base(), id, entry); };
+  const auto was_listed = [&](const Entry& entry) { return is_saved(entry) && wasListed(walk, id, entry); };
   Capture now;
   if (opening.ok() && captureById(walk, directory.handle, FileType::kDirectory, {.status_only = true}, now).ok()) {
     // A disk lists truly to one who may not search. sshfs leaves out each name whose status it cannot get.

@@ -125,3 +125,21 @@ def test_a_name_that_a_run_has_made_up_is_not_missed(repo, owned):
     for _ in range(2):
         repo.backup(tree, "--cross-mounts", *FEW)
     assert [path for path in repo.paths() if b"~" in path] == []
+
+
+@pytest.mark.parametrize("moved", ["a/sub", "a/file"])
+def test_a_name_that_was_only_kept_shows_no_damage(repo, owned, moved):
+    tree = owned(Local, "ext4").path
+    fill(tree / "a/sub")
+    write(tree / "a/file", b"text")
+    make_wide(tree / "wide")
+    repo.backup(tree, *FEW)
+    last = tree / "wide" / os.listdir(tree / "wide")[-1]
+    last.unlink()
+    (tree / moved).rename(last)
+    wait_until(lambda: time.time() > last.stat().st_ctime + 0.1, "a tick of the clock")
+    fault = {"LD_PRELOAD": str(BIN / "listing_faults.so"), "LISTING_FAULT": "fail",
+             "LISTING_FAULT_AT": str(tree / "wide"), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    repo.backup(tree, *FEW, env=fault, code=3)
+    assert moved.encode() in repo.paths()
+    assert repo.backup(tree, *FEW)["verdict"] == "complete" and moved.encode() not in repo.paths()

@@ -1,0 +1,9 @@
+# A kept name was taken for damage
+
+**The problem.** Seed 50132 of `./dev mounts --cold` called a sound ext4 damaged. A directory had been moved into one that could not be listed, so the night kept it at its old name. The next night found the old parent
+with the same ctime and without that name, which is how a [short listing](listings-cut-short.md) shows. The note stays until the directory changes, so every later night was `partial`.
+
+**The mend.** A name that no listing gave is no evidence. Kept files were already known by their old records, but a kept directory has a current one. It is now known by its note.
+`test_a_name_that_was_only_kept_shows_no_damage` builds the scene.
+
+Seed 50296 was the oracle's fault. A night that is cut before it comes to a directory carries the last night's line that it had moved. That is no error, and the oracle now excuses exactly such a carried line.
