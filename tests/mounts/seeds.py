@@ -48,7 +48,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--account", choices=ACCOUNTS)
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="these, or none, in place of the seed's")
     parser.add_argument("--without", nargs="+", default=[], choices=HARSH, help="leave these programs out")
-    parser.add_argument("--cold", action="store_true", help="no file is cached, and three are large: direct I/O, and runs")
+    parser.add_argument("--cold", action="store_true", help="no file is cached, and three are large")
     parser.add_argument("--churn", choices=["ordinary", "harsh"])
     parser.add_argument("--rate", type=float, default=200, help="with --churn: changes a second")
     parser.add_argument("--files", type=int, default=3000, help="with --churn")
