@@ -47,7 +47,8 @@ def main() -> int:
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"), help="on a disk with 30 GB free")
     parser.add_argument("--no-judge", action="store_true", help="trust a backup's own verdict, to tune faster")
-    parser.add_argument("--against", type=Path, metavar="BIN", help="another build, to take turns with")
+    parser.add_argument("--against", type=lambda path: Path(path).resolve(),
+                        metavar="BIN", help="another build, to take turns with")
     options = parser.parse_args()
     if unknown := set(options.names) - set(BENCHMARKS):
         parser.error(f"no such benchmark: {', '.join(sorted(unknown))}")

@@ -381,7 +381,11 @@ class Judgement:
                 return Fault("stale", f"{path} has bytes that {self.describe(node)} had before the run")
             if not self.is_last_copy(entry, node):
                 return Fault("stale", f"{path} has old bytes of {self.describe(node)}, and not the last snapshot's")
-        if entry.mode not in (node.mode, *self.night.old_modes.get(node, ())) and not self.may_be_old(path):
+        modes = {node.mode, *self.night.old_modes.get(node, ())}
+        # One that comes late from outside the tree into a directory that has been hidden is closed, and listed.
+        if node.kind == "directory" and self.night.moves.get(node) and "lacks_attributes" in self.reasons.get(node, ()):
+            modes |= {mode & ~0o077 for mode in modes}
+        if entry.mode not in modes and not self.may_be_old(path):
             return Fault("stale", f"{path} has the mode {entry.mode:o}, and {self.describe(node)} had {node.mode:o}")
         return None
 
