@@ -5,7 +5,7 @@ import statistics
 from pathlib import Path
 
 from dated_site import costs, dated_site
-from growth import LOG_ALONE, WEEK, flatten, mean
+from growth import LOG_ALONE, ROUNDS, WEEK, flatten, mean
 from harness import Bench, Figures, Measured, Site, simfs
 
 from programs import Line
@@ -44,7 +44,7 @@ def lead(bench: Bench) -> Figures:
 
 
 def segments(bench: Bench) -> Figures:
-    """Nights with no change and with 1,000, at 20 ms, over a million files in about 20, 8,000 and 71,000 segments."""
+    """The worst of three idle nights, and 1,000 changes, at 20 ms: a million files in 10, 8,000 and 74,000 segments."""
     scenes = {}
     for name, segment_bytes in (("usual", 0), ("small", 16384), ("tiny", 1800)):
         with dated_site(bench, 1_000_000) as site:
@@ -54,7 +54,8 @@ def segments(bench: Bench) -> Figures:
             site.repo.env.pop(SMALL_SEGMENTS, None)
             scenes[name] = {"segments": float(len(site.sizes("segments")))}
             with site.delayed():
-                scenes[f"{name}_idle"] = figures_of(site.backup(*LOG_ALONE, mode="log", memory=True, judge=False))
+                idle = [site.backup(*LOG_ALONE, mode="log", memory=True, judge=False) for _ in range(ROUNDS)]
+                scenes[f"{name}_idle"] = figures_of(max(idle, key=lambda night: night.seconds))
                 scenes[f"{name}_changed"] = costs(site.night(1000, *LOG_ALONE))
             site.judge()
     return flatten(scenes)
