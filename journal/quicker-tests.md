@@ -38,3 +38,15 @@ In all that is 28,700 s, or 15 minutes. A fresh clone on 32 cores took 1,088 s, 
 **What more workers showed.** A port of simfs is free from its drawing until its server starts, and while that is down, and dozens of clusters at once had clashed. Each test's cluster now has a
 loopback address of its own. One test took for granted that a night writes one bundle, and got three. The likely cause is that all tests share a filesystem, so that their changes
 overflowed its fanotify queue and it started over. A filesystem for each worker would end that, and the waits in `syncfs`; it was not tried.
+
+## Less work
+
+The first whole run on other hardware took 1,385 s, so three of the options above were taken up again, in a form that meets the objection to each.
+
+| Change | Gain by itself | The objection |
+|---|---|---|
+| `-O1` and precompiled headers, under the sanitizers only | The build with TSan: 3,420 to 1,800 CPU s | The plain build and clang-tidy still see a missing include, and test what is shipped |
+| A program of the tests, `cheap_key`, replaces the key of a fixture's repository | 0.4 s for each command but the first two | The product has no switch. It opens any sensible cost, as it must for old keys. |
+| Each worker has an ext4 of its own, on a loop device | Not timed alone. Beside builds on the same disk, a restore of 20,000 files had taken 54 s, nearly all in `syncfs`. | |
+
+A profile of the seeded tests under TSan is flat, and all in its checks of reads and writes. Its fibers are no cost.
