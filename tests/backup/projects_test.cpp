@@ -192,5 +192,31 @@ TEST(Projects, OneThatCannotBeListedKeepsItsTime) {
   });
 }
 
+// A pending file has the next night list its directory, which ends the note of that directory's error.
+TEST(Projects, WhatAnErrorHidFromALookIsSeenOnceTheErrorIsNotListed) {
+  Verdict verdict = Verdict::kIncomplete;
+  for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
+    onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+      const ObjectId below = makeFiles(filesystem, {closed, "below"}, 0);
+      const ObjectId shared = filesystem.make({closed, "shared"}, FileType::kRegular, true);
+      filesystem.link(shared, {makeFiles(filesystem, {kRoot, "open"}, 3), "shared"});
+      sleepFor(1h);
+      backUp(site);
+      filesystem.write(shared);
+      const ObjectId hidden = filesystem.make({below, "new"}, FileType::kRegular);
+      sleepFor(24h);
+      filesystem.failing = [&](ObjectId id) { return id == closed; };
+      verdict = Night(site, {calls, calls}).run([] {}).verdict;
+      filesystem.failing = [](ObjectId) { return false; };
+      sleepFor(24h);
+      const SnapshotInfo info = Night(site, {}).run([] {});
+      if (info.errors > 0) return;
+      EXPECT_EQ(SnapshotRows(site.repository, info).at({"closed", "below", "new"}), hidden)
+          << calls << " calls, complete: " << (info.verdict == Verdict::kComplete);
+    });
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -84,7 +84,11 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& notes = walk.table(kLastNotesTable);
   if (spawnPartitions(notes, range, findingOwed(walk.source.info().width), step)) return;
   const auto owe = [&](ObjectId directory) {
-    if (directory && !hasRow(walk, kLastUnlookedTable, idKey(directory))) oweListing(directory, std::nullopt, step);
+    if (!directory || hasRow(walk, kLastUnlookedTable, idKey(directory))) return;
+    const std::optional<Bytes> unlisted = notes.get(noteKey({.reason = Note::kUnlisted, .id = directory}));
+    // An error has kept the look from what lies below, and a listing would end the note that says so.
+    if (unlisted && lackOf(decode<Note>(*unlisted)).is_error) return step.put(kLastUnlookedTable, idKey(directory), {});
+    oweListing(directory, std::nullopt, step);
   };
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
     const auto note = decode<Note>(rows.row()->value);
