@@ -122,6 +122,7 @@ class Site {
     if (drilled) releaseForRun(cluster_.truth, "drill");
     if (with_upkeep && restores_ && forgetting.kept < snapshots_.size()) ++world_.seen["forget beside a restore"];
     forgetting.before = snapshots_;
+    forgetting.saved = saved_;
     forgetting.raced = snapshots_.size() > earlier;
     if (with_upkeep) noteForgotten(forgetting);
     checkSnapshots();
@@ -246,6 +247,7 @@ class Site {
     if (new_excludes_) ++world_.seen["new excludes"];
     new_excludes_ &= cut_short;
     snapshots_.push_back(info);
+    saved_[info.sequence] = savedTimes(cluster_.truth, info);
   }
 
   // The store lists the snapshots that were reported and no others, and each is as it was then.
@@ -304,6 +306,7 @@ class Site {
   int pruning_ = 0;
   Archive archive_;
   std::vector<SnapshotInfo> snapshots_;  // that are not forgotten, oldest first
+  std::map<uint64_t, SavedTimes> saved_;
   Group jobs_;
 };
 

@@ -1,41 +1,77 @@
 #include "sim/retention.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "base/error.h"
+#include "browse/projects.h"
 
 namespace sheaf::sim {
 namespace {
 
 enum class Fate : uint8_t { kGoes, kEither, kStays };
 
-bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; }
+using Snapshots = std::span<const SnapshotInfo>;
 
-// Errors do not keep a snapshot from counting.
-bool counts(const SnapshotInfo& info) { return info.verdict != Verdict::kIncomplete; }
+Time roundOf(const SnapshotInfo& info, const Forgetting& forgetting) {
+  const SavedTimes& saved = forgetting.saved.at(info.sequence);
+  return saved.empty() ? Time{} : std::ranges::min(saved | std::views::values).value_or(Time{});
+}
 
-// All that are partial have errors.
-Fate fateOf(std::span<const SnapshotInfo> all, size_t place, const Forgetting& forgetting) {
-  const uint64_t kept = forgetting.kept;
+// A short night may have dropped something, until a proved look, two unproved ones, or two rounds have followed.
+bool mayLack(Snapshots all, size_t place, const Forgetting& forgetting) {
+  if (place == 0 || place >= all.size() || all[place].supersedes) return false;
+  int looks = 0;
+  std::optional<Time> second_round;
+  for (const SnapshotInfo& info : all.subspan(place)) {
+    if (info.verdict != Verdict::kIncomplete) looks += info.unproved == 0 ? 2 : 1;
+    if (info.finished < roundOf(all.back(), forgetting)) second_round = roundOf(info, forgetting);
+  }
+  return looks < 2 && second_round <= all[place].finished;
+}
+
+// For the sake of a project that the newest has not saved.
+Fate fateByProjects(Snapshots all, size_t place, const Forgetting& forgetting) {
+  const auto time_in = [&](const SnapshotInfo& info, const Bytes& path) {
+    const SavedTimes& saved = forgetting.saved.at(info.sequence);
+    return saved.contains(path) ? saved.at(path) : saved.at("");
+  };
+  const SavedTimes& newest = forgetting.saved.at(all.back().sequence);
+  Fate fate = Fate::kGoes;
+  for (const auto& [path, saved] : forgetting.saved.at(all[place].sequence)) {
+    if (!saved || time_in(all.back(), path)) continue;
+    const auto has = [&](const SnapshotInfo& info) { return time_in(info, path).has_value(); };
+    if (newest.contains(path) && std::ranges::none_of(all.subspan(place + 1), has)) return Fate::kStays;
+    // It may be gone, or lie in the rest.
+    if (!newest.contains(path)) fate = Fate::kEither;
+  }
+  // One row stands for all projects.
+  const SavedTimes& own = forgetting.saved.at(all[place].sequence);
+  const bool lacks_some = std::ranges::any_of(newest, [](const auto& each) { return !each.second; });
+  return own.size() == 1 && own.at("") && lacks_some && newest.size() > 1 ? Fate::kEither : fate;
+}
+
+Fate fateOf(Snapshots all, size_t place, const Forgetting& forgetting) {
   const SnapshotInfo& info = all[place];
-  const std::span later = all.subspan(place + 1);
-  const uint64_t later_counted = std::ranges::count_if(later, counts);
-  if (later.empty() || (counts(info) && later_counted < kept)) return Fate::kStays;
-  if (isComplete(info) && std::ranges::none_of(later, isComplete)) return Fate::kStays;
-  if (forgetting.doubts.contains({all.back().id, info.id})) return Fate::kStays;
-  // A short night that may have dropped something stays with its predecessor, until one follows that counts.
-  const bool may_lack = !counts(info) && place > 0 && !info.supersedes;
-  if (later_counted == 0 && (may_lack || !later.front().supersedes)) return Fate::kStays;
-  const auto by_time = [](const SnapshotInfo& each) { return each.time(); };
+  const Snapshots later = all.subspan(place + 1);
+  if (later.size() < forgetting.kept || forgetting.doubts.contains({all.back().id, info.id})) return Fate::kStays;
+  if (mayLack(all, place, forgetting) || mayLack(all, place + 1, forgetting)) return Fate::kStays;
   // The rule goes by the times too, and a machine's clock may have fallen back.
-  if (later_counted == 0 && later.size() < kept)
-    return std::ranges::is_sorted(all, {}, by_time) ? Fate::kStays : Fate::kEither;
-  const bool outdates = std::ranges::any_of(later, [&](const auto& other) { return other.time() < info.time(); });
-  return outdates && (counts(info) || later_counted == 0) ? Fate::kEither : Fate::kGoes;
+  const auto is_older = [&](const SnapshotInfo& other) { return other.nightTime() < info.nightTime(); };
+  return std::max(fateByProjects(all, place, forgetting),
+                  std::ranges::any_of(later, is_older) ? Fate::kEither : Fate::kGoes);
 }
 
 }  // namespace
+
+SavedTimes savedTimes(Repository& repository, const SnapshotInfo& info) {
+  SavedTimes times;
+  for (const auto& [path, row] : readProjects(repository, info)) {
+    if (!row.gone) times[path] = row.saved;
+  }
+  return times;
+}
 
 void checkForgetting(const Forgetting& forgetting, const std::set<uint64_t>& left) {
   const std::span all = forgetting.before;

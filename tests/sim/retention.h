@@ -2,11 +2,17 @@
 
 // What `forget --keep-last` may and must do to one source, by docs/upkeep.md.
 
+#include <map>
 #include <set>
 
 #include "format/snapshot.h"
+#include "repository/repository.h"
 
 namespace sheaf::sim {
+
+// By the project's path.
+using SavedTimes = std::map<Bytes, std::optional<Time>>;
+SavedTimes savedTimes(Repository& repository, const SnapshotInfo& info);
 
 struct Forgetting {
   std::vector<SnapshotInfo> before;  // oldest first
@@ -16,6 +22,7 @@ struct Forgetting {
   std::set<uint64_t> once_held;  // for some of the time
   // The id of a snapshot, and that of one which its blind places keep while it is the newest.
   std::set<std::pair<std::string, std::string>> doubts;
+  std::map<uint64_t, SavedTimes> saved;  // by sequence
 };
 
 // Throws unless `left`, by sequence, is what it could have left.

@@ -135,6 +135,8 @@ TEST(Sim, ForgetAgreesWithTheModelAmongErrorsAndBlindPlaces) {
           forgetting.before.push_back(info);
         };
         site.publish(static_cast<Verdict>(randomNumber() % 3));
+        for (const SnapshotInfo& info : site.repository.snapshots())
+          forgetting.saved[info.sequence] = savedTimes(site.repository, info);
         site.keepLast(forgetting.kept);
         std::set<uint64_t> left;
         for (const SnapshotInfo& info : site.repository.snapshots()) left.insert(info.sequence);
