@@ -192,28 +192,29 @@ TEST(Projects, OneThatCannotBeListedKeepsItsTime) {
   });
 }
 
-// A pending file has the next night list its directory, which ends the note of that directory's error.
+// A name that seems to have moved has the next night list its directory, which ends the note of an error there.
 TEST(Projects, WhatAnErrorHidFromALookIsSeenOnceTheErrorIsNotListed) {
   Verdict verdict = Verdict::kIncomplete;
   for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
     onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Trust::Ids::kStable);
       const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
       const ObjectId below = makeFiles(filesystem, {closed, "below"}, 0);
-      const ObjectId shared = filesystem.make({closed, "shared"}, FileType::kRegular, true);
-      filesystem.link(shared, {makeFiles(filesystem, {kRoot, "open"}, 3), "shared"});
+      filesystem.make({closed, "moves"}, FileType::kRegular);
+      makeFiles(filesystem, {kRoot, "a"}, 3);
+      const ObjectId other = makeFiles(filesystem, {kRoot, "z"}, 3);
       sleepFor(1h);
       backUp(site);
-      filesystem.write(shared);
+      filesystem.rename({closed, "moves"}, {other, "moved"});
       const ObjectId hidden = filesystem.make({below, "new"}, FileType::kRegular);
       sleepFor(24h);
       filesystem.failing = [&](ObjectId id) { return id == closed; };
-      verdict = Night(site, {calls, calls}).run([] {}).verdict;
+      verdict = Night(site, {calls, calls}).run([] { sleepFor(100ms); }).verdict;
       filesystem.failing = [](ObjectId) { return false; };
       sleepFor(24h);
-      const SnapshotInfo info = Night(site, {}).run([] {});
+      const SnapshotInfo info = Night(site, {1000, 1000}).run([] {});
       if (info.errors > 0) return;
-      EXPECT_EQ(SnapshotRows(site.repository, info).at({"closed", "below", "new"}), hidden)
-          << calls << " calls, complete: " << (info.verdict == Verdict::kComplete);
+      EXPECT_EQ(SnapshotRows(site.repository, info).at({"closed", "below", "new"}), hidden) << calls;
     });
   }
 }
