@@ -49,3 +49,50 @@ So a task may say that it has made progress, which counts as a finished task doe
 
 A restore looked for each file of a lost bundle anew, with listings: 45,000 requests for 85. The finder now searches once for each lost object, and the answer stands for 10 s.
 The wait for a lagging listing asks at doubling intervals, 7 times for 60. The first version marked nothing as searched, since its second look skipped the run's table: a test that counts requests showed 5,097 for 98.
+
+## What a night still asks
+
+The first played year showed `seal/packs` growing from 21 requests to 101 by night 200. A file that had only got new attributes made the night probe its old bundle, though the table of needed objects covers that.
+Without those probes the stage goes from 15 to 40. Where most of `packs/` belongs to other sources, one listing over all runs would be a long series of pages, so the night then lists its own runs side by side.
+That is one request for each earlier night that still has a bundle. Putting a backup's bundles on its source's shelf would end it, and was not built.
+
+## The limit
+
+A model of 100,000 files, with 1% changed each night and bundles of 1,000, gave the bytes rewritten over those stored, in the first and the third year.
+
+| Rule | 30 daily and 12 monthly: even | The same, Zipf | 30 daily alone: even | The same, Zipf |
+|---|---|---|---|---|
+| Each bundle to 15%, as before | 0.54, 2.78 | 2.03, 3.63 | 4.88, 5.38 | 4.53, 5.01 |
+| The whole to 15%, emptiest first | 0.01, 0.85 | 0.31, 1.55 | 1.61, 1.84 | 1.68, 1.95 |
+| **The whole to 22%** | 0.00, 0.33 | 0.20, 0.88 | 0.89, 1.06 | 0.99, 1.22 |
+| The same, weighing age as a log-structured filesystem does | 0.00, 0.49 | 0.22, 1.06 | 0.91, 1.08 | 0.83, 0.99 |
+| The whole to 33% | 0.00, 0.09 | 0.06, 0.62 | 0.40, 0.51 | 0.50, 0.66 |
+
+22% is the most that stays under 1.3 times the live bytes. Weighing age wins in one column of four, so it was not built. Keeping old survivors apart from young ones gains only 0.01; it is one comparison, and stayed.
+Where bytes die evenly and no monthly snapshot holds them, no choice of bundles gets under about 1 within that space. Only a higher `--max-unused` does.
+
+## Measured
+
+All on one MinIO, by the `stages` of the summaries, one run each, and judged. The machine was overloaded, so no seconds are given.
+
+| 300,000 `small` files, a fifth deleted, `--max-unused 0` | 0.4.0 | Now |
+|---|---|---|
+| Objects of contents, before and after | 33, 190 | 23, 9 |
+| MB read, written and freed | 4,572; 2,032; 508 | 4,646; 2,060; 511 |
+| An idle night's requests: before, the next, later | 6 more for each pack | 48, 88, 53 |
+| An idle prune's, before and after | 1 more for each pack | 77, 69 |
+| A check's, before and after | 6 more for each pack | 137, 168 |
+
+| A prune each night | Nights | Rewritten over stored | Contents over live | A night's requests, last over first | Its CPU |
+|---|---|---|---|---|---|
+| 50,000 `small`, 1% a night, 30 daily and 12 monthly; with the needless probes | 365 | 0.004 | 1.24 at night 360 | 2.0 at night 200 | 1.0 |
+| 200,000 `tiny`, the same; without them | 200 | 0.006 | 1.06 | 1.4 | 1.3 |
+| 20,000 `small`, 5% a night, the last 3 kept | 80 | 1.5; 1.2 in the last 30 | 1.28 | 1.3 | 1.0 |
+
+No night read its catalog for packs. The first two rows never reach the limit, since the monthly snapshots hold most of what changes; the model's third year is the better guide.
+A restore of 20,000 files takes 90 requests. Past a lost bundle it takes 140, or 164 with the wait for listings.
+
+## Not built: a prune that reads what changed
+
+Each prune still reads every kept catalog. A list of deaths may choose bundles, but only the full mark may justify a deletion, so all that such a list can safely do is tell prune that a mark is not worth it yet.
+That would leave wholly dead bundles for weeks, which a user with a full disk does not expect. The next step is a mark for each key range of the catalog, stored, and reused while no snapshot's list for that range has come or gone.
