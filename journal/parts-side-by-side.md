@@ -36,6 +36,8 @@ A checkpoint costs about seven writes whatever it saves, since a bundle, a segme
 A job cannot abort them all: it may be killed, and a request to begin whose answer was lost leaves an id that nobody knows. So prune lists them. It gives no prefix, since MinIO then shows only the uploads of that very key.
 "Its run is not open" looked like the rule, but a copy writes under another repository's runs. So it is "its run has ended, or it is a day old". Nothing is aborted by its writer after a completion was sent, which on Ceph can leave an unreadable object.
 
+At first a job aborted whatever else it gave up. After a pause of the store, three parts that it had abandoned then arrived with the abort, and MinIO kept them where no listing shows them. So a part without an answer now leaves the upload to prune too.
+
 ## Silent addresses and frozen members
 
 libcurl 7.88 stays with a name's first address for minutes. A limit on connecting would make it go on, but each new connection would pay that again, and the service gives a request up sooner. Making each address an endpoint would break certificates and signatures.

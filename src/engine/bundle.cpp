@@ -106,13 +106,10 @@ Bundle::Cut Bundle::cut(size_t bytes) {
   return cut;
 }
 
-// What it gives up on is left to prune.
 void Bundle::abort() {
-  constexpr int kMostTries = 4;
   try {
-    for (int tries = 1; !tolerate(Fault::kUnavailable, [this] { upload_->abort(); }) && tries < kMostTries; ++tries)
-      sleepFor(tries * kRetryPause);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    upload_->abort();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): prune drops them in the end
   }
 }
 

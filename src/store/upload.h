@@ -27,7 +27,7 @@ class Upload {
   virtual void putPart(size_t /*number*/, std::span<const ByteView> /*pieces*/) { SHEAF_ASSERT(evenPartBytes() > 0); }
   // Durable on return, like Store::put().
   virtual void commit() = 0;
-  // Frees the parts, in place of commit(), or does nothing once that has been tried. Store::dropUpload() frees the
+  // Frees the parts, in place of commit(), unless a request may still be on its way. Store::dropUpload() frees the
   // rest.
   virtual void abort() {}
 };

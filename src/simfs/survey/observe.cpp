@@ -73,7 +73,7 @@ Errno observe(Client& client, Id id, Observation& observation) {
   error = batch.wait();
   merge(attributes, data);
   if (error == 0) {
-    observation.digest.add({0, std::min(data.size, Digest::kChunkBytes)}, std::move(first));
+    observation.digest.add({0, std::min(data.size, Digest::kChunkBytes)}, first);
     error = digestRest(client, file, observation.digest);
   }
   observation.attributes = std::move(attributes);

@@ -26,8 +26,10 @@ class Multipart {
   void putPart(size_t number, std::span<const ByteView> pieces) {
     if (const Budget::Lease turn = creating_.take(); id_.empty()) create();
     const std::string checksum = object_.checksum(pieces);
+    ++unanswered_;
     const HttpResponse response =
         object_.send_part(fmt::format("partNumber={}&uploadId={}", number + 1, id_), checksum, pieces);
+    --unanswered_;
     failIfDropped(response);
     if (response.status != 200) S3Error(response).raise("write " + object_.key);
     Part part{checksum.substr(checksum.rfind(' ') + 1), response.header("etag")};
@@ -59,9 +61,10 @@ class Multipart {
     parseS3Answer(answer, response, result, "finish writing " + object_.key);
   }
 
-  // On Ceph, an abort that meets a completion can leave an object that is listed and cannot be read.
+  // An abort must meet no other request. On Ceph, one that meets a completion can leave an object that cannot be read.
+  // On MinIO, one that meets a part leaves that where no listing shows it.
   void abort() {
-    if (!id_.empty() && !completing_) object_.send("DELETE", "uploadId=" + id_, {}, {}, "");
+    if (!id_.empty() && !completing_ && unanswered_ == 0) object_.send("DELETE", "uploadId=" + id_, {}, {}, "");
   }
 
  private:
@@ -97,6 +100,7 @@ class Multipart {
   std::string id_;
   Budget creating_{1};
   std::map<size_t, Part> parts_;
+  size_t unanswered_ = 0;  // parts that may yet arrive
   bool completing_ = false;
 };
 
