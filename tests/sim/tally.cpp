@@ -323,6 +323,8 @@ void stallingLeadWorkload(Simulation& simulation) {
   const Shape shape{
       .entries = 20, .fan_out = 3, .width = 4, .task_ns = 20'000'000, .stall_ns = world.spread(5s, 20s).count()};
   simulation.cluster.jobs_each = 4;
+  // So a lead learns that it has lost the role before it can store its plan.
+  for (Node machine = 0; machine < simulation.cluster.machines; ++machine) world.lag[{machine, kStore}] = 400ms;
   tally(simulation, shape, [&](const auto& work) {
     if (!within(10min, work)) fail(Fault::kFailed, "no lead has kept its role for as long as it takes to plan");
   });
