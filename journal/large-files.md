@@ -54,5 +54,9 @@ The kernel's share is mostly the first touch of each walker's memory: about 130 
 | 16 MiB in flight in a restore, in place of 48 | 0.02 to 0.07 less, at the same rate. Kept for directory stores. |
 | Huge pages for scrypt | Not built: 82% of its 0.3 s is arithmetic |
 
+A walker peaked at 147 MiB in a backup to a slow sink, and at 46 in a restore from a disk.
+
+On RHEL 8 a sixth of the CPU goes on the job's mapping and unmapping of each pack. Keeping the slots mapped would end that, and count all its walkers' memory into the job's.
+
 Not tried: digest and cipher by turns on 256 KiB, which saved 0.11 to 0.15 s a GB in a bare loop on a Xeon. The CRC32C of uploads, at 18 GB/s since ISA-L went, is 0.06 s a GB.
 `check --read-data`, `prune` and `copy` read whole packs, and still go through the cache.

@@ -22,6 +22,9 @@ On a link that is the limit it stays under three times that.
 We had taken the streams for the whole limit. In mid-run a job has 19 to 23 parts of 115 to 140 ms in flight, which is 1.35 GB/s, or over 5 for the machine. The rest is fixed: **a run makes well over 100 round trips one after another.**
 A log of the sink shows eight or nine for each stage: three to write its record, one to read it, three for the checkpoint, one to read that. Each listing is followed by its twin's.
 
+On 8 cores of a crowded machine, with 2 GiB, three runs each: 0.30 GB/s against 0.25, for the same reason. There a restore from MinIO took 0.90 GB/s (0.74 to 0.91), against restic's 0.52 (0.52 to 0.66) and 0.4.0's 0.87.
+So short a backup to S3 takes more CPU than 0.4.0's, 2.6 s a GB against 1.9 in a build at `-O1`. With 8 GiB the two were level. The likely cause is the first touch of the further slots.
+
 ## A thousand jobs
 
 A checkpoint costs about seven writes whatever it saves, since a bundle, a segment and the checkpoint take [three requests each](bugs/one-version-of-a-key.md).

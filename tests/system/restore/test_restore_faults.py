@@ -33,8 +33,10 @@ def shrink(mount, free_bytes):
 
 
 @pytest.mark.parametrize("rule", ["never", "if-newer"])
-def test_a_loss_of_power_leaves_no_name_without_its_contents(repo, owned, tmp_path, rule):
-    source, disk = make_files(tmp_path / "source", 200, 100_000), owned(Local, "xfs")
+@pytest.mark.parametrize("count, size", [(200, 100_000), (10, 2 * MIB + 1), (2, 9 * MIB + 1)],
+                         ids=["small", "direct", "allotted"])
+def test_a_loss_of_power_leaves_no_name_without_its_contents(repo, owned, tmp_path, rule, count, size):
+    source, disk = make_files(tmp_path / "source", count, size), owned(Local, "xfs")
     repo.backup(source)
     lab = disk.path / "lab"
     lab.mkdir()
