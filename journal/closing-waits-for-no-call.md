@@ -12,6 +12,6 @@ cannot be given up, a stuck walker is replaced only after 50 s and then twice as
 After ten such looks in a row, 50 ms apart, the walker reports what it has finished and asks to be replaced. It counts looks and not time, so a process that got no CPU first takes its answers. A sound call that is merely slow costs
 one start of a walker, and its answer would have come too late anyway. Half a second is short because the shortest closing has 2.5 s, and may need two new walkers.
 
-**Left.** With one data server of eight down, a night publishes but saves little, since waiting calls fill the walkers.
+**Left.** With one data server of eight down, a night publishes but saves little, since waiting calls fill the walkers. [That was mended later](silent-servers.md).
 
 **Tests.** `JobTest.WindingDown*`; `test_hung_calls.py`.

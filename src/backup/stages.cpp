@@ -6,6 +6,7 @@
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
 #include "backup/catchup/new_rules.h"
+#include "backup/catchup/silent_logs.h"
 #include "backup/catchup/writers.h"
 #include "backup/keep/kept.h"
 #include "backup/keep/last_copies.h"
@@ -145,6 +146,8 @@ const Row kStages[] = {
                                 .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/migrations", .shown = "refreshing", .due = has<kMigrations>, .reads = {kCatalog, kMigrations},
                                 .plan = planJoin<BackupTask::kJoinMigrations>},
+  {.id = "catch-up/ways",       .shown = "refreshing", .due = lacksALog, .reads = {kCatalog, kDirtyObjects},
+                                .plan = planDoubtingWays},
   {.id = "catch-up/objects",    .shown = "refreshing", .due = has<kDirtyObjects>, .reads = {kCatalog},
                                 .drains = {kDirtyObjects}, .plan = planJoin<BackupTask::kJoinObjects>,
                                 .chores = kReading, .finish = endRefreshingObjects},

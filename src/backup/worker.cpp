@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/new_rules.h"
+#include "backup/catchup/silent_logs.h"
 #include "backup/catchup/writers.h"
 #include "backup/keep/last_copies.h"
 #include "backup/keep/survivors.h"
@@ -31,6 +32,11 @@ class BackupWorker final : public Worker {
         tidier_(walk_, stage),
         log_watch_(context, state_),
         operations_(source_.operations()) {
+    if (Outages* outages = source_.outages()) {
+      const Hangs hangs = context.services.hangs;
+      if (hangs != Hangs::kNone) source_.expectHangs();
+      if (hangs == Hangs::kProved || counter(stage.counters, kLostPatienceCounter) > 0) outages->losePatience();
+    }
     addWalkTasks(kinds_, walk_);
     addRelistTasks(kinds_, walk_);
     addRollingTasks(kinds_, walk_);
@@ -46,6 +52,7 @@ class BackupWorker final : public Worker {
     addTwinTasks(kinds_, context);
     tidier_.addTasks(kinds_);
     addWriterTasks(kinds_, walk_);
+    addSilentLogTasks(kinds_, walk_);
     if (state_.in("catch-up") || state_.in("writers"))
       addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));
     if (state_.in("seal")) sealing_.emplace(context, stage, walk_).addTasks(kinds_);
@@ -70,6 +77,7 @@ class BackupWorker final : public Worker {
     const uint64_t operations = source_.operations();
     step.count("source_operations", operations - operations_);
     operations_ = operations;
+    if (!source_.gone() && source_.outages()->hasLostPatience()) step.count(kLostPatienceCounter);
   }
 
   Throttle* throttle() override { return &source_.throttle(); }

@@ -23,6 +23,7 @@ struct Fiber : boost::intrusive::set_base_hook<> {
   Fiber* previous = nullptr;
   Fiber* next = nullptr;
   Domain* domain = nullptr;
+  std::shared_ptr<BlockingCalls> watcher;
   Instant deadline;
   bool parked = false;
   bool cancellable = true;
@@ -65,6 +66,7 @@ class Scheduler {
     fiber->body = std::move(body);
     fiber->group = &group;
     fiber->domain = current != nullptr ? current->domain : nullptr;
+    fiber->watcher = current != nullptr ? current->watcher : nullptr;
     fiber->cancelled = group.failure_ || (current != nullptr && current->group == &group && current->cancelled);
     fiber->previous = nullptr;
     fiber->next = std::exchange(group.first_, fiber);
@@ -201,14 +203,33 @@ std::string randomName() { return toHex(randomBytes(8)); }
 
 namespace {
 thread_local std::list<Instant> blocking_since;
+thread_local std::list<Instant> left_since;
 }  // namespace
 
 void offload(const std::function<void()>& call) {
   scheduler->checkCancelled();
-  const auto place = blocking_since.insert(blocking_since.end(), now());
-  const absl::Cleanup returned = [place] { blocking_since.erase(place); };
+  BlockingCalls unwatched;
+  BlockingCalls& calls = scheduler->current->watcher ? *scheduler->current->watcher : unwatched;
+  const auto out = calls.out_.insert(calls.out_.end(), {blocking_since.insert(blocking_since.end(), now())});
+  const absl::Cleanup returned = [&] {
+    calls.longest_ = std::max(calls.longest_, now() - *out->since);
+    (out->is_left ? left_since : blocking_since).erase(out->since);
+    calls.out_.erase(out);
+  };
   scheduler->driver.offload(call);
 }
+
+void BlockingCalls::watch(std::shared_ptr<BlockingCalls> calls) { scheduler->current->watcher = std::move(calls); }
+
+Duration BlockingCalls::present() const { return out_.empty() ? Duration() : now() - *out_.front().since; }
+
+void BlockingCalls::leaveBehind() {
+  for (Out& out : out_) {
+    if (!std::exchange(out.is_left, true)) left_since.splice(left_since.end(), blocking_since, out.since);
+  }
+}
+
+size_t callsLeftBehind() { return left_since.size(); }
 
 Duration longestBlockingCall() { return blocking_since.empty() ? Duration() : now() - blocking_since.front(); }
 

@@ -11,6 +11,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/blocking.h"
 #include "base/descriptor.h"
 #include "base/driver.h"
 #include "base/error.h"
@@ -56,7 +57,7 @@ class ThreadPool {
   int finishedEvent() const { return finished_event_.get(); }
 
   void run(const std::function<void()>& body) {
-    if (calls_ >= threads_.size() && threads_.size() < kMaxThreads) addThread();
+    if (calls_ >= threads_.size() && threads_.size() < kMaxThreads + callsLeftBehind()) addThread();
     ++calls_;
     Call call{body};
     if (std::unique_lock lock(mutex_); threads_.empty()) {

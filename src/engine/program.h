@@ -24,6 +24,13 @@ struct Stage {
   uint64_t merge_fan_in = 64;  // how many overlapping segments one merge may read; the engine sets it by the store
 };
 
+// What a job has seen of calls that never return.
+enum class Hangs : uint8_t {
+  kNone,
+  kSuspected,  // a walker was stuck
+  kProved,     // one has asked to be replaced
+};
+
 // What a process offers to the program. It outlives programs and workers.
 struct Services {
   std::string run;      // the run's id, which the keys of its objects hold
@@ -33,6 +40,7 @@ struct Services {
   std::function<Time()> clock = wallClock;
   // There too: the latest that it may be. That clock stands still while no job works.
   std::function<Time()> latest_time = wallClock;
+  Hangs hangs = Hangs::kNone;  // in a walker: as it started
 };
 
 // How near a run's deadline is. A program may use that to end early, with what it has.
@@ -72,8 +80,8 @@ class Worker {
   virtual void sync() {}
   // Told with each order that it gets, while its tasks run.
   virtual void windDown(WindDown /*level*/) {}
-  // Whether a task waits for a call that the winding down no longer allows. If that lasts, the walker is replaced,
-  // since a system call cannot be given up. The next one will not make it.
+  // Whether a task waits for a call that the winding down no longer allows, or too many calls have been left behind.
+  // If that lasts, the walker is replaced, since a system call cannot be given up.
   virtual bool isHeldUp() const { return false; }
   // What holds its work to the run's caps, if they apply.
   virtual Throttle* throttle() { return nullptr; }

@@ -91,7 +91,7 @@ void TaskRunner::run() {
 
 // It counts looks and not time, so that a process which got no CPU has a chance to take its answers.
 void TaskRunner::leaveIfHeldUp() {
-  ordered_.await([this] { return winding_down_; });
+  ordered_.await([this] { return winding_down_ || output_.worker().isHeldUp(); });
   for (int looks = 0; looks < kLooksAtAHoldUp; looks = output_.worker().isHeldUp() ? looks + 1 : 0)
     sleepFor(kLongestHoldUp / kLooksAtAHoldUp);
   report();
@@ -219,6 +219,7 @@ void TaskRunner::runTask(Running::iterator entry) {
     failure_ = std::current_exception();
     deferred_.push_back(std::move(*entry));
   }
+  if (output_.worker().isHeldUp()) ordered_.notifyAll();
   running_.erase(entry);
   busy_weight_ -= weight;
   running_bytes_ -= bytes;

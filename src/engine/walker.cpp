@@ -12,6 +12,7 @@ namespace {
 void work(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory) {
   SegmentCache cache(store, sealer);
   Services services{daemon.setup.run, sealer, cache};
+  services.hangs = daemon.setup.hangs;
   const std::unique_ptr<Program> program = factory(daemon.setup.kind, daemon.setup.parameters, services);
   daemon.ready = true;
   daemon.send({});

@@ -133,7 +133,10 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     state_.tasks_run += newly_run;
     fruitless = newly_run > 0 || isExcused(message) ? Duration() : fruitless + (now() - asked_at);
     if (fruitless > kIdlePatience * patience_) return End::kStuck;
-    if (message.held_up) return End::kAbandoned;
+    if (message.held_up) {
+      state_.walker.hangs = Hangs::kProved;
+      return End::kAbandoned;
+    }
 
     if (message.failure && message.failure->fault == Fault::kDamaged && busy()) {
       state_.damage = message.failure;
@@ -220,6 +223,7 @@ void WalkerConnection::takeBack(const std::vector<uint64_t>& numbers) {
 void WalkerConnection::reclaimTasks(End end, bool crashed) {
   if (end == End::kStuck) {
     state_.host.notify({.kind = Notice::kWarning, .message = "replacing a walker: it is stuck"});
+    state_.walker.hangs = std::max(state_.walker.hangs, Hangs::kSuspected);
     // Only a walker that got nothing done can be held up by the same slow work again.
     if (!productive_ && patience_ > kWalkerSilence) state_.reachability.noteHang("walkers keep getting stuck");
     if (!productive_) patience_ *= 2;

@@ -21,6 +21,7 @@ struct WalkerSetup {
   uint64_t report_interval_ms = 0;
   // Run one task at a time for a while, naming each first, to find one that kills walkers.
   bool isolating = false;
+  Hangs hangs = Hangs::kNone;
 };
 
 struct WalkerOrder {

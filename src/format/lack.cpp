@@ -112,6 +112,8 @@ void applyTag(const Note& note, Lack& lack) {
   } else if (note.error == ENOTUNIQ) {
     lack.word = "shared_id";
     lack.meaning = "could not be saved, since another object has the same inode number";
+  } else if (is(Note::kPending, EHOSTDOWN)) {
+    lack.meaning = "may lack changes that only a metadata server which is down has logged";
   } else if (is(Note::kUnproved, ENOENT)) {
     lack.meaning = "was not found, and is kept as it was, since it may only have moved";
     lack.extent = Lack::kBelow;

@@ -29,11 +29,15 @@ class Dispatcher {
   // For a call that has done the work of so many more.
   void count(size_t calls) { calls_ += calls; }
 
+  // From now on no call runs in place, where it would stop the whole process if it hung.
+  void expectHangs() { pooled_ = may_hang_ = true; }
+  bool mayHang() const { return may_hang_; }
+
   // Returns what `call` refuses with, if it does.
   template <typename Call>
   Outcome run(Call&& call, Load load = Load::kLight) {
     if (load == Load::kBulk) return runOnPool(call);
-    if (local_ && ++calls_ >= kCallsPerLook) look();
+    if (!may_hang_ && ++calls_ >= kCallsPerLook) look();
     if (pooled_) return runOnPool(call);
     yieldIfBusy();
     return guarded(call);
@@ -79,6 +83,7 @@ class Dispatcher {
 
   bool local_;
   bool pooled_;
+  bool may_hang_ = !local_;
   uint64_t calls_ = kCallsPerLook - 16;  // since the last look, which comes early at first
   long sectors_ = 0;
 };

@@ -10,6 +10,11 @@
 namespace sheaf {
 namespace {
 
+// A server that restarts is waited for. One that stays away costs the night under a minute.
+constexpr Duration kMostPatience = 40s;
+constexpr Duration kLeastPatience = 2s;
+constexpr int kPatiencesInANight = 20;
+
 Exit reportNoRun(NightObserver& observer, const BackupParameters& parameters, const std::string& reason) {
   const RunReport report{.run = {.state = Run::kAborted},
                          .failure = fmt::format("incomplete: {}, before the run began", reason),
@@ -111,6 +116,9 @@ Exit runNight(Caller& caller, BackupRequest& request, NightObserver& observer) {
   BackupParameters& parameters = request.parameters;
   parameters.has_deadline = request.runner.winds_down = !request.runner.stop_at.empty();
   const std::string& stop_at = request.runner.stop_at;
+  if (!stop_at.empty())
+    parameters.patience_ms =
+        std::clamp(lengthOfNight(stop_at) / kPatiencesInANight, kLeastPatience, kMostPatience) / 1ms;
   if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { caller.access(); })) {
     caller.stop_requested = true;
     return reportNoRun(observer, parameters, kOutOfTime);

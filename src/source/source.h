@@ -62,6 +62,8 @@ struct CaptureRequest {
   // SourceInfo::mounts when the run began. One that has come since then hides `known_id`, whatever it shows, and the
   // name of one that has gone fails.
   const MountMarks* known_mounts = nullptr;
+  // If a regular file fails, the caller tries again once the other files are done.
+  bool may_defer = false;
 };
 
 struct Capture {
@@ -204,6 +206,11 @@ class Source {
   virtual void expect(ByteView /*landmarks*/) {}
   // Null if there is none. A source with a log opens by id.
   virtual ChangeLog* changeLog() = 0;
+
+  // Whether its calls go through offload() to a server, so that one which hangs can be left behind.
+  virtual bool mayHang() const { return false; }
+  // Makes that so, since a call has hung in another process.
+  virtual void expectHangs() {}
 
   // The DirectoryEntry::number of the object, or 0 if that cannot be told.
   virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }

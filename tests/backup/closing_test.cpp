@@ -134,8 +134,6 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     EXPECT_EQ(info.verdict == Verdict::kIncomplete,
               std::ranges::any_of(rows.notes, [](const Note& note) { return lackOf(note).isPending(); }));
     const bool logged = filesystem.options.logged && !goes_on;
-    // This night has cleared the log unread, so nothing else can tell the next of the files that were opened meanwhile.
-    filesystem.options.tells_open_files = goes_on && filesystem.options.persistent;
     untouched.check(rows, logged);
     if (before) tonight.checkCopies(*before, rows, info, logged);
     goes_on = readHandover(site.repository.load(info)).look.open;

@@ -202,10 +202,21 @@ void MemoryFilesystem::close(ObjectId id) {
   record(serverOf(id), {Change::kClosedAfterWriting, id});
 }
 
-void MemoryFilesystem::logOpenFiles() {
+void MemoryFilesystem::logOpenFiles(size_t log) {
   for (const auto& [id, object] : objects_) {
-    if (object.writers > 0) record(serverOf(id), {.kind = Change::kStillOpen, .id = id, .handles = object.writers});
+    if (object.writers > 0 && serverOf(id) == log)
+      record(log, {.kind = Change::kStillOpen, .id = id, .handles = object.writers});
   }
+}
+
+void MemoryFilesystem::requireServer(size_t server) const {
+  if (metadata_server_down == server) fail(Fault::kUnavailable, "metadata server {} is down", server);
+}
+
+bool MemoryFilesystem::isOutOfReach(ObjectId id) const {
+  const Object* object = find(id);
+  const bool is_file = object != nullptr && object->attributes.type == FileType::kRegular;
+  return metadata_server_down == serverOf(id) || (is_file && data_server_down == id.low % 4);
 }
 
 void MemoryFilesystem::migrate(ObjectId id) {

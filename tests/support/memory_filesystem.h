@@ -97,7 +97,7 @@ class MemoryFilesystem {
   void setXattrs(ObjectId id, std::vector<Xattr> xattrs);
   void openForWriting(ObjectId id);
   void close(ObjectId id);
-  void logOpenFiles();
+  void logOpenFiles(size_t log);
   // Changes the id by which sources and logs know an object, as `lfs migrate -m` does. The record has one of its names.
   void migrate(ObjectId id);
   // That id, and the one that this class goes on using.
@@ -131,6 +131,11 @@ class MemoryFilesystem {
   // Whether a call on this object fails with EIO.
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
+  // Servers that sources cannot reach. Each object has a metadata server, and each file one of four data servers.
+  std::optional<size_t> metadata_server_down;
+  std::optional<size_t> data_server_down;
+  void requireServer(size_t server) const;
+  bool isOutOfReach(ObjectId id) const;
   std::vector<ObjectId> tags_closed;  // their directories, for each open or close for writing below the root
   // What captures of each version have given, unless they differ.
   std::map<std::pair<ObjectId, uint64_t>, std::optional<Attributes>> captured;

@@ -1,6 +1,6 @@
 #include "support/memory_site.h"
 
-#include "base/fiber.h"
+#include "base/retry.h"
 #include "engine/local.h"
 #include "support/night_digest.h"
 
@@ -22,6 +22,12 @@ class RepeatingWorker : public Worker {
   void run(const Task& task, Step& step) override {
     if (site_.deadly(task)) return worker_->salvage(task, step);
     if (Step lost(step.stamp()); repeats(site_)) worker_->run(task, lost);
+    // As a walker does.
+    while (site_.filesystem.data_server_down || site_.filesystem.metadata_server_down) {
+      if (tolerate(Fault::kUnavailable, [&] { worker_->run(task, step); })) return;
+      step = Step(step.stamp());
+      sleepFor(1s);
+    }
     worker_->run(task, step);
   }
   void flush(Step& step) override { worker_->flush(step); }

@@ -25,15 +25,22 @@ class MemoryLog : public ChangeLog {
   bool persistent() const override { return filesystem_.options.persistent; }
   LogTraits traits() const override { return {.names_victims = !filesystem_.options.hides_victims}; }
 
+  uint64_t life(size_t log) override {
+    filesystem_.requireServer(log);
+    return 0;
+  }
+
   std::optional<std::string> enroll(const std::string& reader) override {
     for (MemoryFilesystem::Log& log : filesystem_.logs) {
       filesystem_.before_call("enroll");
+      filesystem_.requireServer(&log - filesystem_.logs.data());
       log.readers.try_emplace(reader, log.records.size());
     }
     return std::nullopt;
   }
-  void logOpenFiles(const std::string& /*reader*/) override {
-    if (filesystem_.options.tells_open_files) filesystem_.logOpenFiles();
+  void logOpenFiles(const std::string& /*reader*/, size_t log) override {
+    filesystem_.requireServer(log);
+    if (filesystem_.options.tells_open_files) filesystem_.logOpenFiles(log);
   }
   void withdraw(const std::string& reader) override {
     for (MemoryFilesystem::Log& log : filesystem_.logs) log.readers.erase(reader);
@@ -68,6 +75,7 @@ class MemoryLog : public ChangeLog {
   // Null unless the log still keeps what follows `index` for the reader.
   MemoryFilesystem::Log* reach(std::string_view call, const std::string& reader, size_t log, uint64_t index) {
     filesystem_.before_call(call);
+    filesystem_.requireServer(log);
     MemoryFilesystem::Log& kept = filesystem_.logs.at(log);
     const auto cleared = kept.readers.find(reader);
     return cleared != kept.readers.end() && cleared->second <= index ? &kept : nullptr;
@@ -154,6 +162,10 @@ class MemorySource : public Source {
     ++operations_;
     filesystem.before_call(call);
     const ObjectId first = MemoryFilesystem::firstId(id);
+    if (filesystem.isOutOfReach(first)) {
+      ++filesystem.failures;
+      fail(Fault::kUnavailable, "a server of object {} is down", first.low);
+    }
     object = filesystem.currentId(first) == id ? filesystem.find(first) : nullptr;
     if (object == nullptr) return {filesystem.open_other_log ? Outcome::kAbsent : Outcome::kDeleted};
     if (!filesystem.failing(first)) return {};

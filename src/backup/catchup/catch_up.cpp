@@ -27,7 +27,8 @@ bool goOnFrom(Logs& logs, const LogsResume& last, const Cut& seen) {
 // Plans a stage that reads the logs.
 class Reading {
  public:
-  explicit Reading(Planner& run) : logs(run.context, run.state.catch_up), run_(run), state_(run.state.catch_up) {
+  explicit Reading(Planner& run)
+      : logs(Logs::noting(run.context, run.state.catch_up)), run_(run), state_(run.state.catch_up) {
     state_.records_due = 0;
     state_.to_check.clear();
   }
@@ -63,7 +64,7 @@ class Reading {
 
 bool foundGap(Planner& run) {
   CatchUpState& state = run.state.catch_up;
-  Logs logs(run.context, state);
+  Logs logs = Logs::noting(run.context, state);
   // The run sees changes long before it reads their records.
   state.undone = state.undone || !logs.haveLivedSince(state.lives);
   if (state.undone || run.added(kGapsCounter) > 0) return true;
@@ -110,7 +111,7 @@ std::optional<std::string> openLogs(BackupContext& context, BackupState& state) 
          .epoch = randomName()};
   // The process that holds the lost registration may be asleep, so the lead makes one of its own.
   if (!own.persistent && state.restarts > 0) own.reader += "-" + own.epoch;
-  Logs logs(context, own);
+  Logs logs = Logs::noting(context, own);
   own.lives = logs.lives();
 
   const Handover* before = state.restarts == 0 ? predecessor(context, state) : nullptr;
@@ -121,15 +122,17 @@ std::optional<std::string> openLogs(BackupContext& context, BackupState& state) 
                             : "the source keeps no change log between runs";
   } else if (before->logs->logs == own.logs && goOnFrom(logs, *before->logs, before->log_seen)) {
     opened = before->logs->position;
+    own.last_seen = before->log_seen;
   } else {
     broken = "the change log has a gap since the last snapshot";
   }
   for (int tries = 0; !opened; ++tries) {
+    if (!own.silent.empty()) return "a metadata server does not answer";
     if (tries == kMostEnrollments) return "the change log keeps dropping its new reader";
     if (std::optional<std::string> refusal = log->enroll(own.reader)) return refusal;
     opened = logs.cut();
   }
-  log->logOpenFiles(own.reader);
+  logs.logOpenFiles();
   own.opened = *opened;
   state.logged = true;
   return broken;
@@ -146,6 +149,8 @@ void readToTheCuts(Planner& run) {
   CatchUpState& state = run.state.catch_up;
   leaveFirstSecond(run);
   run.state.catch_up_began = run.context.services.clock();
+  // A walk may have outlasted the outage.
+  if (run.state.mode != BackupMode::kLog && state.retakes == 0) state.silent.clear();
   Reading reading(run);
   const Cut from = state.retakes == 0 ? state.opened : state.first;
   LogCopies::Copied copied{from};
@@ -286,6 +291,11 @@ void handOnLogs(const BackupState& state, Handover& next) {
   if (!state.logged || !own.persistent || own.undone || state.closing.lost_log) return;
   next.logs = {own.logs, own.first, own.reader};
   if (!own.to_check.empty()) next.log_seen = own.to_check.back();
+  for (const uint32_t log : own.silent) {
+    if (log < std::min(own.last_seen.size(), next.log_seen.size()) &&
+        own.last_seen[log].index > next.log_seen[log].index)
+      next.log_seen[log] = own.last_seen[log];
+  }
 }
 
 void closeLogs(BackupContext& context, const BackupState& state) {

@@ -73,9 +73,12 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
   std::erase_if(departure.places, [&](const Place& place) { return tools.excluded(place, departure.id, type, step); });
   if (departure.places.empty()) return;
   if (tools.state.follow_rounds >= kMostFollowRounds) return reportUnread(tools, departure, EAGAIN, step);
-  step.count(kFollowedCounter);
   const Bytes rules = type == FileType::kRegular ? Bytes() : tools.ruleState(departure.places[0]);
-  if (visitObject(tools.walk, {departure.id, type, nullptr, rules}, step)) {
+  const Visit visit{.id = departure.id, .type = type, .rules = rules, .needs_type = true};
+  const std::optional<FileType> found = visitObject(tools.walk, visit, step);
+  if (found == FileType::kUnknown) return reportUnread(tools, departure, kSilent.error, step);
+  step.count(kFollowedCounter);
+  if (found) {
     // If the cuts are taken again, no record may tell that it has lost its name.
     if (!tools.state.traits.names_victims) markUnnamed(step, departure.id);
     return;

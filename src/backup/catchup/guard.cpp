@@ -213,7 +213,7 @@ void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
   // The seal takes the old name from a file whose links have all been seen.
   const bool has_all = record->data != ObjectRecord::kNone && !record->old && names_seen == record->attributes.links;
   // Without the late records it may have gone anywhere. The run may have acknowledged it, so it stays.
-  const bool may_have_left = tools.walk.state.closing.lost_log && history.has(LateMark::kDatedLate);
+  const bool may_have_left = tools.walk.state.missesRecords() && history.has(LateMark::kDatedLate);
   if ((has_left && !has_all) || may_have_left) return closeIfItMayHoldNews(tools.walk, id, *record, step);
   if (exposed) keepLastXattrs(tools, id, *record, step);
 }

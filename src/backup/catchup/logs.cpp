@@ -31,17 +31,54 @@ std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to) {
 }
 
 Logs::Logs(BackupContext& context, const CatchUpState& state)
-    : context_(context), log_(context.source.changeLog()), reader_(state.reader), names_(state.logs) {}
+    : context_(context),
+      log_(context.source.changeLog()),
+      reader_(state.reader),
+      names_(state.logs),
+      silent_(state.silent) {}
+
+Logs Logs::noting(BackupContext& context, CatchUpState& state) {
+  Logs logs(context, state);
+  logs.noted_ = &state.silent;
+  return logs;
+}
+
+template <typename Result, typename Body>
+Result Logs::ask(size_t log, Result if_silent, const Body& body) {
+  if (isSilent(log)) return if_silent;
+  if (noted_ == nullptr) return body(*log_, reader_);
+  const auto run = [body, logs = log_](Result& own, const std::string& reader) { own = body(*logs, reader); };
+  Result result{};
+  if (context_.source.outages()->call(Outages::Wait::kHere, run, result, reader_)) return result;
+  silent_.insert(log);
+  noted_->insert(log);
+  return if_silent;
+}
+
+std::optional<LogPosition> Logs::end(size_t log, std::optional<LogPosition> known) {
+  return ask(log, known, [=](ChangeLog& logs, const std::string& reader) {
+    return known ? logs.endAfter(reader, log, *known) : logs.end(reader, log);
+  });
+}
+
+bool Logs::continues(size_t log, LogPosition position) {
+  return ask(log, true,
+             [=](ChangeLog& logs, const std::string& reader) { return logs.continues(reader, log, position); });
+}
+
+void Logs::clear(size_t log, LogPosition position) {
+  ask(log, true,
+      [=](ChangeLog& logs, const std::string& reader) { return logs.clear(reader, log, position.index), true; });
+}
 
 std::optional<Cut> Logs::cut(const Cut& known) {
   bool whole = log_ != nullptr && log_->logs() == names_;
   if (!whole) return std::nullopt;
   Cut cut(names_.size());
   parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) {
-    const std::optional<LogPosition> end =
-        known.empty() ? log_->end(reader_, log) : log_->endAfter(reader_, log, known[log]);
-    whole = whole && end;
-    cut[log] = end.value_or(LogPosition{});
+    const std::optional<LogPosition> position = end(log, known.empty() ? std::nullopt : std::optional(known[log]));
+    whole = whole && position;
+    cut[log] = position.value_or(LogPosition{});
   });
   return whole ? std::optional(std::move(cut)) : std::nullopt;
 }
@@ -50,14 +87,17 @@ bool Logs::continues(const Cut& cut) {
   if (log_ == nullptr || log_->logs() != names_) return false;
   bool whole = true;
   parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) {
-    if (!log_->continues(reader_, log, cut[log])) whole = false;
+    if (!continues(log, cut[log])) whole = false;
   });
   return whole;
 }
 
 std::vector<uint64_t> Logs::lives() {
   std::vector<uint64_t> lives(names_.size());
-  for (size_t log = 0; log_ != nullptr && log < lives.size(); ++log) lives[log] = log_->life(log);
+  parallelFor(log_ != nullptr ? lives.size() : 0, kLogsAtOnce, [&](size_t log) {
+    lives[log] =
+        ask(log, uint64_t{0}, [log](ChangeLog& logs, const std::string& /*reader*/) { return logs.life(log); });
+  });
   return lives;
 }
 
@@ -77,9 +117,13 @@ bool Logs::read(const Stretch& stretch, const std::function<void(const std::vect
     return true;
   }
   if (log_ == nullptr) return false;
-  std::vector<Change> changes;
-  for (uint64_t at = stretch.from; at < stretch.to; changes.clear()) {
-    const std::optional<uint64_t> reached = log_->read(reader_, stretch.log, at, stretch.to, changes);
+  for (uint64_t at = stretch.from; at < stretch.to;) {
+    std::pair<std::optional<uint64_t>, std::vector<Change>> got;
+    const auto read = [logs = log_, log = stretch.log, at, to = stretch.to](auto& own, const std::string& reader) {
+      own.first = logs->read(reader, log, at, to, own.second);
+    };
+    if (!context_.source.outages()->call(Outages::Wait::kElsewhere, read, got, reader_)) return false;
+    const auto& [reached, changes] = got;
     if (!reached || *reached <= at || *reached > stretch.to) return false;
     take(changes);
     at = *reached;
@@ -87,8 +131,14 @@ bool Logs::read(const Stretch& stretch, const std::function<void(const std::vect
   return true;
 }
 
+void Logs::logOpenFiles() {
+  parallelFor(names_.size(), kLogsAtOnce, [&](size_t log) {
+    ask(log, true, [log](ChangeLog& logs, const std::string& reader) { return logs.logOpenFiles(reader, log), true; });
+  });
+}
+
 void Logs::clear(const Cut& cut) {
-  parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) { log_->clear(reader_, log, cut[log].index); });
+  parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) { clear(log, cut[log]); });
 }
 
 LogCopies::LogCopies(BackupContext& context, Logs& logs, const std::string& epoch, Cut opened)
@@ -185,8 +235,8 @@ void LogCopies::removeAll(BackupContext& context) {
 }
 
 bool logsHaveGrown(BackupContext& context, const BackupState& state) {
-  const CatchUpState& own = state.catch_up;
-  return Logs(context, own).cut(own.opened) != own.opened;
+  CatchUpState own = state.catch_up;
+  return Logs::noting(context, own).cut(own.opened) != own.opened || !own.silent.empty();
 }
 
 }  // namespace sheaf

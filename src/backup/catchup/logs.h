@@ -18,10 +18,12 @@ struct Stretch {
 std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to);
 
 // All logs of the source, through the run's registration. Wherever a call returns nothing or false,
-// there is a gap.
+// there is a gap. A silent log counts as whole, and as ending where it was last known to.
 class Logs {
  public:
   Logs(BackupContext& context, const CatchUpState& state);
+  // For the lead's planning, which adds to `state.silent` each log that outlasts the run's patience.
+  static Logs noting(BackupContext& context, CatchUpState& state);
 
   // `known` is an earlier cut that has not been cleared past, or empty.
   std::optional<Cut> cut(const Cut& known = {});
@@ -33,13 +35,27 @@ class Logs {
   // Hands over the changes in order, some at a time.
   bool read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
   void clear(const Cut& cut);
+  void logOpenFiles();
+
+  // Of one log.
+  bool isSilent(size_t log) const { return silent_.contains(log); }
+  std::optional<LogPosition> end(size_t log, std::optional<LogPosition> known = {});
+  bool continues(size_t log, LogPosition position);
+  void clear(size_t log, LogPosition position);
+
   bool seekCheaply() const { return log_ != nullptr && log_->traits().seeks_cheaply; }
 
  private:
+  // What body(the change log, the reader) returns, or `if_silent`.
+  template <typename Result, typename Body>
+  Result ask(size_t log, Result if_silent, const Body& body);
+
   BackupContext& context_;
   ChangeLog* log_;  // null if it has been switched off
   std::string reader_;
   std::vector<Bytes> names_;
+  std::set<uint32_t> silent_;
+  std::set<uint32_t>* noted_ = nullptr;
 };
 
 // Copies of the records that follow one opening, under "logs/<run>/<epoch>/". Any number of copiers

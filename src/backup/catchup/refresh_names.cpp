@@ -44,7 +44,7 @@ std::vector<DirtyPlace> seekPlaces(Cursor& names, Rows group, bool has_rows, Bas
 }
 
 std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id, const std::optional<Arrival>& arrival) {
-  if (arrival && !tools.state.arrivals_stale) return arrival->known;
+  if (arrival && arrival->known != FileType::kUnknown && !tools.state.arrivals_stale) return arrival->known;
   const std::optional<ObjectRecord> record = tools.catalog.record(id);
   return record ? std::optional(record->attributes.type) : std::nullopt;
 }

@@ -48,6 +48,7 @@ bool seemsDeleted(const ObjectRecord& record, uint8_t flags) {
 // is older than that. It has not if a rescan has yet to come to the file, or if this run is one and may have been cut.
 bool hasTrueCount(const CatchUpTools& tools, const DirtyObject& file) {
   const BackupState& state = tools.walk.state;
+  if (state.lacksALog()) return false;
   if (state.mode != BackupMode::kLog || state.closing.look.marked || tools.walk.mayBeUnseen(file.id)) return false;
   return !file.record->old && file.record->attributes.ctime.seconds < tools.walk.known_until;
 }

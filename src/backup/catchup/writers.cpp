@@ -68,18 +68,22 @@ void planCountingWriters(Planner& run) {
     to.logs = log->logs();
     to.position.assign(to.logs.size(), {});
   }
+  Logs logs = Logs::noting(run.context, state.catch_up);
   std::vector<Stretch> stretches(to.logs.size());
   parallelFor(to.logs.size(), kLogsAtOnce, [&](size_t each) {
     if (!state.logged) {
-      const std::optional<LogPosition> end = log->end(to.reader, each);
-      state.closing.look.lost_reader |= !end;
+      const std::optional<LogPosition> end = logs.end(each);
+      state.closing.look.lost_reader |= !end && !logs.isSilent(each);
       to.position[each] = end.value_or(LogPosition{});
     }
     // A gap in one log costs only what that one had.
     const auto before = static_cast<size_t>(std::ranges::find(from.logs, to.logs[each]) - from.logs.begin());
-    if (before == from.logs.size() || from.position[before].index >= to.position[each].index) return;
-    if (log->continues(to.reader, each, from.position[before]))
-      stretches[each] = {static_cast<uint32_t>(each), from.position[before].index, to.position[each].index};
+    if (before == from.logs.size()) return;
+    const LogPosition& counted = from.position[before];
+    const bool has_more = counted.index < to.position[each].index && logs.continues(each, counted);
+    if (logs.isSilent(each) && !state.logged) to.position[each] = counted;
+    if (has_more && !logs.isSilent(each))
+      stretches[each] = {static_cast<uint32_t>(each), counted.index, to.position[each].index};
   });
   for (const Stretch& stretch : stretches) {
     if (stretch.from < stretch.to) planReading(run, stretch);
@@ -106,9 +110,10 @@ void clearCounted(BackupContext& context, const BackupState& state) {
   const std::optional<LogsResume> place = countedPlace(state);
   const bool has_read = state.logged || state.closing.goes_on;
   if (!has_read || !place || log == nullptr || log->logs() != place->logs) return;
+  CatchUpState own = state.catch_up;
+  Logs logs = Logs::noting(context, own);
   parallelFor(place->logs.size(), kLogsAtOnce, [&](size_t each) {
-    if (log->continues(place->reader, each, place->position[each]))
-      log->clear(place->reader, each, place->position[each].index);
+    if (logs.continues(each, place->position[each])) logs.clear(each, place->position[each]);
   });
 }
 

@@ -94,7 +94,7 @@ std::set<Place> NameJudge::unseen(ObjectId id) {
 }
 
 bool isCutShort(const Walk& walk) {
-  return !walk.source.allows(ClosingSource::Calls::kAll) || walk.state.closing.lost_log;
+  return !walk.source.allows(ClosingSource::Calls::kAll) || walk.state.missesRecords();
 }
 
 bool hasMovedBefore(Walk& walk, ObjectId id, const ObjectRecord& record, size_t seen) {

@@ -52,7 +52,10 @@ bool walksTheTree(const BackupState& state) {
   return state.mode != BackupMode::kLog && (state.in("walk/tree") || state.in("walk/damaged"));
 }
 
-void markTree(Walk& walk, bool /*nothing*/, Step& step) { leaveTreePending(walk.catalog.root, step); }
+void markTree(Walk& walk, bool /*nothing*/, Step& step) {
+  putNote(step,
+          {.reason = Note::kPending, .id = walk.catalog.root, .error = walk.state.lacksALog() ? kSilent.error : 0});
+}
 
 }  // namespace
 
@@ -62,8 +65,7 @@ WindDown windDownOf(const Counters& counters) {
 }
 
 bool leftNamesPending(const Counters& counters, const BackupState& state) {
-  return counter(counters, kPendingNamesCounter) > 0 || counter(counters, kDroppedCounter) > 0 ||
-         state.closing.lost_log;
+  return counter(counters, kPendingNamesCounter) > 0 || counter(counters, kDroppedCounter) > 0 || state.missesRecords();
 }
 
 Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
@@ -130,7 +132,7 @@ bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkC
 bool droppedTasks(const Planner& run) { return counter(run.stage.counters, kDroppedCounter) > 0; }
 
 bool leftTreeUnproved(Planner& run) {
-  return run.state.closing.lost_log || droppedTasks(run) || leftFullUnfinished(run) || run.state.closing.look.put_off ||
+  return run.state.missesRecords() || droppedTasks(run) || leftFullUnfinished(run) || run.state.closing.look.put_off ||
          (goesOn(run) && leftWork(run));
 }
 

@@ -2,6 +2,7 @@
 
 // What the catch-up keeps from stage to stage, and from night to night.
 
+#include <set>
 #include <vector>
 
 #include "source/changes/change_log.h"
@@ -32,6 +33,9 @@ struct CatchUpState {
   bool arrivals_stale = false;      // the catalog may have gained some since kArrivals was written
   std::vector<uint64_t> lives;      // ChangeLog::life() of each log, before the run looked at anything
   bool undone = false;              // a server may have undone changes that the run has seen
+  // The logs whose servers did not answer. The run keeps its place in them, and does without what follows.
+  std::set<uint32_t> silent;
+  Cut last_seen;  // the last snapshot's Handover::log_seen
 };
 
 // Handover::logs. Snapshots store it.

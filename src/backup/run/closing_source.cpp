@@ -5,8 +5,19 @@
 #include <algorithm>
 
 #include "backup/run/tables.h"
+#include "base/retry.h"
 
 namespace sheaf {
+namespace {
+
+using Wait = Outages::Wait;
+
+// Only a file whose id is known can be taken up again by itself.
+Wait waitFor(ObjectId id, FileType type, const CaptureRequest& request) {
+  return request.may_defer && id && type == FileType::kRegular ? Wait::kBriefly : Wait::kElsewhere;
+}
+
+}  // namespace
 
 template <typename Call>
 Outcome ClosingSource::ifAllowed(Calls kind, const Call& call) {
@@ -20,17 +31,28 @@ Outcome ClosingSource::ifAllowed(Calls kind, const Call& call) {
   return outcome;
 }
 
+template <typename Body, typename Result, typename... Arguments>
+Outcome ClosingSource::ask(Calls kind, Wait wait, const Body& body, Result& result, const Arguments&... arguments) {
+  return ifAllowed(kind, [&] {
+    std::pair<Outcome, Result> answer;
+    const auto run = [body](auto& own, const auto&... copies) { own.first = body(own.second, copies...); };
+    if (!outages_->call(wait, run, answer, arguments...)) answer = {kSilent, Result{}};
+    result = std::move(answer.second);
+    return answer.first;
+  });
+}
+
 // While only names are allowed, a file whose contents are wanted gives its attributes, and "later".
 template <typename Call>
 Outcome ClosingSource::captureIfAllowed(const CaptureRequest& request, Capture& capture, const Call& call) {
   if (allows(Calls::kAll)) {
-    const Outcome outcome = ifAllowed(Calls::kAll, [&] { return call(request); });
+    const Outcome outcome = call(Calls::kAll, request);
     if (!isPostponed(outcome)) return outcome;
   }
   CaptureRequest without_contents = request;
   without_contents.read_limit = 0;
   capture = {};
-  const Outcome outcome = ifAllowed(Calls::kNames, [&] { return call(without_contents); });
+  const Outcome outcome = call(Calls::kNames, without_contents);
   if (isPostponed(outcome)) capture = {};
   const bool wanted = request.read_limit > 0 && capture.attributes.type == FileType::kRegular &&
                       capture.attributes.size > 0 && request.known_version != capture.version;
@@ -39,47 +61,86 @@ Outcome ClosingSource::captureIfAllowed(const CaptureRequest& request, Capture& 
 
 class ClosingSource::ClosingDirectory final : public Directory {
  public:
-  ClosingDirectory(ClosingSource& source, std::unique_ptr<Directory> real) : source_(source), real_(std::move(real)) {}
+  ClosingDirectory(ClosingSource& source, std::shared_ptr<Directory> real) : source_(source), real_(std::move(real)) {}
 
   Cookies cookies() const override { return real_->cookies(); }
 
   void setUrgent(bool urgent) override { real_->setUrgent(urgent); }
 
   Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
-    const Outcome outcome = source_.ifAllowed(Calls::kListings, [&] { return real_->list(cookie, most, page); });
+    const auto list = [=, real = real_](DirectoryPage& own) { return real->list(cookie, most, own); };
+    const Outcome outcome = source_.ask(Calls::kListings, Wait::kElsewhere, list, page);
     if (isPostponed(outcome)) page = {};
     return outcome;
   }
 
   Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
-    return source_.ifAllowed(Calls::kNames, [&] { return real_->lookUp(name, handle, type); });
+    std::pair found{handle, type};
+    const auto look = [real = real_](auto& own, ByteView name) { return real->lookUp(name, own.first, own.second); };
+    const Outcome outcome = source_.ask(Calls::kNames, Wait::kElsewhere, look, found, name);
+    if (found.first.id || outcome.ok()) std::tie(handle, type) = std::move(found);
+    return outcome;
   }
 
   Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
-    return source_.captureIfAllowed(request, capture,
-                                    [&](const CaptureRequest& asked) { return real_->capture(entry, asked, capture); });
+    const auto take = [real = real_](Capture& own, const DirectoryEntry& entry, const CaptureRequest& request) {
+      return real->capture(entry, request, own);
+    };
+    return source_.captureIfAllowed(request, capture, [&](Calls kind, const CaptureRequest& asked) {
+      return source_.ask(kind, waitFor(entry.id, entry.type, asked), take, capture, entry, asked);
+    });
   }
 
   Runs runs() const override { return real_->runs(); }
 
   void confirm(std::span<KnownFile> files) override {
-    std::ignore = source_.ifAllowed(Calls::kNames, [&] {
-      real_->confirm(files);
+    if (!source_.real_->mayHang()) {
+      std::ignore = source_.ifAllowed(Calls::kNames, [&] { return real_->confirm(files), Outcome{}; });
+      return;
+    }
+    if (source_.outages_->isWary()) files = files.first(1);
+    auto asked = std::make_shared<std::vector<std::pair<Bytes, KnownFile>>>();
+    for (const KnownFile& file : files) asked->emplace_back(file.name, file);
+    const auto ask = [real = real_, asked](std::vector<KnownFile>& own) {
+      for (const auto& [name, file] : *asked) own.emplace_back(file).name = name.c_str();
+      real->confirm(own);
       return Outcome{};
-    });
+    };
+    std::vector<KnownFile> answers;
+    if (source_.ask(Calls::kNames, Wait::kBriefly, ask, answers).error == kSilent.error) files[0].unchanged = false;
+    for (size_t i = 0; i < answers.size(); ++i) files[i].unchanged = answers[i].unchanged;
   }
 
   void captureAll(const CaptureRequest& request, std::span<EntryCapture> entries) override {
-    const Outcome outcome = source_.ifAllowed(Calls::kAll, [&] {
-      real_->captureAll(request, entries);
-      return Outcome{};
-    });
-    if (isPostponed(outcome)) Directory::captureAll(request, entries);
+    // One silent call fails a whole batch.
+    if (source_.allows(Calls::kAll) && !source_.outages_->isWary() && captureTogether(request, entries).ok()) return;
+    parallelFor(entries.size(), entries.size(),
+                [&](size_t i) { entries[i].outcome = capture(*entries[i].entry, request, entries[i].capture); });
   }
 
  private:
+  Outcome captureTogether(const CaptureRequest& request, std::span<EntryCapture> entries) {
+    if (!source_.real_->mayHang()) {
+      return source_.ifAllowed(Calls::kAll, [&] {
+        return tolerate(Fault::kUnavailable, [&] { real_->captureAll(request, entries); }) ? Outcome{} : kSilent;
+      });
+    }
+    auto listed = std::make_shared<std::vector<DirectoryEntry>>();
+    for (const EntryCapture& each : entries) listed->push_back(*each.entry);
+    const auto take = [real = real_, listed](std::vector<EntryCapture>& own, const CaptureRequest& request) {
+      for (const DirectoryEntry& entry : *listed) own.push_back({&entry});
+      real->captureAll(request, own);
+      return Outcome{};
+    };
+    std::vector<EntryCapture> taken;
+    const Outcome outcome = source_.ask(Calls::kAll, Wait::kBriefly, take, taken, request);
+    for (size_t i = 0; i < taken.size(); ++i)
+      entries[i] = {entries[i].entry, taken[i].outcome, std::move(taken[i].capture)};
+    return outcome;
+  }
+
   ClosingSource& source_;
-  std::unique_ptr<Directory> real_;
+  std::shared_ptr<Directory> real_;  // also of the calls that are left behind
 };
 
 void ClosingSource::allow(Calls calls) {
@@ -88,6 +149,7 @@ void ClosingSource::allow(Calls calls) {
 }
 
 bool ClosingSource::isHeldUp() const {
+  if (outages_ && outages_->isClogged()) return true;
   return std::ranges::any_of(std::span(under_way_).first(static_cast<size_t>(calls_)), std::identity());
 }
 
@@ -100,35 +162,52 @@ Handle ClosingSource::handleAt(ObjectId id, const Place& place, const std::optio
 }
 
 Outcome ClosingSource::parentOf(const Handle& directory, ObjectId& parent) {
-  return ifAllowed(Calls::kNames, [&] { return real_->parentOf(directory, parent); });
+  const auto find = [real = real_](ObjectId& own, const Handle& directory) { return real->parentOf(directory, own); };
+  return ask(Calls::kNames, Wait::kElsewhere, find, parent, directory);
 }
 
 Outcome ClosingSource::openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) {
   std::unique_ptr<Directory> opened;
-  const Outcome outcome = ifAllowed(Calls::kNames, [&] { return real_->openDirectory(handle, opened); });
+  const auto open = [real = real_](auto& own, const Handle& handle) { return real->openDirectory(handle, own); };
+  const Outcome outcome = ask(Calls::kNames, Wait::kElsewhere, open, opened, handle);
   if (outcome.ok()) directory = std::make_unique<ClosingDirectory>(*this, std::move(opened));
   return outcome;
 }
 
 Outcome ClosingSource::capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) {
-  const Outcome outcome = captureIfAllowed(
-      request, capture, [&](const CaptureRequest& asked) { return real_->capture(handle, type, asked, capture); });
+  const auto take = [real = real_, type](Capture& own, const Handle& handle, const CaptureRequest& request) {
+    return real->capture(handle, type, request, own);
+  };
+  const Outcome outcome = captureIfAllowed(request, capture, [&](Calls kind, const CaptureRequest& asked) {
+    return ask(kind, waitFor(handle.id, type, asked), take, capture, handle, asked);
+  });
   if (!isPostponed(outcome) || type != FileType::kUnknown || capture.attributes.type != FileType::kUnknown || gone()) {
     return outcome;
   }
   // An object's names hold its type, so one that turns up by its id alone cannot wait without it.
-  const Outcome typed = real_->capture(handle, type, {}, capture);
+  const Outcome typed = ask(Calls::kNone, Wait::kElsewhere, take, capture, handle, CaptureRequest{});
   return typed.ok() ? kPostponed : typed;
+}
+
+Outcome ClosingSource::readBy(decltype(&Source::read) how, const Handle& handle, std::optional<uint64_t> version,
+                              Span range, Contents& contents, uint64_t& next_data) {
+  std::pair<Contents, uint64_t> got;
+  const auto read = [=, real = real_](auto& own, const Handle& handle) {
+    return (real->*how)(handle, version, range, own.first, own.second);
+  };
+  const Outcome outcome = ask(Calls::kAll, Wait::kElsewhere, read, got, handle);
+  if (outcome.ok()) std::tie(contents, next_data) = std::move(got);
+  return outcome;
 }
 
 Outcome ClosingSource::read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                             uint64_t& next_data) {
-  return ifAllowed(Calls::kAll, [&] { return real_->read(handle, version, range, contents, next_data); });
+  return readBy(&Source::read, handle, version, range, contents, next_data);
 }
 
 Outcome ClosingSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range,
                                     Contents& contents, uint64_t& next_data) {
-  return ifAllowed(Calls::kAll, [&] { return real_->readUncapped(handle, version, range, contents, next_data); });
+  return readBy(&Source::readUncapped, handle, version, range, contents, next_data);
 }
 
 }  // namespace sheaf

@@ -3,9 +3,11 @@
 // A source that answers "later" once its run closes. To the walk and the catch-up that is an error like any other, and
 // an error is never a deletion: what was saved before stays, and the object or the name is listed. The seal calls those
 // notes pending. So closing is safe at any moment, and each walker may begin it at a moment of its own.
+// It also fails the calls that a part of the source does not answer (backup/run/outages.h).
 
 #include <array>
 
+#include "backup/run/outages.h"
 #include "base/fiber.h"
 #include "engine/program.h"
 #include "source/source.h"
@@ -18,16 +20,21 @@ class ClosingSource final : public Source {
   enum class Calls : uint8_t { kAll, kListings, kNames, kNone };
 
   // `real` must outlive this.
-  explicit ClosingSource(Source& real) : real_(&real), info_(real.info()) {}
+  explicit ClosingSource(Source& real) : real_(&real), info_(real.info()), outages_(real) {}
   // For a source that is gone.
   explicit ClosingSource(SourceInfo info) : info_(std::move(info)), calls_(Calls::kNone) {}
 
   // Calls that wait for a cap's credit, and are no longer allowed, end at once.
   void allow(Calls calls);
   bool allows(Calls calls) const { return calls_ <= calls; }
-  // Whether a call is under way that is no longer allowed.
+  // Whether a call is under way that is no longer allowed, or too many hang.
   bool isHeldUp() const;
   bool gone() const { return real_ == nullptr; }
+  // Every call goes through these. Null if the source is gone.
+  Outages* outages() { return outages_ ? &*outages_ : nullptr; }
+  void expectHangs() override {
+    if (!gone()) real_->expectHangs();
+  }
   void hideLog(bool hidden) { log_hidden_ = hidden; }
 
   const SourceInfo& info() const override { return info_; }
@@ -54,16 +61,22 @@ class ClosingSource final : public Source {
 
   template <typename Call>
   Outcome ifAllowed(Calls kind, const Call& call);
+  // Calls body(result, arguments...), which returns the outcome.
+  template <typename Body, typename Result, typename... Arguments>
+  Outcome ask(Calls kind, Outages::Wait wait, const Body& body, Result& result, const Arguments&... arguments);
+  Outcome readBy(decltype(&Source::read) how, const Handle& handle, std::optional<uint64_t> version, Span range,
+                 Contents& contents, uint64_t& next_data);
   template <typename Call>
   Outcome captureIfAllowed(const CaptureRequest& request, Capture& capture, const Call& call);
 
   Source* real_ = nullptr;
   SourceInfo info_;
   Calls calls_ = Calls::kAll;
-  std::array<size_t, static_cast<size_t>(Calls::kNone)> under_way_{};
+  std::array<size_t, static_cast<size_t>(Calls::kNone) + 1> under_way_{};
   bool log_hidden_ = false;
   Signal narrowed_;
   Throttle no_throttle_;
+  std::optional<Outages> outages_;
 };
 
 }  // namespace sheaf

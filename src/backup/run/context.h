@@ -15,7 +15,10 @@ namespace sheaf {
 class BackupContext {
  public:
   BackupContext(Repository& repository, ClosingSource& source, Services& services, BackupParameters parameters)
-      : repository(repository), source(source), services(services), parameters(std::move(parameters)) {}
+      : repository(repository), source(source), services(services), parameters(std::move(parameters)) {
+    if (Outages* outages = source.outages(); outages != nullptr && this->parameters.patience_ms > 0)
+      outages->setPatience(this->parameters.patience_ms * 1ms);
+  }
 
   // The manifest that the run builds on, loaded once. It is empty in a full run.
   const Snapshot& base(const BackupState& state);

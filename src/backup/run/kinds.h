@@ -71,6 +71,7 @@ enum class BackupTask : uint8_t {
   kCountStranded,         // kLateMarks
   kGuard,                 // kLateHistory
   kSumWriters,            // kKnownWriters
+  kDoubtWays,             // kDirtyObjects
   kFindNewlyRuled = 120,  // the base's kNamesTable, within one directory
 
   // seal/

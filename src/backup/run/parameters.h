@@ -35,6 +35,8 @@ struct BackupParameters {
   std::map<std::string, std::vector<Bytes>> configuration;
   std::vector<Bytes> first;  // paths from the root that go ahead of the rest
   bool has_deadline = false;
+  // With a deadline: for so long a server may be silent before the run goes on without it. 0 is for ever.
+  uint64_t patience_ms = 0;
   bool without_source = false;  // only in the jobs of `abort --keep`
   Bytes vantage;                // what the opening command saw (runner/vantage.h)
   Bytes landmarks;              // Source::landmarks()

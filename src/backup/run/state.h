@@ -52,6 +52,10 @@ struct BackupState {
 
   // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
   bool in(std::string_view part) const { return cursor.row.starts_with(part); }
+  // Whether a server has not given its part of the change log (backup/catchup/silent_logs.h).
+  bool lacksALog() const { return logged && !catch_up.silent.empty(); }
+  // Whether things may have moved that the run has no record of.
+  bool missesRecords() const { return closing.lost_log || lacksALog(); }
   // Whether the catalog may have rows that this walk has not written.
   bool walksOverRows() const { return base || restarts > 0; }
   // Whether the run is walking, with nothing to compare the tree with.

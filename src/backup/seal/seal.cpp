@@ -242,7 +242,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, Walk& walk)
       reach_(context.services.cache, stage.tables),
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       counter_(context, stage),
-      left_unproved_(state_.closing.lost_log || windDownOf(stage.counters) != WindDown::kNone),
+      left_unproved_(state_.missesRecords() || windDownOf(stage.counters) != WindDown::kNone),
       packs_(context, stage, state_, catalog_, left_unproved_ || state_.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {

@@ -33,6 +33,7 @@ void runFile(Walk& walk, FileTask file, Step& step) {
   const uint64_t limit = std::clamp(2 * file.size, kInlineFileBytes, kChunkBytes);
   CaptureRequest request = requestFor(walk, previous, limit);
   request.skip_linked = !file.alone;
+  request.may_defer = file.tries == 0;
   Capture capture;
   Outcome outcome = captureById(walk, handle, file.type, request, capture);
   if (capture.handle.id && capture.handle.id != handle.id) outcome = {Outcome::kAbsent};

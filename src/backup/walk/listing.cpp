@@ -128,7 +128,8 @@ class Listing {
     for (int tries = 1;; ++tries) {
       page = {};
       const Outcome outcome = directory_->list(cookie_, most, page);
-      const bool lasting = outcome.error == EACCES || outcome.error == EPERM || isPostponed(outcome) || failure_;
+      const bool lasting = outcome.error == EACCES || outcome.error == EPERM || outcome.error == kSilent.error ||
+                           isPostponed(outcome) || failure_;
       if (outcome.code != Outcome::kFailed || lasting || tries == kPageTries) return outcome;
       sleepFor(kRetryPause);
     }

@@ -75,6 +75,7 @@ Outcome captureEntry(Directory& directory, const CaptureRequest& request, const 
         ahead ? prefetched.capture->outcome : directory.capture(entry.listed, request, facts.capture);
     // A list may give a name that no file can have.
     if (!entry.shown && !entry.held && outcome.error == ENAMETOOLONG) return {Outcome::kAbsent};
+    if (outcome.error == kSilent.error) return outcome;
     if (outcome.code != Outcome::kFailed || facts.capture.handle.id || tries == kCaptureTries) return outcome;
   }
 }
@@ -228,7 +229,7 @@ std::optional<CaptureRequest> requestForNew(Walk& walk, const Node& parent) {
 }
 
 CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit) {
-  CaptureRequest request{.read_limit = read_limit, .skip_linked = true};
+  CaptureRequest request{.read_limit = read_limit, .skip_linked = true, .may_defer = true};
   // What earlier nights have left pending is not new.
   if (walk.state.base && walk.state.base->pending == 0) request.last_version = 0;
   if (!previous) return request;

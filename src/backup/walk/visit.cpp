@@ -21,6 +21,7 @@ std::optional<FileType> visitObject(Walk& walk, const Visit& visit, Step& step) 
   if (outcome.gone()) return std::nullopt;
   file.node.handle.hint = capture.handle.hint;
   const FileType type = capture.attributes.type != FileType::kUnknown ? capture.attributes.type : file.type;
+  if (visit.needs_type && type == FileType::kUnknown) return type;
   if (visit.watched && walk.source.info().trust.exactVersions() && type == FileType::kRegular) capture.settled = true;
   if (type == FileType::kDirectory) file.node.rules = visit.rules;
   // A walk has counted all that the catalog holds.

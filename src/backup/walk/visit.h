@@ -18,6 +18,8 @@ struct Visit {
   bool watched = false;
   bool listed = false;  // a known directory, whose ranges the caller has seen to leave no gap
   Bytes hint;           // of its Handle, if a lookup has just given one
+  // If the source cannot tell its type, that is returned and nothing is written.
+  bool needs_type = false;
 };
 
 // Writes no name for the object itself. Returns its type, or nothing if it is gone, in which case nothing is written.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/retry.h"
 #include "simfs/client/split_read.h"
 
 namespace sheaf::simfs {
@@ -20,6 +21,9 @@ constexpr Duration kFirstRepeatPause = 100us;
 constexpr Duration kLongestRepeatPause = 20ms;
 // Silence is counted in ticks, so that a client that was itself paused does not blame the server.
 constexpr int kSilentTicks = 10;
+// Then it is the connection that has died.
+constexpr int kSilentTicksOfTheLiving = 12 * kSilentTicks;
+constexpr Duration kProbePause = 100ms;
 constexpr uint32_t kLeastRefusals = 4;
 
 }  // namespace
@@ -57,22 +61,51 @@ void Channel::run() {
   while (true) {
     work_.await([this] { return oldest_ < end_; });
     const uint64_t replies = replies_;
+    std::exception_ptr failure;
     try {
       converse();
     } catch (const Error& error) {
       if (!down_since || replies_ != replies) down_since = now();
       if (std::exchange(gave_up_waiting_, false) || now() - *down_since >= options_.patience) {
-        const std::exception_ptr failure = outage(error.what());
-        for (uint64_t number = oldest_; number < end_; ++number) {
-          if (callAt(number).size > 0) finish(number, 0, failure);
-        }
+        failure = outage(error.what());
+        failAll(failure);
       }
     }
     dropAnswered();
     if (oldest_ == end_) down_since.reset();
     repeats_.cancel();
-    sleepFor(kReconnectPause);
+    failure&& options_.remembers_outages ? refuseUntilAlive(failure) : sleepFor(kReconnectPause);
   }
+}
+
+void Channel::failAll(const std::exception_ptr& failure) {
+  for (uint64_t number = oldest_; number < end_; ++number) {
+    if (callAt(number).size > 0) finish(number, 0, failure);
+  }
+}
+
+void Channel::refuseUntilAlive(const std::exception_ptr& failure) {
+  race({[this] {
+          while (!isAlive()) sleepFor(kProbePause);
+        },
+        [&] {
+          for (;; dropAnswered()) {
+            work_.await([this] { return oldest_ < end_; });
+            failAll(failure);
+          }
+        }});
+}
+
+bool Channel::isAlive() const {
+  bool answered = false;
+  const auto ask = [&] {
+    const std::unique_ptr<Stream> stream = options_.network->connect(peer_.address);
+    MessageReader reader(*stream);
+    greet(*stream, reader);
+    answered = true;
+  };
+  tolerate(Fault::kUnavailable, [&] { within(options_.patience, ask); });
+  return answered;
 }
 
 // Ends only by an exception.
@@ -214,12 +247,17 @@ void Channel::noteReply(uint64_t number) {
   timed_.reset();
 }
 
+// A slow server may have other clients' requests to work off first. To give ours up would only add to its queue.
 void Channel::watch() {
-  for (int silent = 0; silent < kSilentTicks;) {
+  bool is_alive = false;
+  Group asking;
+  for (int silent = 0; silent < (is_alive ? kSilentTicksOfTheLiving : kSilentTicks);) {
     sent_.await([this] { return in_flight_ > 0; });
     const uint64_t replies = replies_;
     sleepFor(options_.patience / kSilentTicks);
     silent = replies_ == replies ? silent + 1 : 0;
+    is_alive &= silent > 0;
+    if (silent % kSilentTicks == kSilentTicks / 2) asking.spawn([&] { is_alive = isAlive(); });
   }
   gave_up_waiting_ = true;
   fail(Fault::kUnavailable, "it does not answer");

@@ -89,6 +89,10 @@ class Channel {
   void run();
   void converse();
   void greet(Stream& stream, MessageReader& reader) const;
+  // On a connection of its own, where no queue is in the way.
+  bool isAlive() const;
+  void failAll(const std::exception_ptr& failure);
+  void refuseUntilAlive(const std::exception_ptr& failure);
   void sendRequests(Stream& stream);
   void gather();
   void receiveReplies(const Stream& stream, MessageReader& reader);

@@ -43,6 +43,8 @@ struct File : Inode {
 struct ClientOptions {
   Duration patience = 5s;
   Network* network = &tcpNetwork();
+  // Once a server is out of reach, calls throw at once until it answers again.
+  bool remembers_outages = false;
 };
 
 class Client {

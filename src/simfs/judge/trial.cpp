@@ -68,6 +68,8 @@ void Trial::weigh(const Skip& skip) {
 
 bool Trial::wasTrue(const Skip& skip) const {
   if (skip.reason == "pending" || (skip.reason == "hidden" && !skip.error && unseen(skip.id))) return true;
+  // A server that is down keeps no record of it.
+  if (skip.error && skip.error_number == EHOSTDOWN) return true;
   if (skip.error && skip.error_number == EIO) {
     if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
     // A failed listing stands until one succeeds, and none can once the directory is removed.

@@ -57,8 +57,8 @@ class ChangeLog {
   // records only while this object lives, and for its latest reader. Returns nothing, or else why there is no
   // registration and how to get one.
   virtual std::optional<std::string> enroll(const std::string& reader) = 0;
-  // Has the servers log the files that are open for writing now, if they can.
-  virtual void logOpenFiles(const std::string& /*reader*/) {}
+  // Has the server log the files that are open for writing now, if it can.
+  virtual void logOpenFiles(const std::string& /*reader*/, size_t /*log*/) {}
   virtual void withdraw(const std::string& reader) = 0;
 
   // Nothing means a gap: the registration is lost.

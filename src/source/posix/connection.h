@@ -27,6 +27,8 @@ class Connection {
   // For calls that stay on one mount with these traits, or that may lead to any.
   Dispatcher& dispatcher(const Traits& traits) { return traits.local ? local_ : dispatcher(); }
   Dispatcher& dispatcher() { return all_local_ ? local_ : remote_; }
+  void expectHangs() { local_.expectHangs(); }
+  bool mayHang() const { return !all_local_ || local_.mayHang(); }
   // Runs a blocking call on `tree`, and returns what it refuses with. That is the object's doing only if the mount
   // then shows itself well; if not, this throws Error(kUnavailable). The call may be repeated.
   template <typename Call>

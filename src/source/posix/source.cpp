@@ -62,6 +62,8 @@ class PosixSource : public Source {
     if (!landmarks.empty()) connection_.expect(landmarks);
   }
   ChangeLog* changeLog() override { return log_.get(); }
+  bool mayHang() const override { return connection_.mayHang(); }
+  void expectHangs() override { connection_.expectHangs(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
   bool isMountPoint(ObjectId id) const override { return isForeign(id) && id == makeId(volumeOf(id), 0, 0); }
   Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override {

@@ -55,8 +55,8 @@ class SimfsChangeLog final : public ChangeLog {
     return refusal;
   }
 
-  void logOpenFiles(const std::string& reader) override {
-    parallelFor(count(), count(), [&](size_t log) { intact(connection_.logOpenFiles(log, reader), log); });
+  void logOpenFiles(const std::string& reader, size_t log) override {
+    intact(connection_.logOpenFiles(log, reader), log);
   }
 
   void withdraw(const std::string& reader) override {
@@ -122,7 +122,8 @@ std::unique_ptr<ChangeLog> makeSimfsChangeLog(SimfsConnection& connection) {
 }
 
 std::unique_ptr<ChangeLog> openSimfsChangeLog(const std::string& url, IdMapping id_of) {
-  auto connection = std::make_unique<SimfsConnection>(simfs::parseUrl(url).address);
+  auto connection =
+      std::make_unique<SimfsConnection>(simfs::parseUrl(url).address, simfs::ClientOptions{.remembers_outages = true});
   return std::make_unique<SimfsChangeLog>(std::move(connection), std::move(id_of));
 }
 

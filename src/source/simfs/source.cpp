@@ -64,7 +64,7 @@ class SimfsDirectory final : public Directory {
 class SimfsSource final : public Source {
  public:
   SimfsSource(const std::string& location, const simfs::Url& url, Network& network)
-      : connection_(url.address, {.network = &network}) {
+      : connection_(url.address, {.network = &network, .remembers_outages = true}) {
     simfs::Entry root;
     simfs::Errno error = connection_.resolve(url.path, root);
     if (error == 0 && root.type != FileType::kDirectory) error = ENOTDIR;

@@ -1,13 +1,13 @@
 """A call that never returns costs a night only what it asked for."""
 
 import ctypes
+import errno
 import os
 
 import pytest
 
-from mounts import needs_root
+from mounts import Local, needs_root
 from odd_sources import FEW, Quirky, fill, saved
-from trees import write
 
 FAN_CLOEXEC_AND_CLASS_CONTENT, FAN_MARK_ADD, FAN_OPEN_PERM, AT_FDCWD = 5, 1, 0x10000, -100
 
@@ -25,16 +25,17 @@ def hang_opens():
 
 
 @needs_root
-@pytest.mark.parametrize("crossed", [False, True])
-def test_a_file_whose_open_hangs_leaves_its_night_a_snapshot(repo, owned, hang_opens, crossed):
-    mock = owned(Quirky)
-    source = [mock.folder, "--cross-mounts", "--exclude", "/shown"] if crossed else [mock.path]
-    fill(mock.shown / "sound", 10)
-    hang_opens(write(mock.shown / "other/hung", b"text"))
-    repo.start("backup", *source, *FEW, "--stop-at", "10s").wait(code=4)
-    # Where a loaded machine has missed the deadline, the next night publishes first.
-    if not repo.json("snapshots"):
-        repo.start("backup", *source, *FEW, "--stop-at", "10s").wait(code=4)
-    assert repo.json("snapshots")[0]["verdict"] == "incomplete"
-    sound = f"{mock.path.name}/sound/f0" if crossed else "sound/f0"
-    assert saved(repo, sound, code=None) == (mock.shown / "sound/f0").read_bytes()
+@pytest.mark.parametrize("place", ["mount", "crossed", "local"])
+def test_files_whose_opens_hang_cost_their_night_only_themselves(repo, owned, hang_opens, place):
+    mock = owned(Local, "tmpfs") if place == "local" else owned(Quirky)
+    tree = mock.path if place == "local" else mock.shown
+    source = [mock.folder, "--cross-mounts", "--exclude", "/shown"] if place == "crossed" else [mock.path]
+    fill(tree / "mixed", 200)
+    hung = {f"f{number}" for number in range(0, 200, 4)}
+    for name in hung:
+        hang_opens(mock.path / "mixed" / name)
+    assert repo.backup(*source, *FEW, "--stop-at", "1m", code=3)["errors"] == len(hung)
+    listed = [line for line in repo.json("skipped", "latest", code=None) if line.get("errno") == errno.EHOSTDOWN]
+    assert {line["path"].rpartition("/")[2] for line in listed} == hung
+    sound = f"{mock.path.name}/mixed/f1" if place == "crossed" else "mixed/f1"
+    assert saved(repo, sound, code=None) == (tree / "mixed/f1").read_bytes()

@@ -109,43 +109,14 @@ def test_a_store_or_a_target_that_hangs_holds_no_command_past_its_time(repo, han
         assert "does not answer" in command.wait(code=4, seconds=90).stderr
 
 
-def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp_path):
+def test_a_source_with_a_dead_server_and_the_others_all_have_their_night(repo, simfs_up, tmp_path):
     projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
     configured = configure(tmp_path, projects)
     simfs("down", projects.folder, "oss1")
-    night = repo.start("backup", *ONE, *configured, "--stop-at", "60s")
-    assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
-    assert night.lines("summary")[0]["snapshot"] is None
-
-
-def test_a_source_with_a_dead_server_gives_way_to_those_with_a_later_time(repo, simfs_up, tmp_path):
-    projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
-    option, file = configure(tmp_path, projects)
-    file.write_text(file.read_text().replace('name = "projects"', 'name = "projects"\nstop-at = "60s"'))
-    simfs("down", projects.folder, "oss1")
-    night = repo.start("backup", *ONE, option, file)
-    assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
-    assert "held up" in night.out.read_text() + night.err.read_text()
-
-
-def test_a_source_that_gives_way_still_ends_its_night_with_a_snapshot(repo, simfs_up, tmp_path):
-    projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
-    option, file = configure(tmp_path, projects)
-    write(tmp_path / "home/large", os.urandom(30 * MIB))
-    settings = file.read_text().replace('name = "projects"', 'name = "projects"\nstop-at = "30s"')
-    file.write_text(settings.replace('name = "home"', 'name = "home"\nmax-rate = "1"'))
-    simfs("down", projects.folder, "oss1")
-    night = repo.start("backup", *ONE, option, file)
-    night.wait_for("progress")
-    too_late = time.monotonic() + 30
-    wait_until(lambda: time.monotonic() > too_late, "the end of the first source's time")
-    wait_until(lambda: repo("limit", "backup-home", "--max-rate", 0, code=None).code == 0, "the second source's run")
-    summaries = night.wait(code=4).lines("summary")
-    assert {line["source"]: line["verdict"] for line in summaries if line["snapshot"]} == {
-        "projects": "incomplete", "home": "complete"}
-    assert len(summaries) <= 3, "it had a turn at the source after its time"
+    summaries = repo("backup", *ONE, *configured, "--stop-at", "60s", "--json", code=3).lines("summary")
+    assert {line["source"]: line["verdict"] for line in summaries} == {"projects": "partial", "home": "complete"}
     simfs("up", projects.folder)
-    summary = repo("backup", "projects", *ONE, option, file, "--stop-at", "1h", "--json").summary
+    summary = repo("backup", "projects", *ONE, *configured, "--json").summary
     assert (summary["verdict"], summary["files"]) == ("complete", 500)
 
 

@@ -1,0 +1,58 @@
+# A server that is down costs only what needs it
+
+**The problem.** Of about 4,100 changed files, a night of 120 s read 2 with one of four data servers down, and 54 with one of 32. A task of 128 files failed whole for one
+silent call, and (31/32)^128 is 1.7%. With a metadata server down there was no snapshot, since opening needed every log. On a mount the calls did not even fail: they filled every slot.
+
+## What a silent call becomes
+
+| Option | Why, or why not |
+|---|---|
+| Keep the step, and spawn the failed files as a task of their own | That task still holds its stage open, so the names, the new directories and the large files of later stages wait for the server. Each kind of task would need it. |
+| Answer "later", as a closing run does, so that the file is pending | Much code takes that answer to mean that the run is closing: where a cut rescan goes on, which names a linked file keeps. |
+| Publish at once, and run a second night when the server is back | A restart of 10 s would cost a source without a log a whole rescan. |
+| **An ordinary error, `EHOSTDOWN`** | Chosen. Errors at any call are what the seeded tests already draw. A file that fails is tried again after its stage, keeps its copy, and is owed to the next night. |
+
+So nearly all of it lies in the one layer that every call passes, and the walk did not change. That layer must tell a part of the source from the whole, since a machine that has lost its
+mount must hand its work on, and must not list a million errors. It asks the root. It also waits once, for up to 40 s, so that a restart costs no verdict. Meanwhile it throws as before, so
+that a machine which alone cannot reach the server loses its tasks to the others. A counter tells later stages that the wait is over, or each would wait again. A run without a deadline never gives up, as before.
+
+simfs's client now remembers a server that is out of reach and fails at once, while it asks for a sign of life every 100 ms.
+
+## Calls that hang
+
+A signal does not end them: Lustre, hard NFS mounts and FUSE wake only for a fatal one. So on a mount each call runs on a fiber of its own, with copies of its arguments, and can be left behind.
+Only the time in the kernel counts, since a call may also wait for a cap or for a file to settle. Killing the walker frees the threads, which is done at 512. A local disk's calls run in place, so there the
+first hang costs one walker and 5 s, and its successors use threads.
+
+Not built: reading each file's layout first, to pass over those on a server that is known to be down. It would save the 0.25 s that each such file holds one of a walker's 32 slots, but only on Lustre,
+and it must guess the server from the layouts of calls that hang.
+
+## A silent log
+
+A record only says where to look again, so a log can be read nights late. The run treats it as ending where it was last known to, and hands that place on. What the other logs show is then applied to a catalog
+that lacks some earlier renames. Three things follow, and the night does each as one that has lost its log does: the root is pending, what loses its name keeps its last place, and no link count proves a deletion.
+One is new. A directory may have moved behind a closed one by a record that cannot be read, while a readable one has its files saved anew. So the way to every changed object is looked up again, once for each directory.
+
+## What the seeded test found
+
+Its first 3,000 seasons had eight failures, of two kinds.
+
+- The filesystem in memory had always given attributes with an error. A silent call gives none, so an object that was met by its id alone was stored with no type, and a later night's audit refused its names.
+  Such an object is now listed and not stored.
+- I had let a rescan with a silent log put back what it had dropped, as one that has lost its log does. That relies on the next night's rescan, and here none follows: a later night was `complete` with a directory
+  that had been deleted. It is taken out. Such a night does not supersede the one before, so `forget` keeps that.
+
+After that, 9,000 seasons passed.
+
+## Result
+
+100,000 files, a night of 120 s, one walker. A quarter of the changed files lie on the server that is down.
+
+| Down | Files read, before | Now | The next night |
+|---|---|---|---|
+| 1 of 4 data servers | 2 | 3,064 | 1,045, from the log |
+| 1 of 4 metadata servers | No snapshot | 3,102 | 1,007, from the log |
+
+Lustre's own log goes the same way, but was not tried with a server down.
+
+**Tests.** `silent_servers_test.cpp`, `test_silent_servers.py`, `test_hung_calls.py`.

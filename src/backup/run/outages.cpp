@@ -1,0 +1,102 @@
+#include "backup/run/outages.h"
+
+#include "base/blocking.h"
+
+namespace sheaf {
+namespace {
+
+// A system call hangs if it takes this long, and so many times as long as the slowest that was lately answered.
+constexpr Duration kLeastHang = 1s;
+constexpr Duration kLeastHangAmongOthers = 250ms;
+constexpr int kHangFactor = 4;
+constexpr Duration kProbeLife = 250ms;
+constexpr Duration kWaryFor = 10s;
+// Failures that lie further apart are of different outages.
+constexpr Duration kLongestLull = 15s;
+constexpr size_t kMostLeftBehind = 512;
+
+template <typename Value>
+std::shared_ptr<const void> pointToCopy(const Value*& value) {
+  auto copy = value != nullptr ? std::make_shared<const Value>(*value) : nullptr;
+  value = copy.get();
+  return copy;
+}
+
+}  // namespace
+
+struct Outages::Apart {
+  std::shared_ptr<BlockingCalls> blocking = std::make_shared<BlockingCalls>();
+  std::optional<Instant> ended;
+  bool is_left = false;
+  std::exception_ptr failure;
+  Signal done;
+};
+
+Outages::KeptRequest Outages::keep(const CaptureRequest& request) {
+  KeptRequest kept{request};
+  kept.directory = pointToCopy(kept.known_directory);
+  kept.mounts = pointToCopy(kept.known_mounts);
+  return kept;
+}
+
+bool Outages::isClogged() const { return std::max(left_behind_, callsLeftBehind()) >= kMostLeftBehind; }
+
+std::shared_ptr<Outages::Apart> Outages::start(std::function<void()> body) {
+  auto call = std::make_shared<Apart>();
+  calls_.spawn([this, call, body = std::move(body)] {
+    try {
+      BlockingCalls::watch(call->blocking);
+      body();
+    } catch (const std::exception&) {
+      call->failure = std::current_exception();
+    }
+    call->ended = now();
+    call->done.notifyAll();
+    left_behind_ -= call->is_left ? 1 : 0;
+  });
+  return call;
+}
+
+std::optional<Duration> Outages::longestCall(Wait wait) const {
+  if (wait != Wait::kBriefly && !hasLostPatience()) return patience_;
+  return std::max(lost_patience_ ? kLeastHangAmongOthers : kLeastHang, kHangFactor * answer_time_.value());
+}
+
+bool Outages::runApart(Wait wait, std::function<void()> body) {
+  const std::shared_ptr<Apart> call = start(std::move(body));
+  const auto hangs = [&] { return call->blocking->present() > longestCall(wait).value_or(Duration::max()); };
+  while (!call->done.awaitFor(kLeastHangAmongOthers / 2, [&] { return call->ended.has_value(); })) {
+    if (!hangs() || !rootAnswers() || !hangs()) continue;
+    call->blocking->leaveBehind();
+    call->is_left = true;
+    ++left_behind_;
+    lost_patience_ |= wait != Wait::kBriefly;
+    return false;
+  }
+  if (call->failure) std::rethrow_exception(call->failure);
+  if (!isWary() || call->blocking->longest() < kLeastHang) answer_time_.note(call->blocking->longest());
+  return true;
+}
+
+// Callers share a probe. While one hangs, no other is made.
+bool Outages::rootAnswers() {
+  if (!probe_ || (probe_->ended && now() - *probe_->ended > kProbeLife)) {
+    probe_ = start([this] {
+      Capture capture;
+      if (!source_.capture(source_.info().root, FileType::kDirectory, {.status_only = true}, capture).ok())
+        fail(Fault::kUnavailable, "the source's root does not answer");
+    });
+  }
+  const std::shared_ptr<Apart> probe = probe_;
+  return probe->done.awaitFor(kLeastHang, [&] { return probe->ended.has_value(); }) && !probe->failure;
+}
+
+bool Outages::givesUp(Wait wait) {
+  wary_until_ = now() + kWaryFor;
+  if (wait == Wait::kBriefly) return true;
+  if (now() - std::exchange(waited_at_, now()) > kLongestLull) waiting_since_ = now();
+  lost_patience_ |= patience_ && now() - waiting_since_ >= *patience_;
+  return hasLostPatience();
+}
+
+}  // namespace sheaf

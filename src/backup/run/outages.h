@@ -1,0 +1,95 @@
+#pragma once
+
+// Keeps a server that is down, or a file that hangs, from holding up the rest of a source (journal/silent-servers.md).
+//
+// A call is *silent* if it throws Error(kUnavailable) or stays in the kernel, while the source's root answers. If the
+// root does not, the whole source or this machine is at fault, and work waits as ever. A silent call fails with
+// kSilent, which is an error like any other: at once if its caller will try again later, and otherwise once the run's
+// patience has run out. That happens once for a run, and not for each call.
+
+#include "base/error.h"
+#include "base/fading_peak.h"
+#include "source/source.h"
+
+namespace sheaf {
+
+constexpr Outcome kSilent{Outcome::kFailed, EHOSTDOWN};
+// By this a stage tells the next that the patience has run out.
+constexpr std::string_view kLostPatienceCounter = "lost_patience";
+
+class Outages {
+ public:
+  enum class Wait : uint8_t {
+    kBriefly,
+    kElsewhere,  // meanwhile it throws, since another machine may reach the server
+    kHere,
+  };
+
+  // `source` must outlive this. The destructor waits for the calls that were left behind.
+  explicit Outages(Source& source) : source_(source) {}
+
+  // Until this is called, it has no end.
+  void setPatience(Duration patience) { patience_ = patience; }
+  // Another process has waited for all of it.
+  void losePatience() { lost_patience_ = true; }
+  bool hasLostPatience() const { return lost_patience_ && patience_; }
+  // Whether calls have lately been silent, so that a batch of them is likely to be.
+  bool isWary() const { return left_behind_ > 0 || now() < wary_until_; }
+  // So many threads hang that the process should be replaced.
+  bool isClogged() const;
+
+  // Runs body(result, arguments...), and returns false if that was silent. A call that hangs is left behind, and so
+  // gets a result of its own and copies of the arguments. Whatever else `body` uses must outlive this.
+  template <typename Body, typename Result, typename... Arguments>
+  bool call(Wait wait, const Body& body, Result& result, const Arguments&... arguments) {
+    while (true) {
+      try {
+        if (!source_.mayHang()) return body(result, arguments...), true;
+        const auto own = std::make_shared<Result>();
+        if (!runApart(wait, [=, ... copies = keep(arguments)] { body(*own, copies...); })) return false;
+        result = std::move(*own);
+        return true;
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kUnavailable || !rootAnswers()) throw;
+        if (givesUp(wait)) return false;
+        if (wait == Wait::kElsewhere || !patience_) throw;
+      }
+      sleepFor(kPause);
+    }
+  }
+
+ private:
+  static constexpr Duration kPause = 200ms;
+
+  // With what it points to.
+  struct KeptRequest : CaptureRequest {
+    std::shared_ptr<const void> directory;
+    std::shared_ptr<const void> mounts;
+  };
+  static KeptRequest keep(const CaptureRequest& request);
+  static Bytes keep(ByteView bytes) { return Bytes(bytes); }
+  template <typename Value>
+  static Value keep(const Value& value) {
+    return value;
+  }
+
+  struct Apart;
+  std::shared_ptr<Apart> start(std::function<void()> body);
+  bool runApart(Wait wait, std::function<void()> body);
+  std::optional<Duration> longestCall(Wait wait) const;
+  bool rootAnswers();
+  bool givesUp(Wait wait);
+
+  Source& source_;
+  std::optional<Duration> patience_;
+  bool lost_patience_ = false;
+  Instant waiting_since_;
+  Instant waited_at_ = now() - 1h;
+  Instant wary_until_;
+  FadingPeak answer_time_{10s};
+  size_t left_behind_ = 0;
+  std::shared_ptr<Apart> probe_;
+  Group calls_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,127 @@
+// Nights during which one server of the source is down.
+
+#include "backup/night.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kPatience = 40s;
+
+// Its server, and those of all directories on one of its ways, answer.
+bool isReachable(const MemoryFilesystem& filesystem, ObjectId id) {
+  if (id == MemoryFilesystem::kTop || filesystem.isOutOfReach(id)) return false;
+  const auto leads = [&](const Place& place) { return isReachable(filesystem, place.parent); };
+  return id == kRoot || std::ranges::any_of(filesystem.find(id)->places, leads);
+}
+
+void expectNoCopyLost(const MemoryFilesystem& filesystem, const SnapshotRows& before, const SnapshotRows& rows,
+                      const SnapshotInfo& info) {
+  for (const auto& [id, contents] : before.contents) {
+    if (filesystem.find(id) == nullptr || !filesystem.holds(kRoot, id) || rows.contents.contains(id)) continue;
+    // As in a night that is cut, `forget` must then keep the one before.
+    EXPECT_TRUE(info.mode != BackupMode::kLog && !info.supersedes) << "object " << id.low << " has lost its copy";
+  }
+}
+
+void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
+  std::mt19937_64& random = filesystem.random;
+  site.parameters.has_deadline = true;
+  site.parameters.patience_ms = kPatience / 1ms;
+  change(filesystem, kGrowingMix, 20 + random() % 150);
+  SnapshotRows before(site.repository, backUp(site).info);
+  const bool churns = random() % 2 == 0;
+  const bool of_data = random() % 3 == 0;
+  const size_t server = of_data ? random() % 4 : (filesystem.serverOf(kRoot) + 1 + random() % 2) % 3;
+  bool has_rescanned = false;
+  for (uint64_t nights = 1 + random() % 3; nights > 0 && !testing::Test::HasFailure(); --nights) {
+    SCOPED_TRACE(testing::Message() << nights << " nights to go");
+    change(filesystem, kEvenMix, random() % 40);
+    sleepFor(24h);
+    has_rescanned |= site.parameters.rescan = random() % 8 == 0;
+    (of_data ? filesystem.data_server_down : filesystem.metadata_server_down) = server;
+    filesystem.before_call = [&, left = 30](std::string_view) mutable {
+      if (churns && random() % 10 == 0 && left-- > 0) filesystem.change(kEvenMix);
+    };
+    const Instant began = now();
+    const MemorySite::Night night = site.backUp();
+    filesystem.before_call = [](std::string_view) {};
+    EXPECT_EQ(night.broken, "");
+    EXPECT_LT(now() - began, kPatience + 20s);
+    const SnapshotRows rows(site.repository, night.info);
+    EXPECT_TRUE(of_data || night.info.verdict == Verdict::kIncomplete);
+    if (!churns) expectNoCopyLost(filesystem, before, rows, night.info);
+    for (const auto& [id, record] : before.records) {
+      const MemoryFilesystem::Object* file = filesystem.find(id);
+      const bool stands = file != nullptr && id != kRoot && file->places == before.backlinks.at(id) && !churns;
+      if (!stands || file->attributes.type != FileType::kRegular || !isReachable(filesystem, id)) continue;
+      if (!rows.records.contains(id) || has_rescanned) continue;
+      // One that has lost a name which the night cannot ask for is pending.
+      const bool listed = std::ranges::count(rows.notes, id, &Note::id) > 0 && file->places.size() > 1;
+      EXPECT_TRUE(rows.records.at(id).version == file->version || listed) << "object " << id.low << " is stale";
+    }
+    before = rows;
+  }
+  filesystem.data_server_down = filesystem.metadata_server_down = std::nullopt;
+  site.parameters.rescan = false;
+  const SnapshotInfo next = backUp(site).info;
+  const std::string reason = site.repository.load(next).facts.rescan_reason;
+  // Work that is owed goes before a rescan that was asked for.
+  EXPECT_TRUE(next.mode == BackupMode::kLog || (has_rescanned && reason.starts_with("--rescan was given"))) << reason;
+}
+
+TEST(SilentServers, NightsSaveWhatTheyReachAndTheNextIsExactWithoutARescan) {
+  for (const uint64_t seed : seeds(200)) {
+    onSite(seed, {.large_share = seed % 4 == 0 ? 0.15 : 0, .page_entries = 1 + seed % 3}, goThroughOutages);
+    if (HasFailure()) break;
+  }
+}
+
+TEST(SilentServers, ARunWithoutADeadlineDoesTheRestAndThenWaits) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeFiles(filesystem, {kRoot, "files"}, 100);
+    filesystem.data_server_down = 0;
+    Group repair;
+    repair.spawn([&] {
+      sleepFor(1h);
+      filesystem.data_server_down.reset();
+    });
+    uint64_t read_in_the_walk = 0;
+    site.before_stage = [&](const Stage& stage) {
+      if (filesystem.data_server_down) read_in_the_walk = counter(stage.counters, "files_read");
+    };
+    EXPECT_EQ(counter(backUp(site).counters, "files_read"), 100);
+    EXPECT_EQ(read_in_the_walk, 75);
+  });
+}
+
+TEST(SilentServers, NoNewBytesShowUnderANameThatOnlyTheSilentLogSaysWasLeft) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.patience_ms = kPatience / 1ms;
+    const size_t down = (filesystem.serverOf(kRoot) + 1) % 3;
+    const auto make = [&](ObjectId parent, FileType type, bool on_down) {
+      for (int number = 0;; ++number) {
+        const Place place{parent, fmt::format("{}{}", on_down, number)};
+        if (filesystem.at(place)) continue;
+        if ((filesystem.serverOf(filesystem.make(place, type)) == down) == on_down) return place;
+      }
+    };
+    const ObjectId closed = filesystem.at(make(kRoot, FileType::kDirectory, true));
+    filesystem.chmod(closed, 0700);
+    const Place project = make(kRoot, FileType::kDirectory, false);
+    const ObjectId directory = filesystem.at(project);
+    filesystem.chmod(directory, 0755);
+    const ObjectId file = filesystem.at(make(directory, FileType::kRegular, false));
+    backUp(site);
+    const size_t records = filesystem.logs[down].records.size();
+    ASSERT_TRUE(filesystem.rename(project, {closed, "project"}));
+    ASSERT_GT(filesystem.logs[down].records.size(), records);
+    filesystem.write(file);
+    filesystem.metadata_server_down = down;
+    const SnapshotRows rows(site.repository, backUp(site, Verdict::kIncomplete).info);
+    EXPECT_EQ(rows.records.at(file).version, filesystem.find(file)->version);
+    EXPECT_EQ(rows.records.at(directory).attributes.mode, 0700);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf

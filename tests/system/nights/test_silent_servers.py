@@ -1,0 +1,33 @@
+"""A server of the source that is down all night costs only what needs it."""
+
+import contextlib
+
+import pytest
+
+from mounts import needs_root
+from programs import simfs
+from simfs_tools import judge, mounted
+
+FEW = ("--jobs", 1, "--walkers", 2, "--rescan-every", 0)
+
+
+@pytest.mark.parametrize("server", ["oss2", "mds2"])
+@pytest.mark.parametrize("through_mount", [False, pytest.param(True, marks=needs_root)])
+def test_a_night_saves_what_does_not_need_the_server(repo, simfs_up, tmp_path, server, through_mount):
+    filesystem = simfs_up("--files", 3000, "--sizes", "tiny", "--mds", 4, "--oss", 4)
+    with mounted(filesystem, tmp_path / "mount") if through_mount else contextlib.nullcontext(filesystem) as source:
+        repo.backup(source, *FEW)
+        simfs("churn", filesystem, "--files", 500)
+        simfs("down", filesystem.folder, server)
+        night = repo.backup(source, *FEW, "--stop-at", "1m", code=3 if server == "oss2" else 4)
+        assert night["snapshot"] and night["seconds"] < 50
+        assert "Host is down" in repo("skipped", "latest", code=None).stdout
+        simfs("up", filesystem.folder)
+        if not through_mount:
+            judge(repo, filesystem)
+        after = repo.backup(source, *FEW)
+        assert after["mode"] == "log"
+        # A quarter of the files lie on that server, and some more are reached through its directories.
+        assert night["files_read"] >= (2.4 if server == "oss2" else 1) * after["files_read"] > 0
+        if not through_mount:
+            judge(repo, filesystem)
