@@ -22,6 +22,9 @@ A night from the log has nothing to read there, so it has no further stage and w
 - *Not clearing during such a rescan.* It mends the first row alone, and fills the servers for as long as the rescan takes, which is why the clearing was there.
 - *A set of open files in an object of its own, written before each clearing.* It would also cover an aborted walk. But it needs a new kind of object, with its own rules for `prune` and `copy`, and holds the set in the lead's memory.
 
+**Missed at first.** The place was first noted by the stage that reads up to the opening. A run that lost its source before that stage handed on none, though it had registered, and one seed in 1,700 showed it.
+The opening itself now notes it.
+
 **What is left** is a real gap: a server that has dropped the records, or an `abort` that throws a walk's copies away.
 
 **The oracle** was too kind. The filesystem in memory closed *all* files at a gap in any log. It now closes only those of that log, so every seeded test with gaps checks the rule.

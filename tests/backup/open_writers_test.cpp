@@ -91,6 +91,15 @@ TEST(OpenWriters, AreKnownAfterARunHasStartedOverOrLostItsLog) {
   }
 }
 
+TEST(OpenWriters, AreKnownSinceARegistrationWhoseRunLostItsSourceAtOnce) {
+  expectWritesSaved([](Scene& scene) {
+    for (const ObjectId id : std::exchange(scene.held, {})) scene.filesystem.close(id);
+    scene.night({});
+    scene.filesystem.dropReaders(scene.filesystem.logs.size() - 1);
+    scene.night({.begin = 1, .loses_source = true});
+  });
+}
+
 // The copies are all that is left of those records.
 TEST(OpenWriters, AreKnownFromWhatAWalkHasCopiedAndCleared) {
   for (const bool closes : {false, true}) {

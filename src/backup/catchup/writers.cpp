@@ -19,6 +19,11 @@ std::optional<LogsResume> countedPlace(const BackupState& state) {
   return LogsResume{state.catch_up.logs, state.catch_up.first, state.catch_up.reader};
 }
 
+std::optional<LogPosition> placeIn(const LogsResume& places, const Bytes& log) {
+  const auto found = std::ranges::find(places.logs, log);
+  return found == places.logs.end() ? std::nullopt : std::optional(places.position[found - places.logs.begin()]);
+}
+
 void planReading(Planner& run, const Stretch& stretch) {
   for (Task& task : logReadTasks(run.context, {stretch, LogRead::kWriters})) run.stage.tasks.push_back(std::move(task));
 }
@@ -43,6 +48,20 @@ void openWriters(Planner& run, const Handover* last) {
   if (last == nullptr) return;
   run.state.writers.counted = last->logs ? last->logs : last->writers_counted;
   addTables(run.stage.tables, {{kKnownWriters, last->tables.writers}});
+}
+
+void countFromNewPlaces(Planner& run) {
+  BackupState& state = run.state;
+  CatchUpState& own = state.catch_up;
+  if (!state.logged || !own.persistent || !state.writers.copies.empty()) return;
+  const LogsResume from = state.writers.counted.value_or(LogsResume{});
+  LogsResume place{own.logs, own.opened, own.reader};
+  Logs logs = Logs::noting(run.context, own);
+  parallelFor(own.logs.size(), kLogsAtOnce, [&](size_t each) {
+    const std::optional<LogPosition> counted = placeIn(from, own.logs[each]);
+    if (counted && counted != own.opened[each] && logs.continues(each, *counted)) place.position[each] = *counted;
+  });
+  state.writers.counted = std::move(place);
 }
 
 bool leftCopiesUnread(Planner& run) { return !caughtUp(run.state); }
@@ -77,9 +96,9 @@ void planCountingWriters(Planner& run) {
       to.position[each] = end.value_or(LogPosition{});
     }
     // A gap in one log costs only what that one had.
-    const auto before = static_cast<size_t>(std::ranges::find(from.logs, to.logs[each]) - from.logs.begin());
-    if (before == from.logs.size()) return;
-    const LogPosition& counted = from.position[before];
+    const std::optional<LogPosition> before = placeIn(from, to.logs[each]);
+    if (!before) return;
+    const LogPosition& counted = *before;
     const bool has_more = counted.index < to.position[each].index && logs.continues(each, counted);
     if (logs.isSilent(each) && !state.logged) to.position[each] = counted;
     if (has_more && !logs.isSilent(each))

@@ -15,6 +15,8 @@ namespace sheaf {
 
 // `last` is of the snapshot that the logs were last read for, or null.
 void openWriters(Planner& run, const Handover* last);
+// After openLogs(). Where a log does not lead here, the count goes on from its opening.
+void countFromNewPlaces(Planner& run);
 
 // For the table of stages.
 // Before a walk: up to the opening, or in a night without the log to its end.
