@@ -136,6 +136,14 @@ Descriptor parentMemory() {
   return fcntl(memory.get(), F_GET_SEALS) > 0 ? std::move(memory) : Descriptor();
 }
 
+void takeParentsPipeAsOutput() {
+  const Descriptor pipe(kParentMemory);
+  if (dup2(pipe.get(), STDOUT_FILENO) < 0 || fcntl(kParentSocket, F_SETFD, FD_CLOEXEC) != 0)
+    failSystem("cannot take the parent's pipe");
+}
+
+void tellParent(char byte) { send(kParentSocket, &byte, 1, MSG_NOSIGNAL); }
+
 void awaitDescendants(const std::function<void()>& kill_children) {
   // Orphans then become this process's children, and can be waited for.
   prctl(PR_SET_CHILD_SUBREAPER, 1);

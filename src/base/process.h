@@ -31,6 +31,11 @@ constexpr const char* kNoProcessIds = "out of process ids (see `ulimit -u`, and 
 std::unique_ptr<Stream> parentStream();
 // Likewise, the memory that the parent shares with it. Empty if there is none.
 Descriptor parentMemory();
+// For a child that was given a pipe in its place: makes that the standard output, and keeps the socket from any program
+// that it starts.
+void takeParentsPipeAsOutput();
+// Writes a byte to that socket, from any thread.
+void tellParent(char byte);
 
 // Calls `kill_children`, and waits until all children and their own have gone, so that none holds a mount any more.
 // It gives up after a few seconds on one that hangs in the kernel.

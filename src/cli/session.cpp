@@ -64,6 +64,13 @@ Repository& Session::repository() {
   return *repository_;
 }
 
+void Session::adopt(const Unlocked& unlocked) {
+  access_ = unlocked.access;
+  tried_unlocking_ = true;
+  exclude_files_ = unlocked.exclude_files;
+  ledgerLogins() = unlocked.logins;
+}
+
 bool Session::unlocksUnasked() {
   if (tried_unlocking_) return access_.has_value();
   return !givenPassword().empty() || isatty(STDIN_FILENO) == 0;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/arguments/configuration.h"
 #include "cli/arguments/password.h"
 #include "runner/caller.h"
 
@@ -21,16 +22,25 @@ class Session : public Caller {
   // The values of the command's own options, from wherever they came. They hold no secret.
   std::map<std::string, std::vector<Bytes>> options;
   std::map<std::string, std::vector<Bytes>> typed_options;  // those from the command line
-  // The configuration's source, whatever the command: the one whose turn it is, or its only one.
+  // The configuration's source, whatever the command: the one that it is run for, or its only one.
   std::string configured_source;
   std::string configured_name;
   size_t configured_sources = 0;                        // its [[source]] tables
   std::map<std::string, std::string> configured_paths;  // of those, by their names
   // `forget` is run for each source of the configuration, and then once more for what concerns them all.
   enum class Slot : uint8_t { kOnly, kOneOfSeveral, kAfterAll } slot = Slot::kOnly;
-  // Set once the time of a source that gave way has passed: `backup` then only publishes what its run has saved. It
-  // holds the time to stop that, as for --stop-at, or is empty.
-  std::optional<std::string> only_publish_by;
+  std::vector<std::string> arguments;
+  Configuration configuration;
+  std::string only_source;  // in the process of one source among several (cli/side_by_side.h)
+
+  // What may have come from a pipe or a prompt, for such a process.
+  struct Unlocked {
+    std::optional<RepositoryAccess> access;
+    std::map<std::string, std::vector<std::string>> exclude_files;
+    LedgerLogins logins;
+  };
+  Unlocked unlocked() const { return {access_, exclude_files_, ledgerLogins()}; }
+  void adopt(const Unlocked& unlocked);
 
   // From --password-file or SHEAF_PASSWORD; empty without either.
   Bytes givenPassword();

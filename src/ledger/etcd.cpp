@@ -3,11 +3,14 @@
 // A member that has lost its disk can come back as a cluster of its own, and then says of every key that it is absent.
 // So the endpoints vote once on which cluster is meant, and whatever another cluster answers is ignored.
 
+#include <fmt/ranges.h>
+
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/warnings.h"
 #include "ledger/backends.h"
 #include "store/http/service.h"
 #include "store/key.h"
@@ -30,6 +33,8 @@ constexpr size_t kPageKeys = 2000;
 // etcd keeps every old value until it is told to compact. Whoever writes a round revision tells it.
 constexpr uint64_t kCompactEvery = 1024;
 constexpr uint64_t kRevisionsKept = 4096;
+// About a sixth of etcd's usual quota, and over half an hour of a thousand jobs.
+constexpr uint64_t kMostUncompacted = 1 << 20;
 constexpr Duration kCompactionWait = 1s;
 constexpr std::string_view kKeysMetric = "etcd_debugging_mvcc_keys_total";
 
@@ -111,6 +116,7 @@ class EtcdLedger final : public Ledger {
   EtcdLedger(std::vector<std::string> urls, const std::string& scope)
       : prefix_(scope.empty() ? "sheaf/" : "sheaf/" + scope + '/'),
         endpoints_(urls.size()),
+        token_(ledgerLogins()[fmt::format("{}", fmt::join(urls, ","))]),
         service_({.name = "the etcd ledger",
                   .endpoints = std::move(urls),
                   .connection = {.ca_file = environmentVariable("SHEAF_ETCD_CACERT"),
@@ -205,7 +211,8 @@ class EtcdLedger final : public Ledger {
     Signal majority;
     const auto vote = [&](const HttpService::Ask& ask) {
       HttpResponse response = ask(request(kMembersMethod, "{}", ""));
-      if (wantsLogin(response)) response = ask(request(kMembersMethod, "{}", tokenFrom(ask)));
+      if (wantsLogin(response) && !token_.empty()) response = ask(request(kMembersMethod, "{}", token_));
+      if (wantsLogin(response)) response = ask(request(kMembersMethod, "{}", token_ = tokenFrom(ask)));
       const std::string cluster = clusterOf(response);
       if (cluster.empty()) return;
       members[cluster] = interpret(
@@ -329,13 +336,23 @@ class EtcdLedger final : public Ledger {
            countKeys("sheaf/", "sheaf0") == own;
   }
 
+  // Others may compact it.
+  void warnOfHistory(uint64_t revision) {
+    if (revision <= kMostUncompacted) return;
+    const Json old = {{"key", toBase64(prefix_)}, {"revision", std::to_string(revision - kMostUncompacted)}};
+    if (post("kv/range", old, token_).status != 200) return;
+    warnUser(
+        "nobody compacts the history of the etcd ledger, so it will fill up, and Sheaf may not: start etcd with "
+        "--auto-compaction-retention=5m");
+  }
+
   void compactAt(uint64_t revision) {
     if (revision % kCompactEvery != 0 || revision <= kRevisionsKept) return;
     // Whatever the outcome, the caller's write stands, and the next round revision tries again.
     try {
       within(kCompactionWait, [&] {
-        if (hasOnlySheafsKeys())
-          post("kv/compaction", {{"revision", std::to_string(revision - kRevisionsKept)}}, token_);
+        const Json up_to = {{"revision", std::to_string(revision - kRevisionsKept)}};
+        if (!hasOnlySheafsKeys() || post("kv/compaction", up_to, token_).status != 200) warnOfHistory(revision);
       });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     }
@@ -343,16 +360,21 @@ class EtcdLedger final : public Ledger {
 
   std::string prefix_;
   size_t endpoints_;
+  std::string& token_;
   std::string cluster_;  // empty until the first answer
   bool chosen_ = false;
   bool split_ = false;  // in the last vote
   Budget choosing_{1};
-  std::string token_;
   Budget login_{1};
   HttpService service_;
 };
 
 }  // namespace
+
+LedgerLogins& ledgerLogins() {
+  thread_local LedgerLogins logins;
+  return logins;
+}
 
 std::unique_ptr<Ledger> makeEtcdLedger(std::vector<std::string> urls, const std::string& scope) {
   return std::make_unique<EtcdLedger>(std::move(urls), scope);

@@ -9,14 +9,14 @@ namespace {
 // Before a stopped run of one of several sources is taken up.
 constexpr Duration kDriversHeadStart = 20s;
 
-// The newest that has a lead at work, or is too new to have had one.
+// One that has a lead at work, or is too new to have had one. Machines draw lots, and so spread over the sources.
 std::optional<Run> findRunAtWork(Workspace& workspace, const std::vector<Run>& runs) {
-  std::optional<Run> found;
+  std::vector<size_t> found;
   parallelFor(runs.size(), runs.size(), [&](size_t i) {
     const bool is_new = workspace.ledger.get(leadKey(runs[i].id)).version == Ledger::kAbsent;
-    if ((is_new || isRunning(workspace, runs[i])) && (!found || runs[i].started > found->started)) found = runs[i];
+    if (is_new || isRunning(workspace, runs[i])) found.push_back(i);
   });
-  return found;
+  return found.empty() ? std::nullopt : std::optional(runs[found[randomNumber() % found.size()]]);
 }
 
 }  // namespace

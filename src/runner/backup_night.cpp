@@ -3,7 +3,6 @@
 #include "backup/log_lag.h"
 #include "backup/night/closing.h"
 #include "base/retry.h"
-#include "engine/survey.h"
 #include "runner/deadline.h"
 #include "runner/stopping.h"
 
@@ -92,26 +91,6 @@ std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
   return source;
 }
 
-Exit publishWhatIsSaved(Caller& caller, BackupRequest request, const std::string& stop_at, NightObserver& observer) {
-  HangGuard::stopAt(stop_at);
-  request.runner.stop_at = stop_at;
-  request.runner.winds_down = !stop_at.empty();
-  Runner runner(caller, request.runner);
-  Workspace& workspace = runner.workspace();
-  const std::optional<Run> run = findRun(workspace, backupRunName(request.parameters.name));
-  // Its second turn has ended it, or another command has.
-  if (!run || !run->live()) return Exit::kComplete;
-  if (isRunning(workspace, *run) || loadStage(workspace, *run).state.empty()) return Exit::kIncomplete;
-  const auto begun = decode<BackupParameters>(loadParameters(workspace, *run));
-  observer.closingUnfinished(begun.name);
-  const RunReport report = closeWithoutSource(caller, runner, *run);
-  const BackupResult result = resultOf(caller, runner, report.run, begun);
-  const Exit exit = observer.summarize(report, begun.name, result, result.trust);
-  ViewKeeper views(workspace, request.view, begun);
-  leaveView(caller, request, observer, [&] { views.leaveEarlier(); });
-  return exit;
-}
-
 Exit runNight(Caller& caller, BackupRequest& request, NightObserver& observer) {
   BackupParameters& parameters = request.parameters;
   parameters.has_deadline = request.runner.winds_down = !request.runner.stop_at.empty();
@@ -126,7 +105,6 @@ Exit runNight(Caller& caller, BackupRequest& request, NightObserver& observer) {
   Runner runner(caller, request.runner);
   ViewKeeper views(runner.workspace(), request.view, parameters);
   finishEndingRun(caller, runner, parameters);
-  if (caller.gave_way) return Exit::kIncomplete;
   Exit exit = Exit::kFailed;
   std::exception_ptr failure;
   try {

@@ -24,7 +24,6 @@ class NightObserver {
   virtual void viewIsOfUnknownAge() = 0;
   // A snapshot is published, and there is time for a newer one.
   virtual void goingOnAfter(const SnapshotInfo& made) = 0;
-  virtual void closingUnfinished(const std::string& source) = 0;
   virtual void viewStays() = 0;
   // The night's last run has finished or stopped.
   virtual void driven(const Run& opened, const RunReport& report) = 0;
@@ -37,9 +36,6 @@ class NightObserver {
 std::unique_ptr<Source> openSourceOf(BackupParameters& parameters);
 
 Exit runNight(Caller& caller, BackupRequest& request, NightObserver& observer);
-
-// For a source whose time has passed. It may still hang, so not even its path is looked up.
-Exit publishWhatIsSaved(Caller& caller, BackupRequest request, const std::string& stop_at, NightObserver& observer);
 
 // Lets go of the change log of a source that is no longer backed up. False if it has no lasting one.
 bool releaseSource(Caller& caller, const BackupParameters& parameters);

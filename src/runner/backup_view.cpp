@@ -78,12 +78,6 @@ void ViewKeeper::leave() {
   }
 }
 
-void ViewKeeper::leaveEarlier() {
-  if (commands_.make.empty()) return;
-  record_ = read().record;
-  leave();
-}
-
 // A command that has lost its turn, as after a long pause, is stopped at its next renewal.
 void ViewKeeper::inTurn(const std::function<void()>& body) {
   awaitTurn();

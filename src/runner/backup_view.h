@@ -34,8 +34,6 @@ class ViewKeeper {
   void take(const std::function<void(const View&)>& open_run);
   // Releases the views that no open run reads. A failure is only a warning.
   void leave();
-  // The same without a take() before.
-  void leaveEarlier();
 
  private:
   void inTurn(const std::function<void()>& body);

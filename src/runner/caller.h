@@ -30,9 +30,8 @@ class Caller {
 
   // Set once an interrupt or --stop-at has stopped a run: start no other.
   bool stop_requested = false;
-  // While other sources wait for their turns, a backup that is held up stops, and sets `gave_way`.
-  bool others_wait = false;
-  bool gave_way = false;
+  // Its share of the machine beside other sources, which only grows. 0 is all of it.
+  unsigned cores = 0;
 };
 
 }  // namespace sheaf

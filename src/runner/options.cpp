@@ -104,8 +104,8 @@ std::pair<std::string, unsigned> splitAddress(const std::string& address) {
   return {address.substr(0, colon), port};
 }
 
-std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger) {
-  const unsigned cores = usableCores();
+std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger, unsigned cores) {
+  if (cores == 0) cores = usableCores();
   const unsigned each = options.walkers != 0 ? options.walkers : kWalkersPerJob;
   const unsigned jobs = options.jobs != 0 ? options.jobs : (cores + each - 1) / each;
   auto [host, port] = splitAddress(options.listen);
@@ -127,14 +127,16 @@ std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string
   return planned;
 }
 
-Duration lengthOfNight(const std::string& text) {
-  static const time_t start = wallClock().seconds;
-  return parseStopTime(text, start);
+NightStart& nightStart() {
+  static NightStart start;
+  return start;
 }
 
+Duration lengthOfNight(const std::string& text) { return parseStopTime(text, nightStart().wall_seconds); }
+
 Duration timeUntil(const std::string& text) {
-  static const Instant started = now();
-  return std::max(Duration(), lengthOfNight(text) - (now() - started));
+  const Duration length = lengthOfNight(text);
+  return std::max(Duration(), length - (now().time_since_epoch() - nightStart().steady_ns * 1ns));
 }
 
 }  // namespace sheaf

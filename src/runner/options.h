@@ -18,9 +18,16 @@ struct RunnerOptions {
 
 // The host and the port of a value of --listen. Throws Error(kUsage).
 std::pair<std::string, unsigned> splitAddress(const std::string& address);
-// This machine's jobs. They listen on loopback alone if no other machine can reach `ledger`.
-std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger);
-// How long it is until the value of --stop-at. That counts from the first call, so all runs of a command share it.
+// This machine's jobs, for so many of its cores, or all. They listen on loopback alone if no other machine can reach
+// `ledger`.
+std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger, unsigned cores = 0);
+// What --stop-at counts from: the first call, so all runs of a command share it. Its processes may too.
+struct NightStart {
+  int64_t wall_seconds = wallClock().seconds;
+  int64_t steady_ns = now().time_since_epoch() / 1ns;
+};
+NightStart& nightStart();
+// How long it is until the value of --stop-at.
 Duration timeUntil(const std::string& text);
 // How long it was then.
 Duration lengthOfNight(const std::string& text);

@@ -19,10 +19,8 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kDeadlineRenewal = 500ms;
-// A run that cannot reach a server and stands still keeps other sources waiting for a quarter of the night, within
-// these bounds.
-constexpr Duration kLeastHoldUp = 5s;
-constexpr Duration kMostHoldUp = 10min;
+// A run that has lasted so long takes up the cores that other sources have left.
+constexpr Duration kGrowthInterval = 2s;
 constexpr Duration kOutlookInterval = 10s;
 constexpr Duration kForecastInterval = 5min;
 
@@ -37,13 +35,12 @@ SiteAddress siteAddress(Caller& caller, const std::string& scratch) {
   return {caller.access(), scratch, isDirectory(scratch) ? scratch + "/ledger" : caller.access().ledger};
 }
 
-// True if they have moved. Within a phase none falls, whatever a lead says whose run has just been given up.
-bool takeCounts(RunSurvey& seen, const Notice& notice) {
-  if (notice.counters.empty()) return false;
+// Within a phase none falls, whatever a lead says whose run has just been given up.
+void takeCounts(RunSurvey& seen, const Notice& notice) {
+  if (notice.counters.empty()) return;
   const Counters before = std::exchange(seen.counters, notice.counters);
-  if (std::exchange(seen.phase, notice.phase) != notice.phase) return true;
+  if (std::exchange(seen.phase, notice.phase) != notice.phase) return;
   for (const auto& [name, amount] : before) seen.counters[name] = std::max(amount, seen.counters[name]);
-  return seen.counters != before;
 }
 
 // As after a user or a cleaner has emptied the cache.
@@ -83,29 +80,26 @@ struct Runner::State {
 };
 
 JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped, RunSurvey& seen) {
-  std::vector<JobLaunch> launches;
   const uint64_t machine = randomNumber();
-  for (JobOptions& job : planJobs(options, address.scratch.empty() ? address.access.ledger : address.scratch_ledger)) {
-    job.watches &= role == Role::kDrives;
-    job.machine = machine;
-    job.drives = role == Role::kDrives;
-    launches.push_back({address, run, std::move(job)});
-    launches.back().site.joins = role == Role::kJoins;
-  }
+  const auto plan = [&](unsigned cores, bool watches) {
+    std::vector<JobLaunch> launches;
+    const std::string& ledger = address.scratch.empty() ? address.access.ledger : address.scratch_ledger;
+    for (JobOptions& job : planJobs(options, ledger, cores)) {
+      job.watches &= watches;
+      job.machine = machine;
+      job.drives = role == Role::kDrives;
+      launches.push_back({address, run, std::move(job)});
+      launches.back().site.joins = role == Role::kJoins;
+    }
+    return launches;
+  };
   Estimator estimator;
-  Instant moved_at = now();
-  bool troubled = false;
-  std::optional<Instant> warned_at;  // if no word of progress has followed
-  Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
+  unsigned cores = caller.cores;
+  Supervisor jobs(plan(cores, role == Role::kDrives), [&, show = caller.watchRun(run)](const Notice& notice) {
     if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
       estimator.observe(notice.phase, notice.counters);
-      if (takeCounts(seen, notice)) moved_at = now();
+      takeCounts(seen, notice);
     }
-    if (notice.kind == Notice::kProgress) {
-      troubled = notice.troubled;
-      warned_at.reset();
-    }
-    if (notice.kind == Notice::kWarning && !warned_at) warned_at = now();
     show(notice, estimator.outlook());
   });
   const Interruption interruption;
@@ -116,16 +110,14 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     caller.stop_requested = true;
     jobs.stop(false);
   });
-  if (caller.others_wait && run.kind == kBackupKind) {
+  if (cores != 0 && options.jobs == 0) {
     helpers.spawn([&] {
-      const Duration left = options.stop_at.empty() ? Duration::max() : timeUntil(options.stop_at);
-      const Duration patience = std::clamp(left / 4, kLeastHoldUp, kMostHoldUp);
-      // A job that reaches no lead can only warn. Any other warning is soon followed by the lead's own word.
-      const auto is_troubled = [&] { return troubled || (warned_at && now() - *warned_at >= kLeastHoldUp); };
-      while (!is_troubled() || now() - moved_at < patience) sleepFor(kHeartbeat);
-      stopped = "it is held up, so the other sources have their turns first";
-      caller.gave_way = true;
-      jobs.stop(true);
+      while (true) {
+        sleepFor(kGrowthInterval);
+        if (caller.cores < cores + std::max(options.walkers, 1U)) continue;
+        for (JobLaunch& launch : plan(caller.cores - cores, /*watches=*/false)) jobs.add(std::move(launch));
+        cores = caller.cores;
+      }
     });
   }
   if (window && role == Role::kDrives) helpers.spawn([&] { upholdDeadline(run); });

@@ -20,10 +20,15 @@ std::string scratchScope(const SiteAddress& address, Sealer& sealer) {
   return scope + "-" + toHex(sealer.digest(path).substr(0, 8));
 }
 
+const RepositoryAccess& withLogins(const SiteAddress& address) {
+  ledgerLogins().insert(address.logins.begin(), address.logins.end());
+  return address.access;
+}
+
 }  // namespace
 
 Site::Site(const SiteAddress& address)
-    : repository_(address.access),
+    : repository_(withLogins(address)),
       scratch_store_(address.scratch.empty() ? nullptr : openStore(address.scratch)),
       scratch_ledger_(address.scratch.empty()
                           ? nullptr

@@ -11,6 +11,7 @@ struct SiteAddress {
   std::string scratch;  // empty: the workspace is the repository
   std::string scratch_ledger;
   bool joins = false;  // the process works for a run that another command drives
+  LedgerLogins logins;
 };
 
 // A repository and a workspace, open.

@@ -16,11 +16,13 @@ namespace {
 
 constexpr std::array kSignals{SIGINT, SIGTERM};
 const Descriptor kEvent{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+int signal_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
 
 constexpr int kMostStillSeconds = 15;
 std::atomic<Instant> latest_end = Instant::max();
 // A thread counts it up, and a fiber sets it back.
 std::atomic<int> still_seconds;
+std::atomic<void (*)()> before_end = +[] {};
 
 // It counts its own ticks, so a pause of the whole process is no hang.
 void watchForHang() {
@@ -33,6 +35,7 @@ void watchForHang() {
   constexpr std::string_view kMessage =
       "sheaf: a mounted filesystem does not answer, and the time of --stop-at has passed\n";
   std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  before_end.load()();
   ::_exit(static_cast<int>(Exit::kIncomplete));
 }
 
@@ -51,10 +54,12 @@ void HangGuard::stopAt(const std::string& stop_at) {
   std::call_once(started, [] { std::thread(watchForHang).detach(); });
 }
 
+void HangGuard::beforeEnd(void (*last_words)()) { before_end = last_words; }
+
 Interruption::Interruption() : on_closed_pipe_(std::signal(SIGPIPE, SIG_IGN)) {
   struct sigaction action{};
   action.sa_handler = [](int) { eventfd_write(kEvent.get(), 1); };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  action.sa_flags = signal_flags;
   for (const int signal : kSignals) sigaction(signal, &action, nullptr);
 }
 
@@ -65,10 +70,7 @@ Interruption::~Interruption() {
 
 void Interruption::wait() { waitReadable(kEvent.get()); }
 
-bool Interruption::hasCome() {
-  pollfd event{kEvent.get(), POLLIN};
-  return ::poll(&event, 1, 0) > 0;
-}
+void Interruption::takeRepeatsAsOne() { signal_flags = SA_RESTART; }
 
 std::optional<std::string> unlessStopped(Caller& caller, const std::string& stop_at, Duration overtime,
                                          const std::function<void()>& body) {

@@ -21,7 +21,8 @@ class Interruption {
   ~Interruption();
 
   static void wait();
-  static bool hasCome();
+  // For a process that may get the same one both from its parent and from whoever sent it.
+  static void takeRepeatsAsOne();
 
  private:
   void (*on_closed_pipe_)(int);
@@ -35,6 +36,8 @@ class HangGuard {
 
   // Empty for no such time.
   static void stopAt(const std::string& stop_at);
+  // It is called on a thread of its own.
+  static void beforeEnd(void (*last_words)());
 
  private:
   Group beating_;

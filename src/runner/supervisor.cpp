@@ -23,22 +23,27 @@ void Supervisor::stop(bool all) {
   changed_.notifyAll();
 }
 
+void Supervisor::add(JobLaunch launch) {
+  if (jobs_ == nullptr) return;
+  ++running_;
+  jobs_->spawn([this, launch = std::move(launch)] {
+    try {
+      keepRunning(launch);
+    } catch (const Error& error) {
+      outcome_.failure = {error.fault(), error.what()};
+    }
+    --running_;
+    changed_.notifyAll();
+  });
+}
+
 JobMessage Supervisor::run() {
   Group jobs;
-  running_ = launches_.size();
-  for (const JobLaunch& launch : launches_) {
-    jobs.spawn([this, &launch] {
-      try {
-        keepRunning(launch);
-      } catch (const Error& error) {
-        outcome_.failure = {error.fault(), error.what()};
-      }
-      --running_;
-      changed_.notifyAll();
-    });
-  }
+  jobs_ = &jobs;
+  for (const JobLaunch& launch : launches_) add(launch);
   const auto over = [this] { return running_ == 0 || outcome_.ended || outcome_.failure; };
   changed_.await([&] { return over() || stop_; });
+  jobs_ = nullptr;
   changed_.awaitFor(kMostTimeToStop, over);
   // The last notices may still be on their way from a job that watches.
   if (outcome_.ended) changed_.awaitFor(1s, [this] { return watched_to_the_end_ || running_ == 0; });
@@ -52,6 +57,7 @@ void Supervisor::keepRunning(JobLaunch launch) {
   for (int short_lives = 0; !stop_; changed_.awaitFor(kRetryPause, [this] { return stop_.has_value(); })) {
     const Instant started = now();
     launch.options.name = fmt::format("{}-{}", host, randomName().substr(0, 6));
+    launch.site.logins = ledgerLogins();
     if (const std::optional<JobMessage> message = runOnce(launch)) {
       const JobMessage& last = *message;
       if (last.starved) {

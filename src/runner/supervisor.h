@@ -13,6 +13,8 @@ class Supervisor {
 
   // Returns when the run has ended, a job has failed, or all have stopped: the last message says which.
   JobMessage run();
+  // While that runs.
+  void add(JobLaunch launch);
   void stop(bool all);
 
  private:
@@ -30,6 +32,7 @@ class Supervisor {
   int most_silent_beats_ = 8;
   bool watched_to_the_end_ = false;
   Signal changed_;
+  Group* jobs_ = nullptr;
 };
 
 }  // namespace sheaf

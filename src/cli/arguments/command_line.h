@@ -5,7 +5,7 @@
 
 namespace sheaf {
 
-// All commands and options of `sheaf`, bound to one session. Call parse(), turns(), configure(), and then the action.
+// All commands and options of `sheaf`, bound to one session. Call parse(), slots(), configure(), and then the action.
 // Each throws CLI::ParseError or Error(kUsage).
 class CommandLine {
  public:
@@ -14,7 +14,7 @@ class CommandLine {
   CLI::App& app() { return app_; }
   // Reads the arguments and the environment. What is required may still be missing.
   void parse(std::vector<std::string> arguments);
-  // The sources that the command must be run for, one after another. A null one is no source of the file's.
+  // The sources that the command must be run for. A null one is no source of the file's.
   // It applies the options of every command, and may open the repository, so call it on a fiber.
   std::vector<const ConfiguredSource*> slots(const Configuration& configuration);
   // Where the arguments and the environment are silent, the source's settings speak, and then the file's. Lists add up.

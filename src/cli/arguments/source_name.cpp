@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "base/error.h"
 #include "base/location.h"
@@ -34,7 +35,11 @@ std::string normalLocation(const std::string& typed) {
 std::string resolvedLocation(const std::string& typed) {
   const Location location = parseLocation(typed);
   if (!location.isPath()) return location.canonical();
-  return lookUp(location).value_or(Lookup{location.absolute()}).path;
+  // A command waits for each only once.
+  static std::set<std::string> silent;
+  const std::optional<Lookup> found = silent.contains(typed) ? std::nullopt : lookUp(location);
+  if (!found) silent.insert(typed);
+  return found ? found->path : location.absolute();
 }
 
 std::string defaultName(const std::string& location) {

@@ -124,10 +124,6 @@ class NightOutput final : public NightObserver {
                        made.id, formatLocalTime(made.time())));
   }
 
-  void closingUnfinished(const std::string& source) override {
-    warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", source));
-  }
-
   void viewStays() override { warn("there was no time to release the view. The next backup does"); }
 
   void driven(const Run& opened, const RunReport& report) override {
@@ -182,7 +178,6 @@ void completeParameters(Session& session, Options& options) {
 
 Exit backUp(Session& session, Options options) {
   NightOutput output(session, options.parameters);
-  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by, output);
   std::exception_ptr failure;
   std::string message;
   try {

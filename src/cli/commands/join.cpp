@@ -15,8 +15,8 @@ namespace {
 constexpr Duration kReplacementGap = 5s;
 // Between the runs of two sources of one configuration.
 constexpr Duration kNextSourceGap = 1min;
-// Between a run that is held up and that of the next source.
-constexpr Duration kGivingWayGap = 10s;
+// Likewise, after a run that has not ended.
+constexpr Duration kAfterAStopGap = 10s;
 
 RunReport lend(Session& session, Runner& runner, const Run& run) {
   requirePlaceOf(session, run);
@@ -35,7 +35,7 @@ RunReport lend(Session& session, Runner& runner, const Run& run) {
 Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   // One configuration serves every machine of a run, and other sources' runs may be open too.
   if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = session.configuredSourceName();
-  const bool takes_turns = choice.name.empty() && choice.runner.scratch.empty() && session.configured_sources > 1;
+  const bool has_several = choice.name.empty() && choice.runner.scratch.empty() && session.configured_sources > 1;
   std::optional<Run> next;
   const auto await = [&](const std::function<void()>& look) {
     next.reset();
@@ -45,7 +45,7 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   const auto current = [&]() -> Runner& { return reopened ? *reopened : first_runner; };
   const auto awaitFirst = [&] {
     const auto look = [&] {
-      next = takes_turns ? awaitTurn(current().workspace(), {})
+      next = has_several ? awaitTurn(current().workspace(), {})
                          : awaitRun([&] { return choice.find(current().workspace()); });
     };
     // The ledger may be rebuilt meanwhile. Any other failure comes again at once, and counts then.
@@ -77,10 +77,10 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
       await([&] {
         if (exit == Exit::kFailed) {
           next = findReplacement(workspace, run, kReplacementGap);
-        } else if (takes_turns && run.kind == kBackupKind) {
+        } else if (has_several && run.kind == kBackupKind) {
           sources_done += outdated || exit != Exit::kComplete ? 0 : 1;
           if (sources_done == session.configured_sources) return;
-          within(exit == Exit::kComplete ? kNextSourceGap : kGivingWayGap,
+          within(exit == Exit::kComplete ? kNextSourceGap : kAfterAStopGap,
                  [&] { next = awaitTurn(workspace, run.id); });
         } else if (outdated && exit == Exit::kComplete) {
           next = findReplacement(workspace, run, kNextSourceGap);

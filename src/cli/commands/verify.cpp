@@ -6,6 +6,7 @@
 #include "cli/output/browsing.h"
 #include "cli/output/costs_output.h"
 #include "cli/output/verdicts.h"
+#include "cli/side_by_side.h"
 #include "cli/upkeep_run.h"
 #include "runner/drill_run.h"
 
@@ -69,24 +70,15 @@ Exit drill(Session& session, const Options& options) {
 
 // The latest is that of each source. One's failure holds up no other.
 Exit runVerify(Session& session, Options options) {
+  if (!session.only_source.empty()) options.snapshot.source = session.only_source;
   if (options.snapshot.name != "latest" || !options.snapshot.source.empty()) return drill(session, options);
   std::set<std::string> sources;
   for (const auto& [name, path] : session.configured_paths) sources.insert(name);
   if (sources.empty() && session.isAmbiguous("latest", "")) sources = session.sourceNames();
   if (sources.size() < 2) return drill(session, options);
-  Exit worst = Exit::kComplete;
-  for (const std::string& source : sources) {
-    options.snapshot.source = source;
-    Exit exit = Exit::kFailed;
-    try {
-      exit = session.stop_requested ? Exit::kIncomplete : drill(session, options);
-    } catch (const Error& error) {
-      if (error.fault() == Fault::kUsage || error.fault() == Fault::kUnavailable) throw;
-      warn(fmt::format("{}: {}", source, error.what()));
-    }
-    if (worst != Exit::kFailed && exit != Exit::kComplete) worst = exit;
-  }
-  return worst;
+  std::vector<SideSource> all;
+  for (const std::string& source : sources) all.push_back({source, options.runner.stop_at});
+  return runSideBySide(session, std::move(all));
 }
 
 const Command kCommand("verify", "Drill a restore: read a sample, and compare it with the source",

@@ -15,6 +15,8 @@
 namespace sheaf {
 namespace {
 
+std::string warning_prefix;
+
 // Calls visit(bytes, code point) for each character, and with nothing for each byte that is not UTF-8.
 template <typename Visit>
 void forEachCharacter(ByteView bytes, const Visit& visit) {
@@ -82,9 +84,12 @@ void replaceFile(const std::string& path, ByteView bytes) {
   failSystem("cannot write " + path, code);
 }
 
+void prefixWarnings(const std::string& source) { warning_prefix = source + ": "; }
+
 void warn(std::string_view message) {
   // On a terminal, a progress line may be in the way.
-  writeOrLose(stderr, fmt::format("{}sheaf: {}\n", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", escape(message, "")));
+  writeOrLose(stderr, fmt::format("{}sheaf: {}{}\n", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", warning_prefix,
+                                  escape(message, "")));
 }
 
 std::string quoted(ByteView bytes) {

@@ -22,6 +22,8 @@ void setBytes(Json& line, const std::string& field, ByteView bytes);
 void replaceFile(const std::string& path, ByteView bytes);
 // "sheaf: <message>" on standard error.
 void warn(std::string_view message);
+// From now on each names the source.
+void prefixWarnings(const std::string& source);
 
 // As it is if it is printable UTF-8; otherwise in double quotes, with backslash escapes.
 std::string quoted(ByteView bytes);

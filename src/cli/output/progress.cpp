@@ -37,7 +37,10 @@ Json outlookJson(const Outlook& outlook) {
 }
 
 ProgressDisplay::ProgressDisplay(const Session& session, std::string_view kind)
-    : done_word_(doneWord(kind)), json_(session.json), quiet_(session.quiet), terminal_(isatty(STDERR_FILENO) != 0) {}
+    : done_word_(doneWord(kind)),
+      json_(session.json),
+      quiet_(session.quiet),
+      terminal_(session.only_source.empty() && isatty(STDERR_FILENO) != 0) {}
 
 ProgressDisplay::~ProgressDisplay() {
   if (terminal_ && !json_ && !quiet_) std::fputs("\r\x1b[K", stderr);

@@ -1,11 +1,14 @@
 """One configuration file with many sources."""
 
+import os
 import signal
 
 import pytest
 
 from programs import wait_until
 from trees import write
+
+ONE_CORE = ("taskset", "-c", min(os.sched_getaffinity(0)))
 
 
 @pytest.fixture
@@ -39,7 +42,7 @@ def sources(repo):
 
 def test_each_source_has_its_own_excludes_and_retention(site):
     for _ in range(3):
-        assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["home", "lab"]
+        assert sorted(line["source"] for line in site("backup", "--json").lines("summary")) == ["home", "lab"]
     assert site("ls", "latest", "--source", "home").stdout.split() == ["c"]
     assert site("ls", "latest", "--source", "lab").stdout.split() == ["b.log", "c"]
     assert site("forget", "--prune").stdout.count("Freed") == 1
@@ -52,14 +55,15 @@ def test_one_source_is_chosen_by_its_name_or_its_path(site, tmp_path):
     assert sources(site) == ["home", "home"] and site.paths() == []
 
 
-def test_a_new_source_comes_after_those_that_need_only_a_night(site):
-    site("backup", "lab")
-    assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["lab", "home"]
+def test_each_summary_is_printed_whole_under_its_name(site):
+    blocks = site("backup").stdout.split("== ")[1:]
+    assert sorted(block.split()[0] for block in blocks) == ["home", "lab"]
+    assert all(block.count("complete") == 1 for block in blocks)
 
 
 def test_a_source_that_fails_holds_up_no_other(site, tmp_path):
     (tmp_path / "home").rename(tmp_path / "away")
-    assert "cannot back up" in site("backup", code=1).stderr
+    assert "home: cannot back up" in site("backup", code=1).stderr
     assert sources(site) == ["lab"]
 
 
@@ -73,9 +77,11 @@ def test_a_machine_that_joins_goes_on_to_the_next_source(site, tmp_path):
         write(tmp_path / ("home", "lab")[number % 2] / str(number), b"x")
     helper = site.start("join", "--wait", "--walkers", 1, "--jobs", 1)
     backup = site.start("backup", "--max-ops", 1)
-    for name in ("backup-home", "backup-lab"):
-        helper.wait_for("joined", lambda line: line["name"] == name)
+    left = {"backup-home", "backup-lab"}
+    while left:
+        name = helper.wait_for("joined", lambda line: line["name"] in left)["name"]
         site("limit", name, "--max-ops", 0)
+        left.remove(name)
     backup.wait()
     helper.wait()
 
@@ -110,52 +116,59 @@ def stop_home_at(tmp_path, time):
     file.write_text(file.read_text().replace('name = "home"', f'name = "home"\nstop-at = "{time}"'))
 
 
-@pytest.mark.parametrize("others", [[], ['stop-at = "2h"']])
-def test_a_new_source_that_must_stop_earlier_goes_first(site, tmp_path, others):
+def add_sources(tmp_path, count, settings=""):
+    """They come first in the file."""
     file = tmp_path / "site.toml"
-    file.write_text(file.read_text().replace("[backup]", "\n".join(["[backup]", *others])))
+    tables = "".join(f'[[source]]\nname = "s{number}"\npath = "{tmp_path}/home"\n{settings}\n' for number in range(count))
+    file.write_text(file.read_text().replace("[[source]]", tables + "[[source]]", 1))
+
+
+def test_sources_that_hang_cost_the_others_no_night(site, tmp_path):
+    """They are more than are at work at once on one core."""
+    add_sources(tmp_path, 9, 'changes-command = "exec sleep 600"\nstop-at = "40s"')
+    night = site.start("backup", prefix=ONE_CORE)
+    for name in ("home", "lab"):
+        assert night.wait_for("summary", lambda line: line["source"] == name)["verdict"] == "complete"
+    night.process.send_signal(signal.SIGINT)
+    assert len(night.wait(4).lines("summary")) == 11
+
+
+def test_few_are_at_work_at_once_and_the_earliest_to_stop_go_first(site, tmp_path):
+    add_sources(tmp_path, 12, f'changes-command = "touch {tmp_path}/begun-$$; exec sleep 600"')
     stop_home_at(tmp_path, "1h")
-    site("backup", "lab")
-    assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["home", "lab"]
+    night = site.start("backup", prefix=ONE_CORE)
+    night.wait_for("summary", lambda line: line["source"] == "home")
+    wait_until(lambda: len(list(tmp_path.glob("begun-*"))) == 8, "eight sources at work")
+    night.process.send_signal(signal.SIGINT)
+    assert night.wait(4).stderr.count("was not reached") == 5
 
 
-@pytest.mark.parametrize("killed, saved", [(False, []), (True, []), (True, ["home"])])
-def test_a_source_that_took_the_whole_night_with_nothing_pending_goes_last(site, tmp_path, killed, saved):
-    def order():
-        return [line["source"] for line in site("backup", "--json").lines("summary")]
-    site("backup", *saved)
-    hangs = ("--changes-command", f"touch {tmp_path}/begun; exec sleep 60")
-    night = site.start("backup", *hangs, "--stop-at", "1h" if killed else "5s")
-    wait_until((tmp_path / "begun").exists, "the command that lists changes")
-    if killed:
-        night.kill()
-    else:
-        night.wait(code=4)
-    assert order() == ["lab", "home"]
-    assert order() == ["home", "lab"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a list that hangs looks like a slow one")
-def test_a_list_that_hangs_costs_the_next_source_no_night(site, tmp_path):
+def test_a_source_takes_up_the_cores_that_the_others_leave(site, tmp_path):
     file = tmp_path / "site.toml"
-    file.write_text(file.read_text().replace('name = "home"', 'name = "home"\nchanges-command = "exec sleep 600"'))
-    site("backup", "--stop-at", "3s", code=None)
-    assert "lab" in sources(site)
+    file.write_text(file.read_text().replace("jobs = 1", "").replace("walkers = 2", "")
+                    .replace('name = "home"', 'name = "home"\nmax-rate = "1"'))
+    write(tmp_path / "home/large", b"x" * 10000)
+    cores = sorted(os.sched_getaffinity(0))[:2]
+    night = site.start("backup", prefix=("taskset", "-c", ",".join(map(str, cores))))
+    assert night.wait_for("progress", lambda line: line["source"] == "home" and line["walkers"] > 0)["walkers"] == 1
+    night.wait_for("progress", lambda line: line["source"] == "home" and line["walkers"] == len(cores))
 
 
 def test_the_time_of_one_source_ends_no_other(site, tmp_path):
     stop_home_at(tmp_path, "0s")
     file = tmp_path / "site.toml"
     file.write_text(file.read_text().replace('name = "home"', 'name = "home"\nmax-ops = 1'))
-    assert "not reached" not in site("backup", code=4).stderr
+    assert "lab was not reached" not in site("backup", code=4).stderr
     assert "lab" in sources(site)
 
 
 def test_an_interrupt_also_ends_the_sources_that_have_more_time(site, tmp_path):
     stop_home_at(tmp_path, "1h")
-    for number in range(300):
-        write(tmp_path / "home" / str(number), b"x")
+    for number in range(600):
+        write(tmp_path / ("home", "lab")[number % 2] / str(number), b"x")
     backup = site.start("backup", "--max-ops", 1)
-    backup.wait_for("progress")
-    backup.process.send_signal(signal.SIGINT)
-    assert "lab was not reached" in backup.wait(4).stderr
+    for name in ("home", "lab"):
+        backup.wait_for("progress", lambda line: line["source"] == name)
+    # As a terminal does.
+    os.killpg(backup.process.pid, signal.SIGINT)
+    assert [line["verdict"] for line in backup.wait(4).lines("summary")] == ["incomplete"] * 2

@@ -1,9 +1,7 @@
 """A mount whose server does not answer holds up only those who cannot do without it."""
 
-import contextlib
 import os
 import signal
-import time
 
 import pytest
 
@@ -11,7 +9,7 @@ from mounts import needs_root
 from programs import simfs, wait_until
 from runs.test_joiners import ONE, fill, machine, stop_early
 from sources.test_odd_sources import Quirky
-from trees import MIB, write
+from trees import write
 
 pytestmark = needs_root
 
@@ -72,15 +70,14 @@ def test_a_source_that_hangs_is_restored_by_its_path_and_drilled(repo, hanging, 
     assert (tmp_path / "out").read_bytes() == b"saved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a drill waits for a dead data server")
 def test_a_dead_data_server_keeps_no_other_source_from_its_drill(repo, simfs_up, tmp_path):
     dead = simfs_up("--mds", 1, "--oss", 1, "--files", 20, "--sizes", "tiny")
     fill(tmp_path / "home", 3)
     repo.backup(dead, "--name", "dead", *ONE)
     repo.backup(tmp_path / "home", "--name", "home", *ONE)
     simfs("down", dead.folder, "oss0")
-    drills = repo("verify", "latest", *ONE, "--stop-at", "5s", "--json", code=None).lines("summary")
-    assert "home" in [line.get("source") for line in drills if line["verdict"] == "passed"]
+    drills = repo.start("verify", "latest", *ONE)
+    assert drills.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "passed"
 
 
 def test_the_hung_view_of_an_open_run_holds_up_no_command(repo, hanging, tmp_path):
@@ -124,22 +121,6 @@ def test_another_repository_does_not_wait_for_the_configured_one(repo, hanging, 
     file = write(tmp_path / "sheaf.toml", f'repo = "{hanging.path}/repo"\nledger = "{tmp_path}/ledger"'.encode())
     hanging.hang()
     repo("status", "--config", file, timeout=35)
-
-
-def test_a_source_that_is_only_slow_after_a_warning_does_not_give_way(repo, tmp_path):
-    write(tmp_path / "projects/large", os.urandom(3 * MIB))
-    night = repo.start("backup", *ONE, *configure(tmp_path, tmp_path / "projects"), "--max-rate", 1, "--stop-at", "16s")
-    # By then its counts have stood still for longer than the others wait.
-    wait_until(lambda: not night.running() or any(line["seconds"] > 6 for line in night.lines("progress")), "6 s")
-    for walker in night.pids("walker"):
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(walker, signal.SIGKILL)
-    result = night.wait(code=None)
-    # A machine that stalls for seconds is held up indeed.
-    times = [line["seconds"] for line in result.lines() if line["type"] in ("progress", "summary")]
-    if all(later - earlier < 2.5 for earlier, later in zip(times, times[1:])):
-        assert "held up" not in result.stdout + result.stderr
-        assert [line["source"] for line in result.lines("summary")].count("projects") == 1
 
 
 def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):

@@ -1,0 +1,221 @@
+#include "cli/side_by_side.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <list>
+
+#include "base/process.h"
+#include "base/retry.h"
+#include "cli/arguments/command_line.h"
+#include "cli/guarded.h"
+#include "cli/output/output.h"
+#include "engine/frame.h"
+#include "runner/options.h"
+#include "runner/stopping.h"
+
+namespace sheaf {
+namespace {
+
+// So many sources are at work at once, or half as many as there are cores.
+constexpr size_t kLeastAtOnce = 8;
+// One that has taken this long, or an eighth of its night, makes room for another, up to so many times their number.
+constexpr Duration kLongSource = 1min;
+constexpr size_t kMostWithLongOnes = 4;
+
+// All that a source's process gets from the command, which may have read it from pipes or a prompt.
+struct Launch {
+  std::vector<std::string> arguments;
+  Configuration configuration;
+  Session::Unlocked unlocked;
+  NightStart start;
+  std::string source;
+  unsigned cores = 0;
+};
+
+struct Order {
+  unsigned cores = 0;
+  bool interrupts = false;
+};
+
+class SideBySide {
+ public:
+  explicit SideBySide(Session& session) : session_(session) {}
+
+  Exit run(const std::vector<SideSource>& sources) {
+    const Interruption interruption;
+    Group interrupt;
+    interrupt.spawn([this] {
+      Interruption::wait();
+      session_.stop_requested = true;
+      changed_.notifyAll();
+    });
+    Group processes;
+    waiting_ = sources.size();
+    for (const SideSource& source : sources) {
+      const auto is_late = [&] { return !source.stop_at.empty() && timeUntil(source.stop_at) <= 0s; };
+      while (!hasRoom() && !session_.stop_requested && !is_late()) changed_.waitFor(kHeartbeat);
+      --waiting_;
+      if (session_.stop_requested || is_late()) {
+        warn(fmt::format("{} was not reached", source.name));
+        worst_ = worseOf(worst_, Exit::kIncomplete);
+        continue;
+      }
+      const Duration night = source.stop_at.empty() ? Duration::max() : lengthOfNight(source.stop_at);
+      const auto place = long_from_.insert(long_from_.end(), now() + std::min(kLongSource, night / 8));
+      processes.spawn([this, &source, place] {
+        const Exit exit = attend(source.name);
+        worst_ = worseOf(worst_, exit);
+        long_from_.erase(place);
+        changed_.notifyAll();
+      });
+    }
+    changed_.notifyAll();
+    processes.wait();
+    return worst_;
+  }
+
+ private:
+  bool hasRoom() const {
+    const auto quick = std::ranges::count_if(long_from_, [](Instant time) { return now() < time; });
+    return std::cmp_less(quick, at_once_) && long_from_.size() < kMostWithLongOnes * at_once_;
+  }
+
+  unsigned shareOfCores() const {
+    const size_t sharing = std::max(long_from_.size(), std::min(at_once_, long_from_.size() + waiting_));
+    return (cores_ + sharing - 1) / sharing;
+  }
+
+  Exit attend(const std::string& source) {
+    std::array<int, 2> ends{};
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0) failSystem("cannot make a pipe");
+    const Descriptor output(ends[0]);
+    ::fcntl(output.get(), F_SETFL, O_NONBLOCK);
+    Bytes text;
+    Exit exit = Exit::kIncomplete;
+    try {
+      const std::unique_ptr<Process> process = spawnSelf({"source", source}, Descriptor(ends[1]));
+      // What it has started may hang in the kernel, and keep the pipe open.
+      race({[&] { process->stream().readExactly(reinterpret_cast<char*>(&exit), 1); },
+            [&] {
+              tolerate(Fault::kUnavailable, [&] { sendOrders(source, process->stream()); });
+              Signal().wait();
+            },
+            [&] {
+              for (;; waitReadable(output.get())) relay(source, output, text);
+            }});
+    } catch (const Error& error) {
+      warn(fmt::format("the process of {} has ended without a verdict: {}", source, error.what()));
+    }
+    relay(source, output, text);
+    if (!session_.json) writeOrLose(stdout, (session_.quiet ? "" : fmt::format("== {}\n", source)) + text);
+    return exit;
+  }
+
+  void sendOrders(const std::string& source, Stream& stream) {
+    FrameStream frames(stream);
+    Order order{shareOfCores()};
+    frames.send(encode(
+        Launch{session_.arguments, session_.configuration, session_.unlocked(), nightStart(), source, order.cores}));
+    while (!order.interrupts) {
+      changed_.await([&] { return session_.stop_requested || shareOfCores() > order.cores; });
+      frames.send(encode(order = {shareOfCores(), session_.stop_requested}));
+    }
+  }
+
+  // JSON goes on line by line, with the name of its source. Other text is kept for the end.
+  void relay(const std::string& source, const Descriptor& output, Bytes& text) const {
+    std::array<char, 4096> buffer;
+    for (ssize_t size = 0; (size = ::read(output.get(), buffer.data(), buffer.size())) > 0;)
+      text.append(buffer.data(), size);
+    for (size_t end = 0; session_.json && (end = text.find('\n')) != Bytes::npos; text.erase(0, end + 1)) {
+      Json line = Json::parse(text.substr(0, end), nullptr, /*allow_exceptions=*/false);
+      if (!line.is_object()) continue;
+      line.emplace("source", source);
+      printJson(line);
+    }
+  }
+
+  Session& session_;
+  const unsigned cores_ = usableCores();
+  const size_t at_once_ = std::max<size_t>(kLeastAtOnce, cores_ / 2);
+  size_t waiting_ = 0;
+  std::list<Instant> long_from_;  // of each that is at work
+  Exit worst_ = Exit::kComplete;
+  Signal changed_;
+};
+
+// Where some must wait, the earliest to stop go first, and then those that were saved longest ago.
+void order(Session& session, std::vector<SideSource>& sources) {
+  constexpr Duration kPatience = 10s;
+  std::map<std::string, Time> saved;
+  try {
+    within(kPatience, [&] {
+      for (const SnapshotInfo& head : session.repository().heads()) saved[head.source] = head.finished;
+    });
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): each source tells of that itself
+  }
+  std::multimap<std::pair<Duration, Time>, SideSource> ordered;
+  for (const SideSource& source : std::exchange(sources, {})) {
+    const Duration night = source.stop_at.empty() ? Duration::max() : lengthOfNight(source.stop_at);
+    ordered.emplace(std::pair(night, saved[source.name]), source);
+  }
+  for (const auto& [rank, source] : ordered) sources.push_back(source);
+}
+
+Exit runAlone(Session& session, const Launch& launch) {
+  CommandLine command_line(session);
+  return guarded(session, command_line.app(), [&] {
+    command_line.parse(launch.arguments);
+    const std::vector<const ConfiguredSource*> all = command_line.slots(launch.configuration);
+    const auto is_own = [&](const ConfiguredSource* each) { return each != nullptr && each->name == launch.source; };
+    const auto own = std::ranges::find_if(all, is_own);
+    return command_line.configure(launch.configuration, own != all.end() ? *own : nullptr)(session);
+  });
+}
+
+Exit runSourceProcess(Session& session) {
+  const std::unique_ptr<Stream> parent = parentStream();
+  takeParentsPipeAsOutput();
+  std::signal(SIGPIPE, SIG_IGN);
+  Interruption::takeRepeatsAsOne();
+  FrameStream frames(*parent);
+  const auto launch = decode<Launch>(frames.receive().record);
+  session.adopt(launch.unlocked);
+  session.only_source = launch.source;
+  session.cores = launch.cores;
+  nightStart() = launch.start;
+  prefixWarnings(launch.source);
+  HangGuard::beforeEnd([] { tellParent(static_cast<char>(Exit::kIncomplete)); });
+  Group orders;
+  orders.spawn([&] {
+    for (Order order; tolerate(Fault::kUnavailable, [&] { order = decode<Order>(frames.receive().record); });) {
+      session.cores = order.cores;
+      if (order.interrupts) std::raise(SIGINT);
+    }
+  });
+  const Exit exit = runAlone(session, launch);
+  std::fflush(stdout);
+  tellParent(static_cast<char>(exit));
+  return exit;
+}
+
+const Command kSource("source", "", [](CLI::App& app) -> Action {
+  app.add_option("name", "The source's name, for the list of processes");
+  return runSourceProcess;
+});
+
+}  // namespace
+
+Exit runSideBySide(Session& session, std::vector<SideSource> sources, bool needs_repository) {
+  nightStart();
+  if (needs_repository) {
+    HangGuard::stopAt(sources.front().stop_at);
+    session.access();
+    order(session, sources);
+  }
+  return SideBySide(session).run(sources);
+}
+
+}  // namespace sheaf
