@@ -109,7 +109,7 @@ NightClaim claimOf(Planner& run, Time tonight) {
   const Look& look = state.closing.look;
   const bool follows = state.mode == BackupMode::kLog || state.mode == BackupMode::kList;
   // No notes tell what these have left.
-  if (state.closing.lost_log || (follows ? droppedTasks(run) : cutRescanShort(run) && rescansById(run))) return {};
+  if (state.missesRecords() || (follows ? droppedTasks(run) : cutRescanShort(run) && rescansById(run))) return {};
   NightClaim claim{state.closing.goes_on ? look.date : tonight, tonight};
   if (state.rolling.is_late) return claim;
   if (state.logged) {
