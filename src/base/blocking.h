@@ -5,6 +5,7 @@
 #include <list>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "base/time.h"
 
@@ -26,6 +27,20 @@ class BlockingCalls {
   // Nobody waits for the present ones any more, so they count neither for longestBlockingCall() nor as busy threads.
   void leaveBehind();
 
+  // Calls `release` at the end of its scope, or sooner if this fiber's calls are left behind. For what others wait for.
+  class Hold {
+   public:
+    explicit Hold(std::function<void(bool is_left)> release);
+    Hold(const Hold&) = delete;
+    ~Hold();
+
+   private:
+    friend class BlockingCalls;
+
+    std::shared_ptr<BlockingCalls> calls_;
+    std::function<void(bool)> release_;
+  };
+
  private:
   friend void offload(const std::function<void()>& call);
 
@@ -34,6 +49,7 @@ class BlockingCalls {
     bool is_left = false;
   };
   std::list<Out> out_;
+  std::vector<Hold*> holds_;
   Duration longest_{};
 };
 

@@ -223,7 +223,17 @@ void BlockingCalls::watch(std::shared_ptr<BlockingCalls> calls) { scheduler->cur
 
 Duration BlockingCalls::present() const { return out_.empty() ? Duration() : now() - *out_.front().since; }
 
+BlockingCalls::Hold::Hold(std::function<void(bool)> release)
+    : calls_(scheduler->current->watcher), release_(std::move(release)) {
+  if (calls_) calls_->holds_.push_back(this);
+}
+
+BlockingCalls::Hold::~Hold() {
+  if (!calls_ || std::erase(calls_->holds_, this) > 0) release_(false);
+}
+
 void BlockingCalls::leaveBehind() {
+  for (const Hold* hold : std::exchange(holds_, {})) hold->release_(true);
   for (Out& out : out_) {
     if (!std::exchange(out.is_left, true)) left_since.splice(left_since.end(), blocking_since, out.since);
   }

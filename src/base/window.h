@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/blocking.h"
 #include "base/fiber.h"
 
 namespace sheaf {
@@ -55,7 +56,8 @@ class Window {
   auto run(const Call& call) {
     awaitRoom(1);
     noteSent();
-    const absl::Cleanup answered = [this, sent = now()] { noteAnswered(now() - sent); };
+    const BlockingCalls::Hold slot(
+        [this, sent = now()](bool is_left) { is_left ? noteLost(1) : noteAnswered(now() - sent); });
     return call();
   }
 

@@ -126,9 +126,10 @@ class PosixSource : public Source {
   template <typename Perform>
   Outcome atServer(Meter meter, const Perform& perform) {
     if (meter == kByteMeter) return throttle_.window(meter).run(perform);
-    const auto room = width_.enter();
+    std::optional room(width_.enter());
     return throttle_.window(meter).run([&] {
-      const absl::Cleanup note = [this, began = now()] { width_.noteCall(now() - began); };
+      const BlockingCalls::Hold hold(
+          [&, began = now()](bool is_left) { is_left ? room.reset() : width_.noteCall(now() - began); });
       return perform();
     });
   }
@@ -348,7 +349,9 @@ Outcome PosixSource::capture(const Handle& handle, FileType type, const CaptureR
   const TreePointer tree = connection_.tree();
   outlastCache(tree->parts().traits());
   const auto find = [&] { return tree->find(handle, openedAs(*tree, type, request)); };
-  return ofListed(outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); }));
+  // By this a backup tells whether calls that hang are of the whole source, so it must not wait for them.
+  const Pace pace = request.status_only && handle.id == info_.root.id ? Pace::kUrgent : Pace::kCapped;
+  return ofListed(outlastLease([&] { return captureFrom(*tree, pace, find, request, capture); }));
 }
 
 // Under a cap on bytes, a look of its own tells the size. The capture itself meets whatever goes wrong here.
