@@ -46,6 +46,12 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
       reachability_.ledgerTime().note(now() - asked);
       clock_.hear(lead.record.time);
       const std::optional<Run> run = findRun(workspace_, run_.name);
+      if (!workspace_.is_scratch &&
+          (!run || (run->id != run_.id && run->started < run_.started && run->started != Time{}))) {
+        fail(Fault::kFailed,
+             "the ledger no longer knows this run: it has been emptied, or put back from an older copy. Run `sheaf "
+             "rebuild-ledger`, and then the same command goes on");
+      }
       if (!run || run->id != run_.id) fail(Fault::kFailed, "the run has ended, and another has taken its place");
       if (!run->live()) {
         ended = run;
@@ -129,7 +135,9 @@ void Election::serve() {
   while (true) {
     elected_.await([this] { return listener_ != nullptr; });
     try {
-      if (lead({workspace_, run_, factory_, *listener_, link_sealer_, clock_, won_}) == LeadEnd::kResigned) abstain();
+      if (lead({workspace_, run_, factory_, *listener_, link_sealer_, clock_, won_,
+                options_.checkpoint_interval_ms * 1ms}) == LeadEnd::kResigned)
+        abstain();
     } catch (const Error& error) {
       if (error.fault() != Fault::kUnavailable) throw;
       // Let a job try that may reach what this one cannot.

@@ -14,6 +14,7 @@ struct LeadTerm {
   Sealer& link_sealer;
   RunClock& clock;
   Versioned<LeadRecord> record;  // as this job has just committed it
+  Duration checkpoint_interval;
 };
 
 enum class LeadEnd : uint8_t { kOver, kResigned };

@@ -21,7 +21,7 @@ std::optional<std::string> lossIn(const Look& look) {
   }
 }
 
-std::optional<std::string> lossInShard(RunRecords& records, Roll& roll, const ShardState& shard) {
+std::optional<std::string> lossInShard(RunRecords& records, Roll& roll, const ShardState& shard, bool as_planned) {
   const std::optional<std::string> loss = lossIn([&] {
     const auto checkpoint = records.get<Checkpoint>(shard.record.checkpoint);
     Table entries = mergedSegments(checkpoint.tasks);
@@ -29,12 +29,13 @@ std::optional<std::string> lossInShard(RunRecords& records, Roll& roll, const Sh
     requireOwnObjects(records.workspace().sealer, roll, entries, records.run());
   });
   // A job that is at work removes what its next checkpoint does without.
-  return loss && records.readShard(shard.stamp, shard.id).version == shard.version ? loss : std::nullopt;
+  return loss && (as_planned || records.readShard(shard.stamp, shard.id).version == shard.version) ? loss
+                                                                                                   : std::nullopt;
 }
 
 }  // namespace
 
-std::optional<std::string> findLoss(Workspace& workspace, const Run& run) {
+std::optional<std::string> findLoss(Workspace& workspace, const Run& run, bool as_planned) {
   RunRecords records(workspace, run.id);
   Roll roll(workspace.store);
   StagePlan plan;
@@ -45,13 +46,14 @@ std::optional<std::string> findLoss(Workspace& workspace, const Run& run) {
   };
   std::optional<std::string> loss = lossIn(readStage);
   if (loss) return loss;
-  const ShardTracker tracker = ShardTracker::load(records, plan);
+  const ShardTracker tracker =
+      as_planned ? ShardTracker(plan.stage.stamp, plan.shards, false) : ShardTracker::load(records, plan);
   std::vector<const ShardState*> shards;
   for (const auto& [id, entry] : tracker.open()) shards.push_back(&entry.state);
   for (const auto& [id, shard] : tracker.finished()) shards.push_back(&shard);
   parallelFor(shards.size(), kShardsAtOnce, [&](size_t i) {
     if (loss) return;
-    if (std::optional<std::string> found = lossInShard(records, roll, *shards[i])) loss = std::move(found);
+    if (std::optional<std::string> found = lossInShard(records, roll, *shards[i], as_planned)) loss = std::move(found);
   });
   return loss;
 }

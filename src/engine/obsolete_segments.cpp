@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "engine/merge.h"
+#include "engine/timing.h"
 #include "table/lists.h"
 #include "table/roll.h"
 
@@ -39,11 +40,23 @@ ObsoleteSegments::Unused ObsoleteSegments::takeUnused(const Tables& tables) {
   return unused;
 }
 
-void ObsoleteSegments::remove(Unused unused) {
-  if (unused.entries.empty()) return;
-  removals_.spawn([this, unused = std::move(unused)] {
+void ObsoleteSegments::remove(Unused unused, const Stage& stage) {
+  if (!unused.entries.empty() || !unused.others.empty()) kept_.emplace_back(now(), std::move(unused));
+  const Duration interval = stage.resume_interval_ms * 1ms;
+  const auto hasWaited = [&](int intervals) {
+    return !kept_.empty() && now() - kept_.front().first >= intervals * interval;
+  };
+  if (!hasWaited(kResumeIntervalsKept + 1)) return;
+  std::vector<Unused> due(1);
+  for (; hasWaited(kResumeIntervalsKept); kept_.pop_front()) {
+    Unused& each = kept_.front().second;
+    std::ranges::move(std::exchange(each.others, {}), std::back_inserter(due.front().others));
+    if (!each.entries.empty()) due.push_back(std::move(each));
+  }
+  removals_.spawn([this, due = std::move(due)] {
     const Budget::Lease turn = turn_.take();
-    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kUnavailable, [&] { removeNow(unused); }); });
+    for (const Unused& each : due)
+      tolerate(Fault::kDamaged, [&] { tolerate(Fault::kUnavailable, [&] { removeNow(each); }); });
   });
 }
 
@@ -51,7 +64,7 @@ void ObsoleteSegments::removeNow(const Unused& unused) {
   NameSet needed;
   forEachObject(store_, sealer_, unused.heirs, [&](const Segment& segment) { needed.add(segment.object); });
   needed.close();
-  std::vector<std::string> keys;
+  std::vector<std::string> keys = unused.others;
   forEachObject(store_, sealer_, unused.entries, [&](const Segment& segment) {
     if (segment.isList() || !wasWrittenBy(segment, run_) || needed.contains(segment.object)) return;
     keys.push_back(segment.object);
@@ -60,7 +73,7 @@ void ObsoleteSegments::removeNow(const Unused& unused) {
   for (const Segment& entry : unused.entries) {
     if (entry.isList()) keys.push_back(entry.object);
   }
-  store_.remove(keys);
+  if (!keys.empty()) store_.remove(keys);
 }
 
 }  // namespace sheaf

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
+
 #include "base/budget.h"
 #include "crypto/sealer.h"
-#include "engine/task.h"
+#include "engine/program.h"
 #include "store/store.h"
 
 namespace sheaf {
@@ -15,6 +17,7 @@ class ObsoleteSegments {
   struct Unused {
     Table entries;
     Table heirs;
+    std::vector<std::string> others;  // any objects, by their keys
   };
 
   ObsoleteSegments(Store& store, Sealer& sealer, std::string run)
@@ -31,8 +34,11 @@ class ObsoleteSegments {
   Unused takeUnused(const std::vector<Task>& tasks, const Tables& results);
   // For the lead, between two stages. A merge may have passed a segment on into any list.
   Unused takeUnused(const Tables& tables);
-  // Call it only once the state that does without them is committed. It does not wait.
-  void remove(Unused unused);
+  // Call it only once the state that does without them is committed. They stay for as long as a resume point of the
+  // stage may need them, and go with a later call. It does not wait.
+  void remove(Unused unused, const Stage& stage);
+  // For a job that may have been at a state which the ledger has lost.
+  void keepAll() { kept_.clear(); }
 
  private:
   void removeNow(const Unused& unused);
@@ -41,6 +47,7 @@ class ObsoleteSegments {
   Sealer& sealer_;
   std::string run_;
   std::map<std::string, Segment> watched_;
+  std::deque<std::pair<Instant, Unused>> kept_;
   Budget turn_{1};  // a later removal takes lists that an earlier one reads
   Group removals_;
 };

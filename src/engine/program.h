@@ -13,15 +13,17 @@
 namespace sheaf {
 
 struct Stage {
-  std::string name;            // the phase that users see
-  uint64_t stamp = 1;          // the engine adds one for each stage
-  Bytes state;                 // the program's own; small
-  std::vector<Task> tasks;     // empty when advance() is called
-  Tables tables;               // the engine adds what each stage wrote
-  Counters counters;           // likewise; they run on through the stages
-  bool last = false;           // the run is over, and `state` is its result
-  bool bundles_packs = false;  // jobs then join them, and say where in kPackPlacesTable (repository/bundles.h)
-  uint64_t merge_fan_in = 64;  // how many overlapping segments one merge may read; the engine sets it by the store
+  std::string name;                 // the phase that users see
+  uint64_t stamp = 1;               // the engine adds one for each stage
+  Bytes state;                      // the program's own; small
+  std::vector<Task> tasks;          // empty when advance() is called
+  Tables tables;                    // the engine adds what each stage wrote
+  Counters counters;                // likewise; they run on through the stages
+  bool last = false;                // the run is over, and `state` is its result
+  bool bundles_packs = false;       // jobs then join them, and say where in kPackPlacesTable (repository/bundles.h)
+  bool outlives_ledger = false;     // the lead then keeps resume points (engine/resume_points.h)
+  uint64_t resume_interval_ms = 0;  // so often; the engine sets it
+  uint64_t merge_fan_in = 64;       // how many overlapping segments one merge may read; the engine sets it by the store
 };
 
 // What a job has seen of calls that never return.

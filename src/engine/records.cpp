@@ -10,7 +10,7 @@ std::string stagePrefix(const std::string& run, uint64_t stamp) {
   return fmt::format("{}{:016x}-", shardFolder(run), stamp);
 }
 
-void removeKeys(Ledger& ledger, const std::vector<std::string>& keys) {
+void removeEach(Ledger& ledger, const std::vector<std::string>& keys) {
   parallelFor(keys.size(), kRemovalsAtOnce, [&](size_t i) { ledger.remove(keys[i]); });
 }
 
@@ -22,6 +22,8 @@ std::string deadlineKey(const std::string& run) { return "deadlines/" + run; }
 std::string leadKey(const std::string& run) { return "leads/" + run; }
 
 std::string RunRecords::shardKey(uint64_t stamp, const std::string& id) const { return stagePrefix(run_, stamp) + id; }
+
+std::string RunRecords::newestPointKey() const { return shardFolder(run_) + "point"; }
 
 ShardState RunRecords::readShard(uint64_t stamp, const std::string& id) {
   auto [record, version] = readRecord<ShardRecord>(workspace_, shardKey(stamp, id));
@@ -44,7 +46,13 @@ void RunRecords::removeShardsBefore(uint64_t stamp) {
   for (const auto& [key, value] : workspace_.ledger.list(shardFolder(run_))) {
     if (key < stagePrefix(run_, stamp)) keys.push_back(key);
   }
-  removeKeys(workspace_.ledger, keys);
+  removeEach(workspace_.ledger, keys);
+}
+
+void RunRecords::removeKeys() {
+  std::vector<std::string> keys{leadKey(run_)};
+  for (const auto& [key, value] : workspace_.ledger.list(shardFolder(run_))) keys.push_back(key);
+  removeEach(workspace_.ledger, keys);
 }
 
 void RunRecords::removeAll() {
@@ -70,7 +78,7 @@ void RunRecords::removeAll() {
   for (const Run& run : runs) {
     if (run.live()) std::erase_if(keys, isOf(run.id));
   }
-  removeKeys(workspace_.ledger, keys);
+  removeEach(workspace_.ledger, keys);
   removal.wait();
 }
 

@@ -7,7 +7,9 @@
 //            deadlines/<run>                 Deadline
 //            leads/<run>                     LeadRecord
 //            shards/<run>/<stamp>-<shard>    ShardRecord
+//            shards/<run>/point              the key of the newest resume point
 //   store    runs/<run>/<random>             StagePlan or Checkpoint
+//            resume/<name>/<time>-<random>   Run, at a resume point
 
 #include "base/retry.h"
 #include "engine/history.h"
@@ -133,22 +135,23 @@ class RunRecords {
     return decode<Record>(workspace_.sealer.open(key, workspace_.store.get(key)));
   }
   StagePlan getPlan(const std::string& name) { return name.empty() ? StagePlan{} : get<StagePlan>(name); }
-  void remove(const std::string& name) { workspace_.store.remove({objectKey(name)}); }
+  std::string objectKey(const std::string& name) const { return stored::kRunStates.folder(run_) + name; }
 
   static ShardState newShard(uint64_t stamp, const std::string& id) { return {stamp, id, {}, {.checkpoint = id}}; }
   std::string shardKey(uint64_t stamp, const std::string& id) const;
+  std::string newestPointKey() const;
   ShardState readShard(uint64_t stamp, const std::string& id);
   // The shards of a stage that have a key.
   std::vector<ShardState> listShards(uint64_t stamp);
 
   // Removes the shard keys of the stages before `stamp`.
   void removeShardsBefore(uint64_t stamp);
+  // Those of all its shards and of its lead.
+  void removeKeys();
   // For a run that has ended: removes its objects, and the keys of all runs that have ended.
   void removeAll();
 
  private:
-  std::string objectKey(const std::string& name) const { return stored::kRunStates.folder(run_) + name; }
-
   Workspace& workspace_;
   std::string run_;
 };

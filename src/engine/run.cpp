@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/retry.h"
-#include "engine/records.h"
+#include "engine/resume_points.h"
 
 namespace sheaf {
 namespace {
@@ -35,17 +35,6 @@ RunNames listRunNames(Ledger& ledger) {
   RunNames names;
   for (const auto& [key, value] : ledger.list(runKey(""))) names.insert(key.substr(runKey("").size()));
   return names;
-}
-
-void noteRunName(Workspace& workspace, const std::string& name) {
-  while (true) {
-    const Ledger::Value value = workspace.ledger.get(kRunNames);
-    std::optional<RunNames> names = openRunNames(workspace, value);
-    if (names && names->contains(name)) return;
-    if (!names) names = listRunNames(workspace.ledger);
-    names->insert(name);
-    if (prepareSwap(workspace, kRunNames, value.version, *names)()) return;
-  }
 }
 
 // Swaps in a run whose parameters go to the store. They lie where prune does not look, since nothing pins an object
@@ -92,6 +81,17 @@ std::optional<std::vector<Run>> listRunsForCertain(Workspace& workspace) {
     runs.push_back(std::move(*run));
   }
   return runs;
+}
+
+void noteRunName(Workspace& workspace, const std::string& name) {
+  while (true) {
+    const Ledger::Value value = workspace.ledger.get(kRunNames);
+    std::optional<RunNames> names = openRunNames(workspace, value);
+    if (names && names->contains(name)) return;
+    if (!names) names = listRunNames(workspace.ledger);
+    names->insert(name);
+    if (prepareSwap(workspace, kRunNames, value.version, *names)()) return;
+  }
 }
 
 void rebuildRunNames(Workspace& workspace) {
@@ -162,6 +162,7 @@ bool abortRun(Workspace& workspace, const std::string& name, const std::string& 
     run.state = Run::kAborted;
     if (!prepareSwap(workspace, runKey(name), version, run)()) continue;
     RunRecords(workspace, run.id).removeAll();
+    if (!workspace.is_scratch) removeResumePoints(workspace, name);
     return true;
   }
 }
@@ -173,6 +174,12 @@ bool disownRun(Workspace& workspace, const Run& run) {
   if (!prepareSwap(workspace, runKey(run.name), version, nameless)()) return false;
   RunRecords(workspace, run.id).removeAll();
   return true;
+}
+
+bool forgetRun(Workspace& workspace, const std::string& name) {
+  const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
+  const Run nameless{.name = name, .id = randomName(), .state = Run::kAborted};
+  return latest.state == Run::kOpen && prepareSwap(workspace, runKey(name), version, nameless)();
 }
 
 Stage loadStage(Workspace& workspace, const Run& run) { return loadPlan(workspace, run).stage; }

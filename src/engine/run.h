@@ -53,6 +53,8 @@ std::vector<Run> listRuns(Workspace& workspace);
 // A listing that lacks a run proves nothing, so the ledger also has one key with the name of every run that was ever
 // opened. Nothing unless that key and the record of each of those names have answered.
 std::optional<std::vector<Run>> listRunsForCertain(Workspace& workspace);
+// Adds to that key, before a run of the name is open.
+void noteRunName(Workspace& workspace, const std::string& name);
 // Makes that key anew, from a listing.
 void rebuildRunNames(Workspace& workspace);
 
@@ -76,6 +78,8 @@ bool abortRun(Workspace& workspace, const std::string& name, const std::string& 
 // Gives up a decided run whose conclusion cannot be finished. A lead may yet publish, so the ledger forgets the run's
 // id: prune then takes the care that it takes with any run that it does not know.
 bool disownRun(Workspace& workspace, const Run& run);
+// The same for an open run, which keeps what it has stored.
+bool forgetRun(Workspace& workspace, const std::string& name);
 // Replaces the records that cannot be read with those of aborted runs, and counts them.
 size_t abortDamagedRuns(Workspace& workspace);
 

@@ -84,7 +84,6 @@ class ShardRunner {
   std::optional<Trial> trial_;
   Instant interval_began_;  // the beginning of time if a checkpoint is due at once
   Instant keep_until_;
-  Group removals_;
   ObsoleteSegments obsolete_;
 };
 

@@ -19,10 +19,25 @@ bool ShardTracker::add(const std::string& id, WorkPeriod::Origin origin, bool fr
 
 std::optional<std::vector<std::string>> ShardTracker::update(const ShardState& state, bool fresh) {
   if (state.stamp != stamp_ || finished_.contains(state.id)) return std::nullopt;
-  add(state.id, WorkPeriod::kStolen, false);
-  Entry& entry = open_.at(state.id);
-  if (state.record.generation <= entry.state.record.generation) return std::nullopt;
+  if (!open_.contains(state.id)) {
+    ShardState& known = unnamed_[state.id];
+    if (state.record.generation > known.record.generation) known = state;
+    return std::nullopt;
+  }
+  if (state.record.generation <= open_.at(state.id).state.record.generation) return std::nullopt;
+  std::vector<std::string> named = accept(state, fresh);
+  std::vector<std::string> due = named;
+  std::erase_if(named, [this](const std::string& id) { return unnamed_.contains(id); });
+  // A chain of steals may be thousands long.
+  for (size_t i = 0; i < due.size(); ++i) {
+    if (const auto early = unnamed_.extract(due[i]); early && early.mapped().record.generation > 0)
+      std::ranges::move(accept(early.mapped(), /*fresh=*/false), std::back_inserter(due));
+  }
+  return named;
+}
 
+std::vector<std::string> ShardTracker::accept(const ShardState& state, bool fresh) {
+  Entry& entry = open_.at(state.id);
   for (const auto& [name, amount] : entry.state.record.counters) counters_[name] -= amount;
   addCounters(counters_, state.record.counters);
   std::vector<std::string> named;

@@ -32,11 +32,15 @@ class ShardTracker {
   const std::map<std::string, ShardState>& finished() const { return finished_; }
 
  private:
+  // Returns the shards that it newly names.
+  std::vector<std::string> accept(const ShardState& state, bool fresh);
   bool add(const std::string& id, WorkPeriod::Origin origin, bool free);
 
   uint64_t stamp_ = 0;
   std::map<std::string, Entry> open_;
   std::map<std::string, ShardState> finished_;
+  // Those that no record has named yet. None ever does if the ledger has gone back to before their steal.
+  std::map<std::string, ShardState> unnamed_;
   Counters counters_;
 };
 

@@ -82,7 +82,8 @@ ShardRunner::End Slot::runUnlessStale(const Assignment& assignment) {
       // The assignment was stale, unless the ledger still points at the missing object.
       if (version != shard.version) return ShardRunner::End::kLost;
       if (now() >= given_up) {
-        fail(Fault::kDamaged, "{}; the run cannot go on, so give it up with 'sheaf abort'", error.what());
+        fail(Fault::kDamaged, "{}; repeat the command. If that ends the same way, give the run up with 'sheaf abort'",
+             error.what());
       }
       reachability.noteFailure(error.what());
     }

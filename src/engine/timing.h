@@ -19,6 +19,13 @@ inline Duration checkpointInterval(Duration usual, size_t jobs) {
          kJobsAtUsualPace;
 }
 
+// How often the lead stores a resume point. A lost ledger loses about that.
+inline Duration resumeInterval(Duration checkpoint_interval) {
+  return std::min<Duration>(30 * checkpoint_interval, 5min);
+}
+// What a commit has replaced is kept for so many of those, and at most one more.
+constexpr int kResumeIntervalsKept = 3;
+
 // A sign of life, between walker and daemon and between job and lead.
 constexpr Duration kHeartbeat = 250ms;
 // A walker that is silent for this long, or finishes no task for kIdlePatience times this long, is

@@ -3,6 +3,7 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "engine/losses.h"
+#include "engine/resume_points.h"
 #include "engine/survey.h"
 #include "store/listing_lag.h"
 
@@ -11,7 +12,8 @@ namespace {
 
 bool hasMovedOn(Workspace& workspace, const Run& run) {
   const std::optional<Run> latest = findRun(workspace, run.name);
-  return !latest || latest->id != run.id || latest->stamp != run.stamp || latest->state != run.state;
+  return !latest || latest->id != run.id || latest->stamp != run.stamp || latest->stage_object != run.stage_object ||
+         latest->state != run.state;
 }
 
 // A decided run of the repository publishes what it can. A store that has just restarted may deny what it has.
@@ -42,6 +44,7 @@ std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest
   std::optional<std::string> loss;
   try {
     loss = lastingLoss(workspace, run);
+    if (loss && resumeFromPoint(workspace, run.name, /*is_broken=*/true)) return std::nullopt;
     if (!loss) resumption = ask(workspace, run, request, factory);
   } catch (const Error& error) {
     if (!isLoss(error)) throw;
@@ -62,6 +65,7 @@ std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest
 
 OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory) {
   std::string replaced;
+  resumeFromPoint(workspace, request.name);
   for (std::optional<Run> run = findRun(workspace, request.name);;) {
     const bool live = run && run->live();
     if (live) {

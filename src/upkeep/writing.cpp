@@ -3,6 +3,7 @@
 #include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "engine/resume_points.h"
 #include "repository/config.h"
 #include "repository/places.h"
 #include "repository/reserve.h"
@@ -63,7 +64,11 @@ size_t abortRunsIfStale(Repository& repository) {
   bool fresh = false;
   tolerate(Fault::kDamaged, [&] { fresh = tolerate(Fault::kFailed, [&] { repository.heads(); }); });
   if (fresh) return aborted;
-  for (const Run& run : listRuns(workspace)) aborted += abortRun(workspace, run.name) ? 1 : 0;
+  const std::set<std::string> resumable = runsWithResumePoints(workspace);
+  for (const Run& run : listRuns(workspace)) {
+    if (!resumable.contains(run.name) || !forgetRun(workspace, run.name))
+      aborted += abortRun(workspace, run.name) ? 1 : 0;
+  }
   return aborted;
 }
 
@@ -110,8 +115,11 @@ LedgerRebuilt rebuildLedger(Repository& repository) {
   adoptPlace(repository);
   outwaitListingLag(store, "since the ledger is made from them");
   LedgerRebuilt rebuilt{.runs_aborted = abortRunsIfStale(repository)};
-  rebuilt.sources_updated = repository.rebuildHeads().size();
+  // While prune still refuses the ledger.
   Workspace workspace = workspaceOf(repository);
+  for (const std::string& name : runsWithResumePoints(workspace))
+    rebuilt.runs_resumed += resumeFromPoint(workspace, name) ? 1 : 0;
+  rebuilt.sources_updated = repository.rebuildHeads().size();
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
   upgrade(repository, config);
   // A head of which the store holds nothing stays, for `backup --full` to go on from.

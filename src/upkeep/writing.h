@@ -21,7 +21,8 @@ void beginRepair(Repository& repository);
 struct LedgerRebuilt {
   size_t sources_updated = 0;
   size_t runs_aborted = 0;
-  std::string mismatch;  // that it could not mend
+  std::string mismatch;     // that it could not mend
+  size_t runs_resumed = 0;  // from their resume points
 };
 
 // Makes the repository's ledger agree with its store, and makes it the one that the store names.

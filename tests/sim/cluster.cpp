@@ -158,6 +158,16 @@ void Cluster::keepJob(Node machine, Drive& drive) {
       try {
         ended = runJob(workspace, repository, drive);
       } catch (const Error& error) {
+        if (has_lost_ledger && drive.run.live()) {
+          world.trace("fails: {}", error.what());
+          const Run& run = drive.run;
+          const std::optional<Run> latest = findRun(workspace, run.name);
+          if (latest && latest->id == run.id && latest->state != Run::kOpen) return;
+          if (openOrResume(workspace, {run.name, run.kind, run.parameters}, factoryOf(drive.make, repository)).run.id !=
+              run.id)
+            world.complain("the run has begun anew");
+          return;
+        }
         // What a run has left may be cleaned up under a job that has yet to hear of its end.
         if (const Run latest = findRun(drive.servers.records, drive.run.name).value();
             latest.id == drive.run.id && latest.live())

@@ -54,7 +54,8 @@ class Cluster : public Servers {
   std::optional<uint32_t> walkers_each;
   uint64_t checkpoint_interval_ms;
   uint32_t jobs_each = 1;
-  bool driven = true;  // or all jobs only join, and go by the run's clock
+  bool driven = true;            // or all jobs only join, and go by the run's clock
+  bool has_lost_ledger = false;  // so a job may fail, and the operator then repeats the command
 
  private:
   class JobHost;

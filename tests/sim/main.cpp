@@ -28,6 +28,7 @@ struct Options {
 const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"straggler", stragglerWorkload},
                                                     {"lost-source", lostSourceWorkload},
+                                                    {"lost-ledger", lostLedgerWorkload},
                                                     {"stuck", stuckUnderCapWorkload},
                                                     {"firewall", firewallWorkload},
                                                     {"takeover", takeoverWorkload},

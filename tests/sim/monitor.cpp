@@ -7,9 +7,10 @@ namespace sheaf::sim {
 
 Monitor::Monitor(Cluster& cluster) : cluster_(cluster), world_(cluster.world) {
   cluster.ledger.watchers.emplace_back([this](const std::string& key, Node sender) {
+    if (!is_watching) return;
     try {
       if (key.starts_with("runs/")) watchRun(key);
-      if (key.starts_with("shards/")) watchShard(key);
+      if (key.starts_with("shards/") && !key.ends_with("/point")) watchShard(key);
       if (key.starts_with("leads/")) watchLead(key, sender);
     } catch (const Error& error) {
       world_.complain(fmt::format("the commit of {} is unsound: {}", key, error.what()));

@@ -12,6 +12,8 @@ class Monitor {
 
   // Called with each checkpoint that is committed for the stage that its run is in.
   std::function<void(const Checkpoint&)> committed = [](const Checkpoint&) {};
+  // Once the ledger has gone back, commits may too.
+  bool is_watching = true;
 
  private:
   void watchRun(const std::string& key);

@@ -36,6 +36,11 @@ TEST(Simulator, TasksLeaveAMachineThatHasLostTheSource) {
   EXPECT_TRUE(sweep(lostSourceWorkload, "lost-source", 20).contains("lost source"));
 }
 
+TEST(Simulator, ARunOutlivesALostOrOldLedger) {
+  const auto seen = sweep(lostLedgerWorkload, "lost-ledger", 40);
+  for (const char* event : {"lost ledger", "old ledger", "work kept"}) EXPECT_TRUE(seen.contains(event)) << event;
+}
+
 TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {
   EXPECT_TRUE(sweep(stuckUnderCapWorkload, "stuck", 30).contains("stuck task"));
 }

@@ -32,6 +32,8 @@ void stuckUnderCapWorkload(Simulation& simulation);
 void firewallWorkload(Simulation& simulation);
 // A machine is lost while every request to the store waits for up to a second. Its shards must go on within 10 s.
 void takeoverWorkload(Simulation& simulation);
+// The ledger is emptied or put back from a copy during a run. It must go on, with every entry once.
+void lostLedgerWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
 

@@ -3,6 +3,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/warnings.h"
 #include "engine/merge.h"
 #include "repository/contents.h"
 #include "sim/simulation.h"
@@ -21,7 +22,8 @@ struct Shape {
   uint64_t row_padding = 0;  // so that some segments are too large to be inlined
   int64_t task_ns = 0;
   std::optional<uint64_t> stuck_entry;  // its task hangs, the first time that it runs
-  int64_t stall_ns = 0;                 // the lead's process stands still so long whenever it plans
+  bool outlives_ledger = false;
+  int64_t stall_ns = 0;  // the lead's process stands still so long whenever it plans
 };
 
 struct Range {
@@ -94,6 +96,7 @@ class Tally final : public Program {
       SimProcess::current()->pause(Duration(shape_.stall_ns));
       yield();
     }
+    stage.outlives_ledger = shape_.outlives_ledger;
     if (stage.name.empty()) {
       stage.name = "write";
       stage.tasks = {makeTask(kWrite, Range{0, shape_.entries})};
@@ -131,6 +134,7 @@ class Acknowledged {
       if (!read_.insert(segment.object + segment.inlined).second) continue;
       forEach({segment}, [this](const Row& row) {
         const uint64_t attempt = decode<Written>(row.value).attempt;
+        committed_at_.emplace(row.key, now());
         if (attempts_.emplace(row.key, attempt).first->second == attempt) return;
         fail(Fault::kFailed, "entry {} was committed, and then done again", row.key);
       });
@@ -141,8 +145,16 @@ class Acknowledged {
     std::map<Bytes, uint64_t> copies;
     forEach(copied, [&](const Row& row) { copies.emplace(row.key, decode<uint64_t>(row.value)); });
     if (copies.size() != entries) fail(Fault::kFailed, "the run ended with {} of {} entries", copies.size(), entries);
-    if (copies != attempts_) fail(Fault::kFailed, "the run ended with other entries than were committed");
+    if (is_partial_ ? !std::ranges::includes(copies, attempts_) : copies != attempts_)
+      fail(Fault::kFailed, "the run ended with other entries than were committed");
   }
+
+  // What was committed since `time` may be done again.
+  void forgetSince(Instant time) {
+    std::erase_if(attempts_, [&](const auto& entry) { return committed_at_.at(entry.first) >= time; });
+    is_partial_ = true;
+  }
+  size_t size() const { return attempts_.size(); }
 
  private:
   void forEach(const Table& table, const std::function<void(const Row&)>& visit) {
@@ -153,11 +165,14 @@ class Acknowledged {
   SegmentCache cache_;
   std::set<Bytes> read_;
   std::map<Bytes, uint64_t> attempts_;
+  std::map<Bytes, Instant> committed_at_;
+  bool is_partial_ = false;
 };
 
 // Runs the program inside `around`, and checks what it leaves.
-void tally(Simulation& simulation, const Shape& shape,
-           const std::function<void(const std::function<void()>&)>& around) {
+void tally(
+    Simulation& simulation, const Shape& shape, const std::function<void(const std::function<void()>&)>& around,
+    const std::function<void(Acknowledged&)>& beside = [](Acknowledged&) {}) {
   Cluster& cluster = simulation.cluster;
   Acknowledged acknowledged(cluster);
   simulation.monitor.committed = [&](const Checkpoint& checkpoint) {
@@ -166,6 +181,8 @@ void tally(Simulation& simulation, const Shape& shape,
   Run run;
   Group jobs;
   around([&] {
+    Group other;
+    other.spawn([&] { beside(acknowledged); });
     run = cluster.drive(jobs, "tally", encode(shape),
                         [](Repository& repository, ByteView parameters, Services& services) {
                           return std::make_unique<Tally>(repository.store(), decode<Shape>(parameters), services);
@@ -179,6 +196,19 @@ void tally(Simulation& simulation, const Shape& shape,
     const uint64_t counted = counter(run.counters, name);
     if (counted != shape.entries) fail(Fault::kFailed, "{} is {} for {} entries", name, counted, shape.entries);
   }
+}
+
+using LedgerCopy = std::map<std::string, Ledger::Value>;
+
+LedgerCopy copyOf(Ledger& ledger) {
+  LedgerCopy copy;
+  for (const char* folder : {"runs/", "shards/", "leads/"}) copy.merge(ledger.list(folder));
+  return copy;
+}
+
+void putBack(Ledger& ledger, const LedgerCopy& copy) {
+  for (const auto& [key, value] : copyOf(ledger)) ledger.remove(key);
+  for (const auto& [key, value] : copy) ledger.swap(key, Ledger::kAbsent, value.bytes);
 }
 
 // Delays what the machine exchanges with the source, the store or everybody; or makes its requests to the source queue.
@@ -209,6 +239,38 @@ void tallyWorkload(Simulation& simulation) {
                     .task_ns = world.spread(20ms, 1s).count()};
   simulation.cluster.driven = shape.entries % 4 != 0;
   tally(simulation, shape, [&](const auto& work) { simulation.nemesis.harass(work); });
+}
+
+void lostLedgerWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  const WarningListener listener([&](const std::string& message) { world.trace("warns: {}", message); });
+  cluster.walkers_each = 1;
+  cluster.checkpoint_interval_ms = world.between(50, 100);
+  const Duration interval = resumeInterval(cluster.checkpoint_interval_ms * 1ms);
+  Shape shape{.entries = 200, .fan_out = world.pick(std::array{3U, 10U}), .width = 2, .outlives_ledger = true};
+  shape.row_padding = world.chance(0.5) ? 0 : 600;
+  shape.task_ns = (25 * interval * cluster.machines * static_cast<int64_t>(shape.width) / 200).count();
+  const auto loseLedger = [&](Acknowledged& acknowledged) {
+    Ledger& ledger = cluster.ledger.contents();
+    sleepFor(world.spread(10ms, 8 * interval));
+    const LedgerCopy old = world.chance(0.3) ? LedgerCopy() : copyOf(ledger);
+    sleepFor(3 * interval * static_cast<int64_t>(old.empty()) + world.spread(100ms, 12 * interval));
+    if (!findRun(cluster.records, "tally").value_or(Run{}).live()) return;
+    world.trace("FAULT the ledger goes back to {} keys", old.size());
+    ++world.seen[old.empty() ? "lost ledger" : "old ledger"];
+    for (SimProcess* process : world.processes) {
+      if (world.chance(0.3)) world.chance(0.5) ? process->kill() : process->pause(world.spread(100ms, kLongestFault));
+    }
+    simulation.monitor.is_watching = false;
+    cluster.has_lost_ledger = true;
+    putBack(ledger, old);
+    acknowledged.forgetSince(now() - (kResumeIntervalsKept + 2) * interval);
+    if (acknowledged.size() > 0) ++world.seen["work kept"];
+    sleepFor(10min);
+    world.complain("the run does not end");
+  };
+  tally(simulation, shape, [](const auto& work) { work(); }, loseLedger);
 }
 
 void stragglerWorkload(Simulation& simulation) {

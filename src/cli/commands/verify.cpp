@@ -77,6 +77,7 @@ Exit runVerify(Session& session, Options options) {
   if (sources.empty() && session.isAmbiguous("latest", "")) sources = session.sourceNames();
   if (sources.size() < 2) return drill(session, options);
   std::vector<SideSource> all;
+  all.reserve(sources.size());
   for (const std::string& source : sources) all.push_back({source, options.runner.stop_at});
   return runSideBySide(session, std::move(all));
 }

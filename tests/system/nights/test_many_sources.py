@@ -119,7 +119,7 @@ def stop_home_at(tmp_path, time):
 def add_sources(tmp_path, count, settings=""):
     """They come first in the file."""
     file = tmp_path / "site.toml"
-    tables = "".join(f'[[source]]\nname = "s{number}"\npath = "{tmp_path}/home"\n{settings}\n' for number in range(count))
+    tables = "".join(f'[[source]]\nname = "s{i}"\npath = "{tmp_path}/home"\n{settings}\n' for i in range(count))
     file.write_text(file.read_text().replace("[[source]]", tables + "[[source]]", 1))
 
 

@@ -1,0 +1,42 @@
+"""An open run outlives its ledger."""
+
+import shutil
+import signal
+
+import pytest
+
+from programs import wait_until
+from simfs_tools import judge, requests
+
+QUICK = ("--jobs", 1, "--walkers", 1, "--checkpoint-interval", 0.05)
+
+
+@pytest.mark.parametrize("comes_back", ["empty", "from before the run", "from its start"])
+def test_a_run_goes_on_from_its_resume_point(sheaf, simfs_up, tmp_path, comes_back):
+    filesystem = simfs_up("--files", 5000, "--sizes", "tiny", "--mds", 2, "--oss", 1)
+    ledger, copy = tmp_path / "ledger", tmp_path / "copy"
+    sheaf("init", "--ledger", ledger)
+    shutil.copytree(ledger, copy)
+    backup = sheaf.start("backup", filesystem, *QUICK, "--max-ops", 300)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    if comes_back == "from its start":
+        backup.signal_all(signal.SIGSTOP)
+        shutil.copytree(ledger, copy, dirs_exist_ok=True)
+        backup.signal_all(signal.SIGCONT)
+    saved = backup.wait_for("checkpoint", lambda line: line["saved"] > 300)["saved"]
+    # By then nothing is left of the run's first checkpoints.
+    points = set()
+    wait_until(lambda: points.update(sheaf.path.glob("resume/*/[0-9]*")) or len(points) > 4, "five resume points")
+    backup.kill()
+    shutil.rmtree(ledger)
+    if comes_back == "empty":
+        assert "rebuild-ledger" in sheaf("backup", filesystem, code=None).stderr
+        assert sheaf("rebuild-ledger", "--json").summary["runs_resumed"] == 1
+    else:
+        copy.rename(ledger)
+    opens = requests(filesystem, "open")
+    again = sheaf("backup", filesystem, *QUICK, "--max-ops", 0, "--json")
+    assert comes_back == "empty" or "put back from a copy" in again.stderr
+    assert requests(filesystem, "open") - opens <= 5000 - saved
+    judge(sheaf, filesystem)
+    assert not list(sheaf.path.glob("resume/*/*"))
