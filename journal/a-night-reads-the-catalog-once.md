@@ -24,6 +24,15 @@ The audit now takes the refresh's word for the base. `check` [no longer uses any
 | The night: MB | 198 | 99 |
 | Written, MB | 4.1 | 4.9 |
 
+The same 100,000 changes by the log alone, on a quiet machine of 32 cores with MinIO at 20 ms (`./dev bench night`), three nights each:
+
+| Files | Seconds | Of which serial | MB read | Catalogs | CPU s |
+|---|---|---|---|---|---|
+| 10 million | 5.2, 5.3, 5.6 | 2.2 | 596 to 738 | 1.75 | 11 to 13 |
+| 100 million | 7.4, 7.4, 8.0 | 2.6 | 3,158 to 3,352 | 0.86 | 20 to 21 |
+
+That is 1.4 times as long for ten times the files. The fixed seconds help that ratio: the bytes still grow fivefold. The audit still reads 150 to 430 MB, probably since each of 32 walkers fetches the small tables whole.
+
 ## The serial seconds
 
 With each request slowed to 200 ms, a proxy's log shows a night as a chain of round trips. A stage costs about nine: three to store its plan, one to read it, three for its checkpoint, one to read that, and its own reading.

@@ -40,7 +40,18 @@ whole. With a log, names now wait for their directory's turn, and 2,000 seeds pa
 | The sweep, with exact ranges of every layer | 5,272 | 73 |
 | Small layers fetched whole, once by each walker | 1,426 to 1,715 | 46 to 81 |
 
-**The question for a quiet machine of 32 cores:** does this hold with 100 million files, where the catalog no longer fits the walkers' caches, and how far is the night from the source's floor?
+`./dev bench night` on a quiet machine of 32 cores: 100,000 changes, 16 metadata servers, MinIO at 20 ms. Three nights in a row; the judge saw a 16th of the last snapshot.
+
+| 100 million files | Seconds | Catalogs read | GETs | CPU s | A walker, MiB |
+|---|---|---|---|---|---|
+| 0.4.0, as measured earlier on a directory with S3's pages and that delay | 111 to 118 | 230 to 290 | 1.5 to 1.9 million | 1,150 or more | 759 |
+| Now | 17.2, 21.9, 17.2 | 0.93 to 1.01 | 7,400 to 9,500 | 152 to 165 | 151 |
+
+The old release was not run again, and the two stores differ.
+
+**The goal of 1.25 times the source's floor is missed.** The floor is 7.3 s on average, and the night 2.4 to 3.0 times that. The share alone takes 9.5 s, or 1.3 times, with the servers and the store on the same cores; 13.7 s on the night
+that also had to merge a scratch table, which we take to be that of the directory of 3 million entries. The other 7.6 s are the night from the log, which asks almost nothing of the source, and in which most of the time is round trips to the store. Only running the share beside those stages would
+hide them, and it must come after the refresh, or each of the day's changes would look like a miss. At a site where the share takes hours, they do not count.
 
 ## What is left
 
