@@ -48,7 +48,7 @@ It knows only the filesystem's history and the rows. Its seasons draw five kinds
 | A snapshot that is proved as a whole proves each project | A project that had left the source was put back by arbitration, and was no part of the instant. Nor was one that had left a directory which the pin had listed in memory. |
 | A directory that was restless in any pass costs its project the proof | True, and too strict: a later pass is a proof whatever came before |
 | A look that cannot follow a path has met a move | It took an I/O error for one too. That was a fault of 0.4.0. |
-| A file that has vanished was touched | Not if it has another link, which only the passes try |
+| A file that has vanished was touched | Not if it has another link, which only the passes try, and only if the night has time for them |
 | A project that a look first comes to on its fifth night is saved as of that night | Only if none of its directories has changed. Otherwise its files may have the names that earlier nights gave them. |
 | A directory that is pending is looked at later | Not if its listing had failed and was then cut, since the second note replaced the first. A fault of 0.4.0. |
 | What is listed as not found is not there | The note outlived the finding, and a restore would have left a live directory out |

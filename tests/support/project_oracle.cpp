@@ -121,8 +121,8 @@ std::string ProjectOracle::checkSaved(const SnapshotRows& rows, const std::vecto
       way = joinPath(way, part);
       place.name = part;
       const ObjectId id = tree.at(way).id;
-      // What had an error may be pending since.
-      listed |= isListed(rows, id, place, project.row.errors > 0);
+      // What had an error, or was busy, may be pending since.
+      listed |= isListed(rows, id, place, project.row.errors > 0 || busy_.contains(id));
       found &= rows.names.contains(place) && rows.names.at(place).id == id;
       place.parent = id;
     }
@@ -170,7 +170,12 @@ std::string ProjectOracle::checkProved(const SnapshotRows& rows, const Project& 
   return flaw.empty() ? flaw : fmt::format("/{} is proved, and fits no instant: at the first, {}", project.path, flaw);
 }
 
-std::string ProjectOracle::check(const SnapshotRows& rows, const std::vector<Project>& projects) const {
+std::string ProjectOracle::check(const SnapshotRows& rows, const std::vector<Project>& projects) {
+  std::set<ObjectId> busy;
+  for (const Note& note : rows.notes) {
+    if (note.reason == Note::kBusy || (lackOf(note).isPending() && busy_.contains(note.id))) busy.insert(note.id);
+  }
+  busy_ = std::move(busy);
   for (const Project& project : projects) {
     const ProjectRow& row = project.row;
     if (!row.saved && row.proved) return fmt::format("/{} is proved and not saved", project.path);

@@ -14,7 +14,7 @@ class ProjectOracle {
   // After every change.
   void look();
   // The first broken promise, or an empty string.
-  std::string check(const SnapshotRows& rows, const std::vector<Project>& projects) const;
+  std::string check(const SnapshotRows& rows, const std::vector<Project>& projects);
   // Whether nothing in that directory, or on the way to it, has changed since then.
   bool wasQuiet(ObjectId top, Time since) const;
 
@@ -46,6 +46,7 @@ class ProjectOracle {
   ExcludeRules rules_;
   std::vector<std::pair<Time, Tree>> history_;
   std::map<ObjectId, State> states_;
+  std::set<ObjectId> busy_;  // listed as that, and pending in each snapshot since
 };
 
 // Whether the snapshot's sums, and those of its projects, are what a recount gives. Empty if they are.

@@ -133,9 +133,9 @@ Marks marksOf(Walk& walk, const Note& note) {
     return isAtKeptName(walk, note) ? Marks{.kept = 1, .restless = 1, .disturbed = 1} : Marks{.pending = 1};
   // A pass is a proof whatever came before it. A look is not (backup/night/look.cpp).
   if (lack.why == Lack::kUnproved || note.reason == Note::kSlipped) return {.disturbed = 1};
-  // It was sought under one name. Only the passes try the others, which may have stood still.
-  if (note.reason == Note::kVanished && !walk.relists && !walk.state.logged && mayHaveOtherNames(walk, note.id))
-    return {.pending = 1};
+  // It was sought under one name. Only passes that have their time try the others, which may have stood still.
+  const bool tried_all = walk.state.logged || (walk.relists && walk.source.allows(ClosingSource::Calls::kAll));
+  if (note.reason == Note::kVanished && !tried_all && mayHaveOtherNames(walk, note.id)) return {.pending = 1};
   return {.errors = lack.why != Lack::kSkipped};
 }
 
