@@ -48,7 +48,7 @@ class Site {
         archive_(simulation) {
     for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(kGrowingMix);
     filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
-      sleepFor(world_.spread(longest / 10, longest));
+      sleepFor(world_.spread(longest / 10, longest) * (is_slow_ && world_.chance(0.25) ? 10 : 1));
       visit(world_, kSource);
       for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) {
         // Outside the calling process, whose clock is not the filesystem's.
@@ -123,6 +123,7 @@ class Site {
     if (with_upkeep && restores_ && forgetting.kept < snapshots_.size()) ++world_.seen["forget beside a restore"];
     forgetting.before = snapshots_;
     forgetting.saved = saved_;
+    forgetting.doubts = doubts_;
     forgetting.raced = snapshots_.size() > earlier;
     if (with_upkeep) noteForgotten(forgetting);
     checkSnapshots();
@@ -196,6 +197,7 @@ class Site {
     Group abort;
     if (world_.chance(0.1)) abort.spawn([this] { abortSoon(); });
     if (parameters.has_deadline) abort.spawn([this] { closeSoon(); });
+    if (world_.chance(0.2)) drawOutage(parameters);
     const Run run = cluster_.drive(
         jobs_, kBackupKind, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
           sources_.push_back(makeMemorySource(filesystem_));
@@ -203,9 +205,25 @@ class Site {
         });
     abort.wait();
     changes_left_ = 0;
+    filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
+    is_slow_ = false;
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
     oracle.lag_seconds = world_.most_lag_seconds;
     if (run.state == Run::kClosed) accept(decode<BackupState>(run.result).result, parameters, oracle);
+  }
+
+  // For the whole night. Without the root's metadata server there would be no snapshot.
+  void drawOutage(BackupParameters& parameters) {
+    is_slow_ = world_.chance(0.3);
+    ++world_.seen[is_slow_ ? "slow source server" : "source server down"];
+    if (is_slow_) return;
+    parameters.has_deadline = true;
+    parameters.patience_ms = world_.between(10'000, 60'000);
+    if (world_.chance(0.5)) {
+      filesystem_.data_server_down = world_.below(4);
+    } else {
+      filesystem_.metadata_server_down = (filesystem_.serverOf(MemoryFilesystem::kRoot) + world_.between(1, 2)) % 3;
+    }
   }
 
   void abortSoon() {
@@ -225,20 +243,26 @@ class Site {
 
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
     archive_.note(info);
-    const bool cut_short = info.verdict == Verdict::kIncomplete && parameters.has_deadline;
+    const bool cut_short = (info.verdict == Verdict::kIncomplete && parameters.has_deadline) ||
+                           (info.verdict == Verdict::kPartial && parameters.patience_ms > 0);
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable");
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {
       const Bytes dropped = droppedName(filesystem_, archive_.rowsOf(snapshots_.back()), archive_.rowsOf(info));
       if (!dropped.empty()) fail(Fault::kFailed, "a short night has dropped {}", dropped);
     }
+    for (const Doubt& doubt : cluster_.truth.load(info).facts.doubts) {
+      if (doubt.hasPlaces()) doubts_.emplace(info.id, doubt.snapshot);
+    }
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    if (std::ranges::any_of(cluster_.truth.load(info).facts.doubts, &Doubt::hasPlaces))
+    if (parameters.patience_ms == 0 && !follows_outage_ &&
+        std::ranges::any_of(cluster_.truth.load(info).facts.doubts, &Doubt::hasPlaces))
       fail(Fault::kFailed, "the snapshot has a blind place, though nothing was unreadable");
     const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
-                          world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete;
+                          world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete ||
+                          lacks_log_;
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
     if (hasList(allEntries(cluster_.truth.load(info).tables))) ++world_.seen["lists"];
@@ -246,6 +270,8 @@ class Site {
     if (!excludes_.empty()) ++world_.seen["excludes"];
     if (new_excludes_) ++world_.seen["new excludes"];
     new_excludes_ &= cut_short;
+    lacks_log_ = parameters.patience_ms > 0 && info.mode != BackupMode::kLog;
+    follows_outage_ = cut_short && (follows_outage_ || parameters.patience_ms > 0);
     snapshots_.push_back(info);
     saved_[info.sequence] = savedTimes(cluster_.truth, info);
   }
@@ -300,13 +326,17 @@ class Site {
   MemoryTarget target_;
   uint64_t changes_left_ = 0;
   std::vector<Bytes> excludes_;
-  bool new_excludes_ = false;  // since the last complete night
+  bool new_excludes_ = false;    // since the last complete night
+  bool follows_outage_ = false;  // likewise
+  bool is_slow_ = false;         // a quarter of the source's answers
+  bool lacks_log_ = false;       // the last night has walked, and perhaps could not register
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;
   int pruning_ = 0;
   Archive archive_;
   std::vector<SnapshotInfo> snapshots_;  // that are not forgotten, oldest first
   std::map<uint64_t, SavedTimes> saved_;
+  decltype(Forgetting::doubts) doubts_;
   Group jobs_;
 };
 

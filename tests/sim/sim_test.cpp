@@ -68,6 +68,8 @@ TEST(Simulator, NightsKeepThePromises) {
                             "false absence",
                             "full run",
                             "short night",
+                            "source server down",
+                            "slow source server",
                             "forget beside a restore",
                             "excludes",
                             "new excludes",
