@@ -54,6 +54,9 @@ It knows only the filesystem's history and the rows. Its seasons draw five kinds
 | What is listed as not found is not there | The note outlived the finding, and a restore would have left a live directory out |
 | A project below a directory that has moved is saved, as its paths have changed | True to the letter, and nothing of it had been looked at |
 | An error stays listed until what it hid has been looked at | A look's next night listed the directory for a pending file's sake, which ended the note, and did not descend. A fault of 0.4.0, in one season of 7,000. |
+| A project that is kept under a name with its id has a note that says so | Not on a look's next night, which then called it proved. The name itself now tells. |
+
+The last of these came at about one in 8,000 seasons, and only 4,800 have run since it was mended, so more of that rarity are likely.
 
 Of eleven mistakes that were planted in the code, 1,200 seasons caught eight. These three got through, and have no test of their own yet: a directory's move that leaves no mark, no marks for what a look has not seen, and a cut rescan with a log that claims the time of the log's cut.
 

@@ -53,6 +53,8 @@ std::vector<ProjectTop> findProjects(Walk& walk, const ExcludeRules& rules,
       ProjectTop below = directory;
       below.id = row.id;
       below.path.append(below.path.empty() ? "" : "/").append(name);
+      // The source has no such name. The note that said so may have ended with an earlier night.
+      below.is_kept |= name.ends_with('~' + formatId(row.id));
       addNotes(walk, on_names, idKey({}) + Bytes(rows.row()->key) + '\0', below);
       if (rules.match(state, name, /*is_directory=*/true)) {
         tops.push_back(std::move(below));
