@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "engine/frame.h"
@@ -37,8 +36,7 @@ class TaskRunner {
  private:
   struct Entry {
     HeldTask held;
-    bool reported = false;        // the daemon knows it
-    std::optional<Meter> server;  // Worker::serverOf(), once it has been asked
+    bool reported = false;  // the daemon knows it
   };
   using Running = std::list<Entry>;
 
@@ -47,7 +45,6 @@ class TaskRunner {
   bool shareKnown();
   void handBack();
   bool canStart() const;
-  bool passLaggards();
   void startNewest(Group& steps);
   void runTask(Running::iterator entry);
 
@@ -63,7 +60,7 @@ class TaskRunner {
   Stage stage_;
   Output output_;
 
-  std::deque<Entry> queue_;  // oldest first
+  std::vector<Entry> queue_;  // oldest first
   Running running_;
   std::vector<Entry> deferred_;     // could not reach a server
   std::vector<Entry> leaving_;      // to be handed back in the next report

@@ -45,7 +45,7 @@ void addLimitOptions(CLI::App& app, LimitOptions& options) {
       ->transform([](const std::string& text) { return std::to_string(parseSize(text)); });
   app.add_flag_function(
       "--greedy,!--no-greedy", [&options](int64_t count) { options.greedy = count > 0; },
-      "Let other users wait some milliseconds (the default), or hardly at all");
+      "Take all that the servers can give (the default), or only what other users leave");
 }
 
 }  // namespace sheaf
