@@ -18,7 +18,7 @@ nothing goes while the ledger is away. If points fail to be stored for longer th
 
 **Noticing an old ledger.** I first let a run go on for as long as nothing that the ledger named was missing. 17 of the simulator's first 100 seeds failed. A lead on the old state stored points of that, over the good ones. And where
 an old checkpoint had escaped its deletion, all the work since was silently done again. So the ledger now names each point before the store has it. Each command, and each lead that takes a run over, compares the two.
-Jobs that are at work when an old copy comes back so recover by themselves.
+A lead that outlasts the return compares them too, before each point: without that, 3 of 100 seeds still failed. Jobs that are at work when an old copy comes back so recover by themselves.
 
 **Prune.** `rebuild-ledger` puts the runs back before it makes the ledger usable. A prune on an old ledger fences the runs that it does not know, and such a run is not resumed. Nor is one that has a manifest.
 

@@ -16,6 +16,8 @@ have ended. None is taken back, which costs at most the harmonic sum of the shar
 
 **Logins.** 160 jobs made over 1,000 logins to an etcd on one core, since each costs 0.08 s of bcrypt and a slow one was sent again. They now get the command's token with their launch.
 
-**Left.** A machine that joins helps one run at a time.
+**Measured,** on a crowded machine with a directory store: 200 sources of 20 files take 11.4 s and then 10.8 s, where 0.4.0 took 60.4 and 44.5 s beside it. The 160 jobs make one login.
+
+**Left.** The warning that nobody compacts etcd has no test. A machine that joins helps one run at a time.
 
 **Tests.** `test_many_sources.py`, `test_hung_mounts.py`.
