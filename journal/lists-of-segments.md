@@ -58,6 +58,20 @@ sees only their sums. [Folds](folding-by-ranges.md) rewrite the largest layer on
 | Its job; its walker, MiB | 42; 32 | 71; 40 |
 | The largest process of `prune`; of `check`, MiB | 73; 65 | 122; 134 |
 
+`./dev bench segments`, on a quiet machine of 32 cores, with MinIO in memory behind 20 ms. The idle night is the worst of three. The figures of 0.4.0 are the probe's, on a delayed directory: that release cannot write tiny segments.
+
+| Segments | 11 | 8,000 | 74,000 |
+|---|---|---|---|
+| A night with no change, s; 0.4.0 | 1.4; 1.5 | 2.8; 30 | **7.2**; 250 |
+| Its reads and listings; 0.4.0's by the lead | 40; 74 | 129; 15,600 | 529; 142,600 |
+| Its largest walker, MiB; 0.4.0 | 25; 26 | 24; 46 | **24**; 216 |
+| A night with 1,000 changes, s; reads | 3.6; 151 | 15; 1,203 | 25; 2,390 |
+
+The last row is probably the price of the stand-in: tasks are sized by bytes, so with tiny segments a few tasks make all those requests in turn.
+
+`./dev bench most_jobs`, there, once: with 1,000 jobs and 10 million files the largest job held 91 MiB and the largest walker 124, over a full run, a night and a prune. The full run took 26 s, and had two leads, with 2,000 processes
+on 32 cores. The night and the prune took 4 and 2.5 s, so some of their jobs may not have joined.
+
 **The goal of no growth with the catalog is missed.** An idle night still proves that each segment and twin is there. That takes one read for 256 segments, and two listings for 1,000. MinIO spends 90 µs of CPU on each object that it
 lists, with or without continuation tokens, and 16 parts at once were 1.7 times as fast as one on the busy machine. Checking a share each night would end the growth, but a snapshot could then be published over a lost segment.
 
