@@ -206,7 +206,7 @@ TEST(CatchUp, RenamingADirectoryWritesAFewRowsAndReadsNoFile) {
     fs.rename({kRoot, "big"}, {scene.mkdir(kRoot, "new"), "moved"});
     const auto night = scene.night(BackupMode::kLog);
     EXPECT_LE(night.operations, 10);
-    EXPECT_LE(scene.newRows(full.info, night.info), 12);
+    EXPECT_LE(scene.newRows(full.info, night.info), 12 + 2);  // and the sums of the two directories above it
   });
 }
 

@@ -48,6 +48,8 @@ struct Scene : MemorySite {
     const uint64_t stamp = repository.load(before).stamp;
     uint64_t rows = 0;
     for (const auto& [id, table] : repository.load(after).tables) {
+      // Each night writes the projects' rows anew.
+      if (id == kProjectsTable) continue;
       for (const Segment& segment : table) rows += segment.max_stamp > stamp ? segment.rows : 0;
     }
     return rows;

@@ -48,14 +48,15 @@ def test_a_file_on_tape_makes_the_night_partial_unless_it_is_excluded(repo, tree
 
 
 @needs_root
-def test_retention_counts_such_nights_and_lets_the_last_complete_one_go_only_by_force(repo, tree):
+def test_retention_counts_such_nights_and_lets_the_last_complete_one_expire(repo, tree):
     complete = [repo.backup(tree, *JOBS)["snapshot"] for _ in range(2)]
     make_stub(tree / "stub")
     partial = [repo.backup(tree, *JOBS, code=3)["snapshot"] for _ in range(3)]
-    repo("forget", "--keep-last", 2)
-    assert [line["id"] for line in repo.json("snapshots")] == complete[1:] + partial[1:]
+    repo("forget", "--keep-last", 4)
+    assert [line["id"] for line in repo.json("snapshots")] == complete[1:] + partial
     assert "--force" in repo("forget", complete[1], code=1).stderr
-    repo("forget", complete[1], "--force")
+    repo("forget", "--keep-last", 2)
+    assert [line["id"] for line in repo.json("snapshots")] == partial[1:]
 
 
 @needs_root
@@ -127,8 +128,8 @@ def test_an_unproved_night_says_so_wherever_a_directory_is_asked_for(repo, tmp_p
         churn.stdout.readline()
 
         def unproved_night():
-            # Without the log, as for a plain user.
-            summary = repo.backup(source, *JOBS, "--cross-mounts", code=None)
+            # Without the log, as for a plain user. As a project, `still` would have a proof of its own.
+            summary = repo.backup(source, *JOBS, "--cross-mounts", "--projects", "/none", code=None)
             return summary["unproved"] and summary
         assert wait_until(unproved_night, "an unproved night", 300)["errors"] == 0
     finally:
