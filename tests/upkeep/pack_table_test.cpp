@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "repository/config.h"
 #include "repository/pack_finder.h"
 #include "upkeep/scratch.h"
 #include "upkeep/site.h"
@@ -190,6 +191,22 @@ TEST(PackTable, TheHeadersOfPacksThatAreStoredByThemselvesAreReadOnce) {
     site.prune(0);
     EXPECT_THAT(listKeys(site.store, "moved/"), IsEmpty());
     EXPECT_EQ(listKeys(site.store, "packs/").size(), 1);
+    site.expectAllRestore();
+  });
+}
+
+TEST(PackTable, NothingIsMovedOrGatheredWhileAnOlderReleaseMayOpenTheRepository) {
+  simulate(1, [] {
+    Site site;
+    writeConfig(site.store, {.id = "old", .features = {.to_read = {"bundles"}}});
+    fillBundles(site, 12, 20);
+    removeEvery(site, 1, 0, 30);
+    expire(site);
+    EXPECT_THAT(decode<PruneResult>(site.prune(0).state).doubt, HasSubstr("upgraded"));
+    EXPECT_EQ(listKeys(site.store, "packs/").size(), 11);
+    EXPECT_EQ(listKeys(site.store, "snapshots/").size(), 13);
+    EXPECT_THAT(site.joinedBundles(), IsEmpty());
+    EXPECT_THAT(listLayers(site.store), IsEmpty());
     site.expectAllRestore();
   });
 }
