@@ -126,6 +126,70 @@ TEST(PackTable, PruneWritesALostOrDamagedLayerAnewFromTheBundles) {
   }
 }
 
+// Two runs of 500 packs each, of which the first lies in a joined bundle. Their rows fill several blocks of one layer.
+void fillALargeLayer(Site& site) {
+  site.bundled = true;
+  for (uint64_t pack = 0; pack < 1000; ++pack) {
+    for (const uint64_t file : {pack * 25 + 23, pack * 25 + 24}) site.write(file, 100);
+    if (pack % 500 == 499) site.publish();
+  }
+  removeEvery(site, 25, 23, 500 * 25);
+  expire(site);
+  site.prune(1);
+  ASSERT_EQ(site.joinedBundles().size(), 1);
+  ASSERT_EQ(listKeys(site.store, "packs/").size(), 2);
+}
+
+TEST(PackTable, ALayerWithOneBadBlockCostsNoRowOfTheOthers) {
+  int mended = 0;
+  for (size_t eighth = 1; eighth < 8; ++eighth) {
+    simulate(eighth, [&] {
+      Site site;
+      fillALargeLayer(site);
+      const std::string rows = listKeys(site.store, "pack-rows/").at(0);
+      const size_t offset = site.store.size(rows) * eighth / 8;
+      site.flipWithTwin(rows, offset);
+      // It stays if the block has rows of the run's own bundle.
+      const bool stays = !decode<PruneResult>(site.prune(1).state).damage.empty();
+      site.prune(1);
+      stays ? site.flipWithTwin(rows, offset) : void(++mended);
+      site.expectAllRestore();
+    });
+  }
+  EXPECT_GT(mended, 0);
+}
+
+TEST(PackTable, AJoinedBundleWithOnlySomeOfItsRowsIsAskedForTheRest) {
+  simulate(1, [] {
+    Site site;
+    fillALargeLayer(site);
+    Sealer& sealer = site.repository.sealer();
+    const PackLayer layer = loadLayer(site.store, sealer, listLayers(site.store).at(0)).value();
+    SegmentCache cache(site.store, sealer);
+    TableReader rows(cache, layer.segments);
+    storeLayer(site.store, sealer, rows,
+               [](const Row& row) { return row.key.find(kJoined) == row.key.npos || randomNumber() % 2 == 0; });
+    removeWithTwins(site.store, objectsOf(layer));
+    site.prune(1);
+    site.expectAllRestore();
+  });
+}
+
+TEST(PackTable, TheRowsOfALayerOutlastTheAbsenceOfItsRoot) {
+  simulate(1, [] {
+    Site site;
+    fillBundles(site, 2, 500);
+    site.prune();
+    const std::string root = listLayers(site.store).at(0);
+    const Bytes bytes = site.store.get(root);
+    removeWithTwins(site.store, {root});
+    sleepFor(48h);
+    site.prune();
+    putWithTwin(site.store, root, bytes);
+    site.expectAllRestore();
+  });
+}
+
 TEST(PackTable, ALayerThatIsHiddenOrDamagedCostsNoBundle) {
   for (const bool hidden : {false, true}) {
     simulate(1, [&] {

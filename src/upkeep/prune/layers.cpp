@@ -83,7 +83,9 @@ std::optional<std::string> tidyLayers(Repository& repository, const Stage& stage
     damage = met;
     damaged.push_back(layer.value_or(PackLayer{key}));
   }
-  if (damage && counter(stage.counters, kPacksUnlisted) == 0 && !state.roots.may_be_copying) {
+  // Otherwise rows that cannot be read today, or whose root is away, may be the only ones of some pack.
+  const bool needs_no_more = counter(stage.counters, kPacksUnlisted) == 0 && !state.roots.may_be_copying;
+  if (damage && needs_no_more) {
     requireRoots(repository, state.roots);
     damage = damageIn([&] { removeLayers(repository, damaged); });
   }
@@ -95,7 +97,7 @@ std::optional<std::string> tidyLayers(Repository& repository, const Stage& stage
   damageIn([&] {
     tolerate(Fault::kNoSpace, [&] {
       if (!merged.empty()) merge(repository, merged, state.roots, stale);
-      sweepLayerRows(repository.store());
+      if (needs_no_more) sweepLayerRows(repository.store());
     });
   });
   return damage;

@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "repository/joined_bundle.h"
 #include "repository/pack_layers.h"
+#include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -17,10 +18,6 @@ constexpr size_t kPlaceCacheBytes = 8 * kMiB;
 constexpr size_t kIndexesAtOnce = 8;
 
 void letStay(const std::string& bundle, Step& step) { step.put(kBundles, bundleKey(bundle, BundleRow::kStays), {}); }
-
-void tell(const PackId& pack, const KnownCopy& copy, Step& step) {
-  if (copy.source != KnownCopy::kLayer) step.put(kNews, placeRowKey(pack, copy.place.bundle), encode(copy.place));
-}
 
 void untell(const PackId& pack, const KnownCopy& copy, Step& step) {
   if (copy.source == KnownCopy::kLayer) step.put(kStale, placeRowKey(pack, copy.place.bundle), {});
@@ -41,7 +38,17 @@ Planner::Planner(Repository& repository, const Roots& roots, const Stage& stage,
       places_(store_, sealer_, kPlaceCacheBytes),
       bundles_(scratch, tableOf(stage.tables, kBundles)),
       used_runs_(scratch, tableOf(stage.tables, kUsedRuns)),
-      unread_(scratch, tableOf(stage.tables, kUnread)) {}
+      unread_(scratch, tableOf(stage.tables, kUnread)),
+      packs_(scratch, tableOf(stage.tables, kPacks)),
+      has_all_packs_(counter(stage.counters, kPacksUnlisted) == 0) {}
+
+bool Planner::hasAllLayers() { return unread_.scan(prefixRange(stored::kPackLayers.prefix)).row() == nullptr; }
+
+// A layer that was read in part may go, so then the next has every row. No layer has only some of a bundle's.
+void Planner::tell(const PackId& pack, const KnownCopy& copy, Step& step) {
+  if (copy.source != KnownCopy::kLayer || !hasAllLayers())
+    step.put(kNews, placeRowKey(pack, copy.place.bundle), encode(copy.place));
+}
 
 void Planner::readPlaces(const TablePart& part, Step& step) {
   const bool is_layer = stored::kPackLayers.has(part.root);
@@ -52,8 +59,11 @@ void Planner::readPlaces(const TablePart& part, Step& step) {
           return encode(TablePart{part.root, range});
         }};
     if (spawnPartitions(table, part.range, how, step)) return;
+    const KeyRange places = placeRows();
     std::set<std::string> joined;
     for (Cursor rows = table.scan(part.range); rows.row() != nullptr; rows.next(), yieldIfBusy()) {
+      // Those are read too, since their damage would stop every merge.
+      if (is_layer && !places.contains(rows.row()->key)) continue;
       const auto place = decode<PackPlace>(rows.row()->value);
       const PackId pack = is_layer ? packOfPlaceRow(rows.row()->key) : packOfKey(rows.row()->key);
       putCopy(step, kPacks, pack, place, is_layer ? KnownCopy::kLayer : KnownCopy::kRunsTable);
@@ -88,7 +98,7 @@ std::vector<Planner::Bundle> Planner::bundlesOf(const Task& task, Step& step) {
 }
 
 void Planner::readIndexes(const Task& task, Step& step) {
-  const bool has_all_rows = unread_.scan(prefixRange(stored::kPackLayers.prefix)).row() == nullptr;
+  const bool has_all_rows = hasAllLayers();
   std::vector<Bundle> bundles = bundlesOf(task, step);
   std::erase_if(bundles, [&](const Bundle& bundle) {
     return !isJoinedBundle(bundle.entry.key) || (bundle.described && has_all_rows);
@@ -138,7 +148,7 @@ void Planner::planPack(PackUse use, Step& step) {
   if (roots_.pinned_runs.contains(runOfPack(use.pack))) {
     for (const KnownCopy& copy : use.copies) {
       letStay(copy.place.bundle, step);
-      if (copy.source == KnownCopy::kBundleIndex) tell(use.pack, copy, step);
+      if (copy.source != KnownCopy::kListing) tell(use.pack, copy, step);
     }
     return;
   }
@@ -182,6 +192,20 @@ void Planner::planPack(PackUse use, Step& step) {
   }
 }
 
+// Whether its index has no pack in use that the plan does not know to lie in it. Those get their rows back.
+bool Planner::knowsAllOf(const Bundle& bundle, Step& step) {
+  PlacedPacks packs;
+  damageIn([&] { readsAnything([&] { packs = readBundleIndex(store_, sealer_, bundle.entry); }); });
+  step.noteProgress();
+  std::set<PackId> known;
+  for (const BundledUse& use : bundle.uses) known.insert(use.pack);
+  bool knows_all = !packs.empty();
+  for (const auto& [pack, place] : packs)
+    knows_all = knows_all && (known.contains(pack) || readPackUse(packs_, pack).extents.empty());
+  if (!knows_all) putPlaces(packs, step, kNews);
+  return knows_all;
+}
+
 void Planner::planBundles(const Task& task, Step& step) {
   for (const Bundle& bundle : bundlesOf(task, step)) planBundle(bundle, step);
 }
@@ -191,6 +215,7 @@ void Planner::planBundle(const Bundle& bundle, Step& step) {
   const std::string run = runOfKey(key);
   if (bundle.stays || roots_.pinned_runs.contains(run)) return;
   if (isJoinedBundle(key) ? roots_.may_be_copying : isBundleKey(key) && used_runs_.get(run) == kUnplaced) return;
+  if (isJoinedBundle(key) && !has_all_packs_ && !knowsAllOf(bundle, step)) return;
   if (bundle.uses.empty()) return step.put(kDead, key, encode(bundle.entry.size));
   Candidate candidate{.bundle = bundle.entry, .shelf = bundle.uses.front().shelf};
   for (const BundledUse& use : bundle.uses) {

@@ -27,6 +27,9 @@ class Planner {
   };
 
   std::vector<Bundle> bundlesOf(const Task& task, Step& step);
+  bool hasAllLayers();
+  void tell(const PackId& pack, const KnownCopy& copy, Step& step);
+  bool knowsAllOf(const Bundle& bundle, Step& step);
   bool isListed(const KnownCopy& copy);
   bool readHeader(const PackId& pack, KnownCopy& copy, bool alone, Step& step);
   void noteUsedRun(const PackUse& use, Step& step);
@@ -39,6 +42,8 @@ class Planner {
   TableReader bundles_;
   TableReader used_runs_;
   TableReader unread_;
+  TableReader packs_;
+  bool has_all_packs_;  // once they are planned: each that is in use has a copy that was listed
 };
 
 }  // namespace sheaf::prune
