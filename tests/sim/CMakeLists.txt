@@ -11,4 +11,8 @@ target_link_libraries(simulate PRIVATE sheaf_sim)
 add_executable(sim_test sim_test.cpp)
 target_link_libraries(sim_test PRIVATE GTest::gmock_main sheaf_sim)
 # So many leave the longest case, the nights, a shard of its own.
-add_shards(sim 7)
+add_shards(sim 16)
+# They take longest, so they begin first.
+foreach(shard RANGE 15)
+  set_tests_properties(sim.${shard} PROPERTIES COST 100)
+endforeach()

@@ -31,7 +31,8 @@ def contents_of(folder):
     """Every name, with its time. A hold that has come and gone has moved those of its directories, and each writer
     leaves an empty folder for its drafts, which a later one sweeps."""
     def had_a_hold(path):
-        return path.is_dir() and {"snapshots", "~drafts"} & set(path.relative_to(folder).parts)
+        parts = path.relative_to(folder).parts
+        return path.is_dir() and (parts == ("twin",) or {"snapshots", "~drafts"} & set(parts))
     paths = (path for path in folder.rglob("*") if not (path.is_dir() and path.parent.name == "~drafts"))
     return {path: None if had_a_hold(path) else path.stat().st_mtime_ns for path in paths}
 
