@@ -22,5 +22,7 @@ On MinIO, in stored catalogs read:
 | | Before | After |
 |---|---|---|
 | 11 nights of 3 million files; 13 nights of 1 million | 11.6 | 3.0 |
+| 200 nights that change 1%, with 30 daily and 12 monthly snapshots: 2 million files; 200,000 | 32 | 3.0, as at night 100 |
 
-The cost no longer depends on the number of nights: two for the verifying, one for the pass, and the claims.
+The cost no longer depends on the number of nights: two for the verifying, one for the pass, and the claims. The second row's run of 200,000 files had 4 walkers, forgot and pruned every 25th night, and was judged.
+Its night 200 made 215 requests against the first's 171, and took 2.1 CPU s against 1.8.
