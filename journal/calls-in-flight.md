@@ -23,7 +23,7 @@ need the pool as well. It did use the least CPU when cold, which was not expecte
 
 The trial left io_uring's case open, so it was built into the source: 5155a46, "Try io_uring in the POSIX source", where
 `SHEAF_CALLS` chooses. The ring opens and reads a file, or examines it, and the capture then runs in place on the warm cache.
-Listings and large files still need the pool. 192,000 files of the [local benchmark](../docs/peers.md), 32 walkers, on a machine with
+Listings and large files still need the pool. 192,000 files of the [local benchmark](figures-before-0.5.0.md#local-ext4), 32 walkers, on a machine with
 nothing else running; cold is after `drop_caches`. Seconds with the final sync, and the machine's CPU seconds, of two runs:
 
 | | Full, cold | Full, warm | No change, cold | No change, warm | Restore |

@@ -1,6 +1,6 @@
 # Measuring against other tools
 
-The figures are in [docs/peers.md](../docs/peers.md). Those here are from a shared 32-core machine, one run each unless stated, so
+The figures are in [figures-before-0.5.0.md](figures-before-0.5.0.md#beside-other-tools). Those here are from a shared 32-core machine, one run each unless stated, so
 counts are the ones to trust.
 
 ## Why the local benchmark never ended

@@ -1,0 +1,135 @@
+# Figures before 0.5.0
+
+What docs/performance.md and docs/peers.md said of releases 0.2.0 to 0.4.0. It is kept for comparison.
+
+## Method
+
+The machines were virtual, with 32 AMD EPYC cores without AVX-512, and 125 GiB. They ran nothing else but simfs, on the same cores, but shared their hosts.
+Repositories are encrypted. A run is timed from the command's start to its end. Three runs are given as median (range); a single figure is one run.
+Rates differ by tens of percent between such machines, so compare only runs that took turns on one.
+The figures of `full`, `rate_tiny` and the backup of `rate_real` are of release 0.4.0 before its last fixes ([each run](cost-of-the-fixes.md)). All others are of release 0.3.0, unless their heading names 0.2.0.
+
+## Rates
+
+Into memory unless a store is named. CPU is that of all of Sheaf's processes, without simfs's. Half of it is the kernel's, most of that for
+filling new pages of the repository.
+
+| Work | `./dev bench` | `--scale` | GB/s | CPU s a GB | Stored over read |
+|---|---|---|---|---|---|
+| `real` sizes | `rate_real` | 0.6 | 4.7 (3.7–4.8) | 3.5 (3.3–4.8) | 0.53 |
+| Random bytes | `rate_random` | 0.5 | 4.3 (3.9–4.4) | 3.2 (3.1–3.3) | 1.00 |
+| Floats | `rate_floats` | 0.5 | 4.0 | 4.1 | 0.91 |
+| One file of 12 GiB | `rate_huge` | 0.5 | 4.1 (4.0–4.4) | 3.6 (3.4–3.6) | 0.53 |
+| `small` sizes | `rate_small` | 0.5 | 3.0 (2.9–3.1) | 5.4 (5.4–5.5) | 0.53 |
+| Random bytes from a mounted path to the disk | `rate_disk` | 0.4 | 1.4 | 3.1 | 1.00 |
+| The same to MinIO | `rate_s3` | 0.4 | 2.0 | 3.8 | 1.00 |
+| Restore of `real` sizes to simfs | `rate_real` | 0.25 | 2.4 | 3.9 | |
+| Restore from the disk to the disk | `rate_disk` | 0.4 | 1.4 | 3.0 | |
+| Restore from MinIO | `rate_s3` | 0.4 | 2.7 | 3.3 | |
+
+17 million tiny files on 32 metadata servers take 1,280,000 (1,270,000–1,290,000) files a second (`rate_tiny --scale 0.85`).
+The three backups that have a restore here were compared with their sources byte for byte. The other runs had `--no-judge`, and only Sheaf's own audit.
+
+## Nights
+
+10 million tiny files on 16 metadata servers, into a repository on the local disk (`full --scale 0.5 --no-judge`).
+
+| Work | Seconds |
+|---|---|
+| The full run | 10.1 (10.1–10.3) |
+| The same under 5,000 changes a second (`churn`, release 0.3.0) | 11.8 (11.4–12.1) |
+| A night with no change | 0.44 (0.43–0.52) |
+| A night with 1% changed | 1.30 (1.27–1.37) |
+| A rescan | 7.1 (6.9–7.1) |
+
+The full run's catalog takes 33.7 (33.7–33.7) bytes an entry.
+
+## Other users
+
+`./dev bench users` runs a backup of 64 walkers with `--no-greedy`, beside users who ask 2 metadata servers at random times.
+
+| Servers | The users' load | Their p99, over that without a backup | Sheaf's share of what is spare |
+|---|---|---|---|
+| 9 slots of 1.5 ms | A half | 2.2 | 78% |
+| | A quarter | 2.3 | 87% |
+| | A quarter, with `--max-ops 2500` | 1.7 | 43%, or three quarters of the cap |
+| 32 slots of 0.15 ms | A quarter | **96**: the window does not hold | 89% |
+
+| With no users | `./dev bench` | Time |
+|---|---|---|
+| `--no-greedy` over the default, where the servers are the limit | `gentle` | 1.2 |
+| Where the cores are | `gentle` | 1.6 |
+| One of 4 servers at a tenth of its speed for 5 s, over the busiest server's booked time | `slow_server` | 1.22, with no request repeated |
+
+## The store's requests
+
+A backup of 1.2 million tiny files to MinIO makes 438 requests with 8 walkers, and 1,186 with 256 (`requests --scale 0.4`).
+
+## Measured with release 0.2.0
+
+These have not been measured since. The repository was on the local disk, and simfs had 16 metadata servers.
+
+| Work | `./dev bench` | |
+|---|---|---|
+| Uneven trees, over an even one | `shapes` | 1.0 to 1.1 |
+| Restore of 4 million tiny files | `restore` | 408,000 (379,000–414,000) a second |
+| One directory listed, or one file restored, of 100 million, cold | `large` | 0.15 s |
+| Peak memory of a walker; of a job, with 100 million files | `large` | 144 MiB; 118 MiB |
+| The same in the worst shapes: large xattrs, or a stalled store | `memory` | 175 MiB; 408 MiB |
+| The most commits a second to a directory ledger, which is what 4,500 jobs would ask | `commits` | 2,290 (2,210–2,410) |
+
+## Beside other tools
+
+Figures are files a second, with the final sync, as median (range) of three rounds. In a round the tools ran one after another,
+through the functions of `bench/peers.py`. Every backup
+was restored, and compared with the source by names and bytes. Sheaf has its default settings, so it encrypts; tar does not, and has no catalog.
+The machine was virtual, with 32 AMD EPYC cores and 125 GiB, and ran nothing else. Sheaf's figures are of release 0.2.0.
+
+What limits Sheaf is in the [journal](peers.md).
+
+### Local ext4
+
+480,000 files of 8.1 GB, with a median of 4 KiB, compressible 2:1; 100,000 are in one directory. The source is warm, and a restore starts
+from a cold repository. Source and target are fresh ext4 filesystems with a journal, on loop devices with direct I/O. Repositories lie on the disk
+beneath, which wrote 3,500 to 5,200 MiB/s.
+
+| | Full | No change | Restore | Stored, MiB |
+|---|---|---|---|---|
+| Sheaf | 165k (163k–182k) | 654k (601k–735k) | 28.0k (22.0k–28.8k) | 3,945 |
+| tar and zstd, 32 shards | 148k (129k–153k) | 1,228k (1,204k–1,296k) | 29.2k (28.3k–29.3k) | 3,944 |
+| restic | 20.4k (18.5k–25.7k) | 27.2k (25.7k–27.4k) | 9.9k (9.8k–10.6k) | 4,040 |
+
+Restores with borg and fpsync follow.
+This is **one run each, on a shared machine** at a load of about 25, so compare it only with itself. The tree and the images are the same.
+fpsync's mirror was filled by a restore. Only borg's and fpsync's results were compared with the source.
+
+| | Sheaf | tar | borg | fpsync |
+|---|---|---|---|---|
+| Restore | 25.3k | 21.6k | 18.2k | 8.3k |
+
+### Through the simfs mount
+
+50,000 `small` files on 4 metadata servers. The host was busy: the cores waited for it
+1 to 3% of the time, against 0.2% above.
+
+| | Full | No change |
+|---|---|---|
+| Sheaf | 14.9k (13.2k–16.2k) | 54.3k (37.6k–59.4k) |
+| tar and zstd, 256 shards | 5.2k (4.2k–5.9k) | 11.9k (9.6k–12.9k) |
+| rclone, 128 transfers | 2.9k (2.4k–4.4k) | 8.0k (7.2k–10.1k) |
+
+On 100,000 files and a shared machine, 512 shards made tar's full run 20% faster and its run with no change 24% slower. Other widths of rclone were
+not measured at this size.
+
+### The other peers
+
+These have **one run only, at `--scale 0.1`, on a crowded machine**. It ranks them roughly, and start-up weighs heavily in it.
+
+| | ext4: full | No change | Restore | Mount: full | No change |
+|---|---|---|---|---|---|
+| Sheaf | 44,500 | 141,000 | 15,400 | 6,500 | 13,300 |
+| tar | 32,600 | 412,000 | 8,300 | 2,500 | 3,400 |
+| rclone (256 transfers on the mount) | 4,300 | 37,400 | 4,800 | 2,400 | 4,400 |
+| restic | 14,600 | 14,800 | 4,300 | 1,100 | 1,100 |
+| borg | 14,300 | 18,500 | 6,900 | 760 | 780 |
+| fpsync | 3,200 | 3,900 | 3,100 | 200 | 300 |
