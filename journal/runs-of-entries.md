@@ -60,3 +60,12 @@ An open for reading does the same, and the status after a reading asks for no mo
 | Keeping each entry's `Facts` across the call for its run | On `simfs://` 3,072 are in flight, and they had left the processor's cache when the answers came. They are made twice instead. |
 
 **A wrong alarm.** When the simulator's source learnt to confirm, 35 of 1,000 seeds stored a name that a file never had. Its versions are counters, so another file at the name could have the same. A mount's version hashes the inode number.
+
+## What is left
+
+| Gap | What is known |
+|---|---|
+| A warm rescan takes 3.6 times the bare program's CPU, as 0.4.0 did in the same run. On a crowded machine an earlier commit had shown 3.0. | The profile is flat: `statx` and `getdents` 30%, catalog cursors and their reads 19%, scrypt 12%, opening each directory twice 11%. Seven walkers read 98 MB of the catalog, and each directory costs four cursors. |
+| A cold rescan of tiny files took 2.2 s, and 0.4.0's 1.2, in one run on a busy host. On real files they were equal. | Not examined. A rescan now goes to the pool at a sixteenth of the reading that it used to take (`Dispatcher::look`), which is the first suspect. |
+| Tiny files from `simfs://` run at 0.89 of 0.4.0's rate, with 15% more CPU. | On 4 cores it was 0.95. The stages `seal/sums` and `seal/twins` are new, and zeroing huge pages takes 2%. |
+| NFS: 0.64 requests for the bare program's 0.31 | About 3.3 GETATTRs, an ACCESS and a READDIR for each directory. Another 0.1 a file are GETATTRs whose cause is not known. |
