@@ -69,6 +69,27 @@ void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
   EXPECT_TRUE(next.mode == BackupMode::kLog || (has_rescanned && reason.starts_with("--rescan was given"))) << reason;
 }
 
+TEST(SilentServers, AFileThatCannotBeAskedKeepsItsNameBesideANewLink) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const size_t down = (filesystem.serverOf(kRoot) + 1) % 3;
+    const auto make_there = [&](ObjectId parent, FileType type) {
+      for (int number = 0;; ++number) {
+        const Place place{parent, std::to_string(number)};
+        if (filesystem.serverOf(filesystem.make(place, type)) == down) return place;
+      }
+    };
+    const Place place = make_there(filesystem.at(make_there(kRoot, FileType::kDirectory)), FileType::kRegular);
+    const ObjectId file = filesystem.at(place);
+    backUp(site);
+    filesystem.link(file, {kRoot, "link"});
+    sleepFor(24h);
+    site.parameters.has_deadline = true;
+    site.parameters.patience_ms = kPatience / 1ms;
+    filesystem.metadata_server_down = down;
+    EXPECT_TRUE(SnapshotRows(site.repository, site.backUp().info).names.contains(place));
+  });
+}
+
 TEST(SilentServers, NightsSaveWhatTheyReachAndTheNextIsExactWithoutARescan) {
   for (const uint64_t seed : seeds(200)) {
     onSite(seed, {.large_share = seed % 4 == 0 ? 0.15 : 0, .page_entries = 1 + seed % 3}, goThroughOutages);

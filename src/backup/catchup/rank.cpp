@@ -216,9 +216,11 @@ void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     LateObject object{std::move(*summary), id, Moves(group)};
     std::ranges::sort(object.places);
     dropLostNames(tools.catalog, object, step);
-    // A night that closes may not know how many links a file has, so the seal decides (backup/keep/names.h).
-    const bool closes = !tools.walk.source.allows(ClosingSource::Calls::kAll);
-    if (object.linked() || (closes && !object.directory())) object.moves.doubted.clear();
+    // A night that closes, or lacks a server, may not know how many links a file has. So the seal decides
+    // (backup/keep/names.h).
+    const bool lacks_count =
+        !tools.walk.source.allows(ClosingSource::Calls::kAll) || (object.old && tools.walk.state.missesRecords());
+    if (object.linked() || (lacks_count && !object.directory())) object.moves.doubted.clear();
     if (const Place* place = standingPlace(object)) {
       keepPlace(tools, object, *place, step);
     } else {
