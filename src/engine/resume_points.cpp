@@ -49,6 +49,7 @@ bool isOver(Store& store, const Run& run) {
 
 void storeResumePoint(RunRecords& records, Run run, StagePlan plan, Time time) {
   Workspace& workspace = records.workspace();
+  const auto [newest, version] = readRecord<std::string>(workspace, records.newestPointKey());
   // The records may be of different moments. A shard counts only with the one that has given its tasks away.
   const ShardTracker shards = ShardTracker::load(records, plan);
   plan.shards.clear();
@@ -67,7 +68,8 @@ void storeResumePoint(RunRecords& records, Run run, StagePlan plan, Time time) {
   const std::string folder = stored::kResumePoints.folder(run.name);
   std::vector<std::string> older = keysIn(workspace.store, folder);
   const std::string key = fmt::format("{}{:016x}{:08x}-{}", folder, time.seconds, time.nanoseconds, randomName());
-  noteInLedger(records, key);
+  // One that has been put back meanwhile refuses this, and so still shows as old.
+  if (!prepareSwap(workspace, records.newestPointKey(), version, std::max(newest, key))()) return;
   workspace.store.put(key, workspace.sealer.seal(key, encode(run)));
   if (!older.empty()) older.pop_back();
   removeIfAllowed(workspace.store, older);
