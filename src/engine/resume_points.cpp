@@ -21,6 +21,23 @@ void removeIfAllowed(Store& store, const std::vector<std::string>& keys) {
   if (!keys.empty()) tolerate(Fault::kDenied, [&] { store.remove(keys); });
 }
 
+// Where nothing may be deleted, an empty object whose key ends so makes all before it void.
+constexpr const char* kVoidMark = "-void";
+
+std::vector<std::string> pointsOf(Store& store, const std::string& name) {
+  std::vector<std::string> keys = keysIn(store, stored::kResumePoints.folder(name));
+  const auto is_mark = [](const std::string& key) { return key.ends_with(kVoidMark); };
+  keys.erase(keys.begin(), std::find_if(keys.rbegin(), keys.rend(), is_mark).base());
+  return keys;
+}
+
+void retire(Store& store, const std::vector<std::string>& keys) {
+  removeIfAllowed(store, keys);
+  if (keys.empty() || keys.back().ends_with(kVoidMark)) return;
+  // A backup's store does not tell that a deletion was denied.
+  if (tolerate(Fault::kNotFound, [&] { store.size(keys.back()); })) store.put(keys.back() + kVoidMark, {});
+}
+
 std::optional<Run> readPoint(Workspace& workspace, const std::string& key) {
   try {
     return decode<Run>(workspace.sealer.open(key, workspace.store.get(key)));
@@ -76,7 +93,7 @@ void storeResumePoint(RunRecords& records, Run run, StagePlan plan, Time time) {
 }
 
 void removeResumePoints(Workspace& workspace, const std::string& name) {
-  removeIfAllowed(workspace.store, keysIn(workspace.store, stored::kResumePoints.folder(name)));
+  retire(workspace.store, keysIn(workspace.store, stored::kResumePoints.folder(name)));
 }
 
 std::set<std::string> runsWithResumePoints(Workspace& workspace) {
@@ -89,7 +106,7 @@ std::set<std::string> runsWithResumePoints(Workspace& workspace) {
 
 bool resumeFromPoint(Workspace& workspace, const std::string& name, bool is_broken) {
   if (workspace.is_scratch) return false;
-  const std::vector<std::string> keys = keysIn(workspace.store, stored::kResumePoints.folder(name));
+  const std::vector<std::string> keys = pointsOf(workspace.store, name);
   if (keys.empty()) return false;
   const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
   const bool is_live = version != Ledger::kAbsent && latest.live();
@@ -112,7 +129,7 @@ bool resumeFromPoint(Workspace& workspace, const std::string& name, bool is_brok
             : "the ledger has been lost or put back from a copy, so the open run goes on from its last resume point");
     return true;
   }
-  if (!is_live) removeIfAllowed(workspace.store, keys);
+  if (!is_live) retire(workspace.store, keys);
   return false;
 }
 

@@ -161,8 +161,8 @@ bool abortRun(Workspace& workspace, const std::string& name, const std::string& 
     if (version == Ledger::kAbsent || !abortable || (!id.empty() && run.id != id)) return false;
     run.state = Run::kAborted;
     if (!prepareSwap(workspace, runKey(name), version, run)()) continue;
-    RunRecords(workspace, run.id).removeAll();
     if (!workspace.is_scratch) removeResumePoints(workspace, name);
+    RunRecords(workspace, run.id).removeAll();
     return true;
   }
 }

@@ -289,3 +289,15 @@ def test_a_silent_name_server_holds_up_no_other_endpoint(owned, needs_minio, tmp
     repo = owned(Sheaf, f"s3:http://unanswered.test:1,{minio.address}/sheaf", minio.env,
                  [*private_network, sys.executable, "-c", SILENT_NAME_SERVER])
     repo("init", "--ledger", tmp_path / "ledger", timeout=100)  # one look-up would take 150 s
+
+
+def test_an_aborted_backup_stays_away_where_nothing_may_be_deleted(saved, proxy, simfs_up):
+    filesystem = simfs_up("--files", 3000, "--sizes", "tiny", "--mds", 2, "--oss", 1)
+    backup = ("backup", filesystem, "--name", "fs", "--jobs", 1, "--walkers", 1)
+    proxy.spoil_path = lambda _, path: (403, "AccessDenied") if "?delete" in path else None
+    run = saved.start(*backup, "--checkpoint-interval", 0.05, "--max-ops", 300)
+    wait_until(lambda: sum(how == "PUT" and "/resume/" in path for how, path, _ in proxy.requests) > 1, "points")
+    run.kill()
+    saved("abort", "fs")
+    for _ in range(3):
+        assert "resume point" not in saved(*backup, "--max-ops", 0).stderr
