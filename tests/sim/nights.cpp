@@ -178,7 +178,7 @@ class Site {
   void change() {
     ChurnMix mix = kEvenMix;
     // No log tells of a handle that is older than its registration, and only a rescan sees those writes.
-    if (snapshots_.empty()) mix.hold = 0;
+    if (snapshots_.empty() || lacks_log_) mix.hold = 0;
     filesystem_.change(mix);
   }
 
