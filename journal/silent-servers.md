@@ -57,7 +57,7 @@ Lustre's own log goes the same way, but was not tried with a server down.
 
 **Tests.** `silent_servers_test.cpp`, `test_silent_servers.py`, `test_hung_calls.py`.
 
-**Found by the simulator, and left.** Each came in one or two of 2,000 seeds of `nights`. Seeds take another course after any change, so these hold for d1ae3b06 only.
+**Found by the simulator.** Each came in one or two of 2,000 seeds of `nights`. Seeds take another course after any change, so these hold for d1ae3b06 only.
 
-- 4471091: a file with a name on the silent server gains a link. The night cannot confirm the old name, drops it, and lists the file as pending. It should keep the name.
+- 4471091: a file with a name on the silent server gains a link. The night could not confirm the old name, and dropped it. That has since been mended.
 - 4470277, 4470627: the run takes over five minutes, with thousands of steals. The cause is not traced. Each walker counts the patience for itself, so tasks that keep moving may never use it up.
