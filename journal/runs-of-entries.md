@@ -65,7 +65,8 @@ An open for reading does the same, and the status after a reading asks for no mo
 
 | Gap | What is known |
 |---|---|
-| A warm rescan takes 3.6 times the bare program's CPU, as 0.4.0 did in the same run. On a crowded machine an earlier commit had shown 3.0. | The profile is flat: `statx` and `getdents` 30%, catalog cursors and their reads 19%, scrypt 12%, opening each directory twice 11%. Seven walkers read 98 MB of the catalog, and each directory costs four cursors. |
-| A cold rescan of tiny files took 2.2 s, and 0.4.0's 1.2, in one run on a busy host. On real files they were equal. | Not examined. A rescan now goes to the pool at a sixteenth of the reading that it used to take (`Dispatcher::look`), which is the first suspect. |
+| A warm rescan takes 3.6 times the bare program's CPU, as 0.4.0 did in the same run. On a crowded machine it showed 3.0, and a tenth less than 0.4.0. | The profile is flat: `statx` and `getdents` 30%, catalog cursors and their reads 19%, scrypt 12%, opening each directory twice 11%. Seven walkers read 98 MB of the catalog, and each directory costs four cursors. |
+| A cold rescan of tiny files took 2.2 s, and 0.4.0's 1.2, in one run on a busy host. On real files they were equal. | Three runs each on 7 cores of a crowded machine did not repeat it: 1.7 to 2.1 s, and 1.9 to 2.0. So cold rescans have gained nothing. |
 | Tiny files from `simfs://` run at 0.89 of 0.4.0's rate, with 15% more CPU. | On 4 cores it was 0.95. The stages `seal/sums` and `seal/twins` are new, and zeroing huge pages takes 2%. |
 | NFS: 0.64 requests for the bare program's 0.31 | About 3.3 GETATTRs, an ACCESS and a READDIR for each directory. Another 0.1 a file are GETATTRs whose cause is not known. |
+| `distant` was cut off twice on a quiet machine, after 140 and 220 s, with no output. | On the crowded one it ends in 49 s, with both releases and the bare program. Which step was slow or stuck is not known. |
