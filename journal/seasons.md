@@ -45,6 +45,11 @@ killed, paused and cut off. Every request and answer was recorded, and held agai
 No file was lost, torn or doubled, and no snapshot was falsely complete. In one run a `join` ended with an object "missing", and a restore's hold was left as a twin alone, which `check` reports.
 Both were written while one MinIO member was down, and a second was killed 3 s after the first came back. That points to the store, which is known to deny objects after such a series, but it was not proved.
 
+Two more runs came after the last features, with 51 faults and 109,636 files judged. One had 19 files closed to all but their owners, in a cut night that listed each as pending.
+The checker did not know [that rule](../docs/nights.md#what-such-a-snapshot-holds), and was taught it. 18 had left their names. The other had only been written, below a pending directory; why it was closed was not traced.
+
+The cases of earlier bugs then showed two costs of this release's designs, which lose nothing. A first backup over fresh views took over 12 nights, where it had taken 10. And a copy with a full disk freed nothing, since one pull had joined two snapshots' packs.
+
 ## Checks that are still looser than the promise
 
 - `simfs judge` believes every error "Host is down", since a server that is down keeps no record. It should be told when one was.
