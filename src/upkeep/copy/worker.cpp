@@ -205,21 +205,23 @@ class CopyWorker final : public Worker {
 
   PackAdmission admit(const PackUse& use) { return admitPack(use, readPackUse(present_, use.pack), all_read_); }
 
-  // One task for each bundle that those packs will fill which `is_due` accepts.
+  // One task for each bundle that those packs will fill which `is_due` accepts. A bundle has the packs of one run,
+  // as the origin's has: those tend to die together, and a full disk can free only what is wholly dead.
   void spawnBundles(const Task& task, TaskKind kind, Step& step, const std::function<bool(const PackUse&)>& is_due) {
-    std::map<uint32_t, std::map<PackId, uint64_t>> by_shelf;
+    std::map<std::pair<uint32_t, uint64_t>, std::map<PackId, uint64_t>> by_shelf_and_run;
     visitPacks(wanted_, task, step, [&](const PackUse& use) {
       if (!is_due(use)) return;
-      for (const auto& [block, extents] : use.extents) by_shelf[use.shelf][use.pack] += sizeOf(extents);
+      for (const auto& [block, extents] : use.extents)
+        by_shelf_and_run[{use.shelf, use.pack.run}][use.pack] += sizeOf(extents);
     });
-    for (const auto& [shelf, sizes] : by_shelf) {
+    for (const auto& [group, sizes] : by_shelf_and_run) {
       std::vector<PackId> packs;
       uint64_t bytes = 0;
       for (const auto& [pack, size] : sizes) {
         packs.push_back(pack);
         bytes += size;
         if (bytes < JoinedBundle::kWantedBytes && pack != sizes.rbegin()->first) continue;
-        step.spawn(makeTask(kind, std::pair(shelf, std::exchange(packs, {})), kPackWeight));
+        step.spawn(makeTask(kind, std::pair(group.first, std::exchange(packs, {})), kPackWeight));
         bytes = 0;
       }
     }
