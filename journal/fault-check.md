@@ -295,3 +295,13 @@ One more fix to the settling followed, and 9,487 of the seeds of mounts ran agai
 the order of calls. In 5913, on the simfs mount, an `incomplete` snapshot lacked some 30 untouched files below a pending directory, which the snapshot before it had.
 In 8162, a `partial` one, a file with one link in a directory that could not be listed kept its old bytes under its other link too, which was readable and is not listed.
 Neither is mended.
+
+## After the pack table, the lists and the projects
+
+A sweep of new seeds on the commit "Trust no old count of links in a night that lacks a server". A failure ends its piece of 100 to 500 seeds.
+
+| Test | Seeds in pieces that passed | Failures |
+|---|---|---|
+| `Closing.Each*` | 19,500 | One [leak](new-bytes-under-a-name-that-was-left.md), since mended |
+| `EqualNights` | 44,800 | Season 80029002, among gaps, has two nights in a row that gain nothing. Not traced. |
+| `simulate nights` | 9,700 | 40008118 and 40008473 do not end in time, probably as in [silent servers](silent-servers.md). 40000227 was not `complete` without a cause; it passes on the later commits, perhaps only by another course. |

@@ -68,6 +68,9 @@ that reached their cut within their first second, where a time in whole seconds 
 The first exemption is now only for a write that the slow clock dates before the run. To take the run's start from the log's own times was considered and not built: on Lustre a file's time comes from the clock of the client that
 writes, which no call shows, so the metadata server's clock proves nothing about it.
 
+**A directory with two names.** One of 20,000 new seeds of `Closing.Each*` (40004715) still leaked. In a night that closes, a directory keeps a name whose lookup was cut, beside its new one, until the seal chooses.
+The guard went up by the first name, and the seal kept the other, which led through a directory that had been hidden. The guard now follows every way up.
+
 A hidden directory could also show its own new xattrs, since the guard looked only at what has contents. It now keeps its last ones, with its present ACL.
 
 **What it costs.** On 20,000 files with 1,500 changes a second, where hot directories move all the time, nights listed 30 to 1,100 files as skipped, by how long they took. It was 50 to 360. On 3,000 files with 5,000 changes a second, 280 to 890 are `busy`.

@@ -43,6 +43,15 @@ So no tuning of the old way could get ahead of tar.
 What is left over the bare program's 4.3: the inspection's GETATTR, which the verdict needs; the GETACL; and about 10 to 25 requests for each directory, for its mark and its attributes.
 The goals of 5 and 6 would take dropping the first two, and so a weaker verdict.
 
+**Time.** 125,000 tiny files to a new ext4, with the sync, on 32 cores, three runs in turn:
+
+| Sheaf | 0.4.0 | Sharded tar | The bare program |
+|---|---|---|---|
+| 3.71, 3.75, 3.86 s | 4.57, 4.44, 4.29 | 3.35, 3.44, 3.19 | 2.48, 2.40, 2.37 |
+
+That is 1.1 to 1.2 times tar, and misses the target of 0.9. The expectation was that the veil alone would reach it. Of the 1.35 s over the bare program, 0.35 is the password, and the rest was not profiled.
+The likely parts are the stages before and after the files, each with a barrier and a sync, and that Sheaf syncs at checkpoints, where the bare program does so all along. A larger tree was not timed.
+
 **Not done.** Lustre keeps the staging directories, since a file there gets its layout cheaply from the directory that it is made in. A restore in order has no veil, since its paths are handed over one by one:
 each would need its ancestors mirrored in the veil. Through the simfs mount a restore still takes 37 operations a file.
 

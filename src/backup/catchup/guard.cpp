@@ -53,22 +53,28 @@ class Exposure {
  public:
   explicit Exposure(CatchUpTools& tools) : tools_(tools) {}
 
+  // In a night that closes, a directory can have several names until the seal chooses one. So every way up counts.
   bool ofDirectory(ObjectId directory) {
-    std::vector<ObjectId> below;
-    bool exposed = false;
-    for (ObjectId id = directory; id && !exposed && std::ranges::count(below, id) == 0;) {
-      if (const auto known = known_.find(id); known != known_.end()) {
-        exposed = known->second;
-        break;
+    std::map<ObjectId, ObjectId> reached_from{{directory, {}}};
+    for (std::vector<ObjectId> open{directory}; !open.empty();) {
+      ObjectId id = open.back();
+      open.pop_back();
+      const auto known = known_.find(id);
+      bool exposed = known != known_.end() && known->second;
+      if (known == known_.end()) {
+        const History history(tools_, id);
+        exposed = wasClosed(id, history);
+        for (const Place& place : tools_.catalog.places(id, kMostLinks)) {
+          exposed = exposed || wentBehindGuard(history, place.parent);
+          if (reached_from.emplace(place.parent, id).second) open.push_back(place.parent);
+        }
       }
-      below.push_back(id);
-      const History history(tools_, id);
-      const ObjectId parent = tools_.catalog.placeOf(id).value_or(Place{}).parent;
-      exposed = wasClosed(id, history) || (parent && wentBehindGuard(history, parent));
-      id = parent;
+      if (!exposed) continue;
+      for (; id; id = reached_from.at(id)) known_[id] = true;
+      return true;
     }
-    for (const ObjectId id : below) known_[id] = exposed;
-    return exposed;
+    for (const auto& [id, below] : reached_from) known_.emplace(id, false);
+    return false;
   }
 
   bool ofFile(ObjectId id, const History& history, const Place& place) {
