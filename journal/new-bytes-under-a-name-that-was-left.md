@@ -80,3 +80,6 @@ the first promise. The slack now ends at the run's start. `simulate nights` foun
 the mirror image: a file leaves a private directory, which is then published, and logs without a common order cannot say which came first. That is left as a limit, and the oracle checks what is written after the cuts.
 
 **Tests.** `tests/catchup/guard_test.cpp`; `Oracle::checkSecrets` in every seeded test; `MovedInACutNight.AlsoIfNoTimeIsLeftToLookUpTheOldNames`.
+
+**A link is no move.** Once the judge was as strict as the manual, `test_the_judge_passes_partial_nights` failed 7 of 262 runs. A file had gained a hard link, and its old name lay in a directory that could not be read.
+Any record with a name counted as a move, so the file was closed to all but its owner at a name that it had never left. In a night that has every record, only one that takes a name away now counts.

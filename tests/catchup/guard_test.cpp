@@ -239,6 +239,16 @@ TEST(Guard, WhatComesIntoADirectoryAfterThatHasLeftIsAbsentOrClosed) {
   });
 }
 
+TEST(Guard, AFileThatHasOnlyGainedALinkKeepsItsModeAtANameThatCannotBeLookedUp) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.link(project.file, {project.other, "link"});
+    filesystem.failing = [&](ObjectId id) { return id == project.sub; };
+    const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
+    EXPECT_EQ(rows.records.at(project.file).attributes.mode, filesystem.find(project.file)->attributes.mode);
+  });
+}
+
 TEST(Guard, ADirectoryWhoseOldNameCannotBeLookedUpIsClosedThereNightAfterNight) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);

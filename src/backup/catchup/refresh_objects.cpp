@@ -59,12 +59,22 @@ bool isProvedDeleted(const CatchUpTools& tools, const DirtyObject& object) {
          (object.record->attributes.type == FileType::kDirectory || hasTrueCount(tools, object));
 }
 
+// Then it has left none of its names, and need not be closed at one that cannot be looked up.
+bool hasOnlyGainedLinks(const CatchUpTools& tools, const DirtyObject& object) {
+  const BackupState& state = tools.walk.state;
+  const bool has_every_record = state.mode == BackupMode::kLog && !state.closing.look.marked &&
+                                !state.missesRecords() && tools.state.traits.names_victims && tools.state.retakes == 0;
+  return has_every_record && object.record->attributes.type != FileType::kDirectory &&
+         !(object.changes.flags & ObjectChanges::kLostName);
+}
+
 // Only a record that moves an object can make one of its names wrong.
 void markMoved(const CatchUpTools& tools, const DirtyObject& object, const ObjectSummary& summary, Step& step) {
   // It was followed after cuts that have been taken again.
   if (summary.places.empty() && tools.state.retakes > 0) markUnnamed(step, object.id);
   if (tools.context.obeys(ChurnRule::kRecheckOldRows)) {
-    for (const Place& place : summary.places) step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {});
+    const Bytes claim = hasOnlyGainedLinks(tools, object) ? Bytes() : idKey(object.id);
+    for (const Place& place : summary.places) step.put(kDirtyPlaces, placeKey(place) + claim, {});
   }
   if (object.changes.flags & ObjectChanges::kLostName) noteSummary(step, object.id, summary);
   if (tools.context.parameters.has_deadline && isProvedDeleted(tools, object))
