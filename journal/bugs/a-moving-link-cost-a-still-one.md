@@ -37,5 +37,4 @@ A look that is not disturbed has not passed the name, so it comes to it. A distu
 since its ctime was from before the walk. So a count of one, with such a ctime and just one name seen, decides. Counts above one still do not: a link that is made later can make up the number.
 What this leaves is a server whose clock is behind, in as many seconds at the start of the walk.
 
-**What is left.** A look of several nights may have passed the name that is gone, and such a file would be pending for ever. So on its second try it keeps all its names and is listed as unproved.
-The oracle of short nights wants a surplus name to be pending, and objected to that in one seed of about 30,000. That seed has since taken another course. The rule is unchanged, and no scene is built for it.
+**The second try has gone since.** It left a surplus name that was not pending, in one seed of about 30,000. [One rule](more-names-than-links.md) has replaced it.

@@ -447,9 +447,6 @@ class Judgement:
             if len(certain) > night.most_links.get(node, len(node.places)):
                 last_names = {(above, plain(name)) for above, name in map(split, filter(self.was_put_back, certain))}
                 kept = any(map(self.lies_unseen, certain)) or len(last_names) == len(certain)
-                # It kept all its names while it was pending, and the rescan has not found it since.
-                if self.earlier and node in self.old and self.can_hide(node):
-                    kept |= len(certain) <= len(self.last_paths.get(node, ()))
                 if (has_ids or not self.can_hide(node)) and not kept:
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
             if has_ids and node not in night.touched and node.kind != "directory":

@@ -135,6 +135,19 @@ std::string checkShape(const SnapshotRows& rows, const SnapshotInfo& info) {
                      info.directories);
 }
 
+// Without a log, only a count of links can vouch for a second name.
+std::string checkCounts(const SnapshotRows& rows) {
+  for (const auto& [id, places] : rows.backlinks) {
+    const auto owns_up = [&, id = id](const Note& note) {
+      const Lack lack = lackOf(note);
+      return note.id == id && lack.explains_skip && (lack.why != Lack::kSkipped || note.reason == Note::kHidden);
+    };
+    if (places.size() > std::max(rows.records.at(id).attributes.links, 1U) && std::ranges::none_of(rows.notes, owns_up))
+      return about(id, "has more names than links, and is not pending");
+  }
+  return {};
+}
+
 }  // namespace
 
 SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info) {
@@ -271,6 +284,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
                       rows.notes, [](const Note& note) { return lackOf(note).is_error || lackOf(note).isPending(); }))
     return "the verdict does not fit the notes";
   std::string broken = checkShape(rows, info);
+  if (broken.empty() && info.proof != Proof::kLog) broken = checkCounts(rows);
   if (broken.empty()) broken = checkInheritedCopies(repository, info, rows);
   if (broken.empty()) broken = checkSums(repository, info, rows);
   if (const ObjectId doubled = undoMigrations(rows); doubled && broken.empty()) {

@@ -104,15 +104,14 @@ bool hasMovedBefore(Walk& walk, ObjectId id, const ObjectRecord& record, size_t 
   return walk.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp > walk.state.base_stamp;
 }
 
-void keepAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t names, Step& step) {
-  // Such a look may have passed the name that is gone. After one more try, it leaves the file to the next look.
-  const std::optional<ObjectRecord> last = walk.base().record(id);
-  if (walk.state.closing.goes_on && walk.state.closing.look.disturbed && last && last->attributes.links == 0) {
-    record.attributes.links = names;
-    record.settled = false;
-    step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-    return putNote(step, {.reason = Note::kUnproved, .id = id});
-  }
+bool hasSurplusNames(CatalogView& catalog, const Note& skip, const ObjectRecord& record) {
+  const Lack lack = lackOf(skip);
+  if (record.attributes.type == FileType::kDirectory || lack.why != Lack::kSkipped) return false;
+  const size_t links = std::max(record.attributes.links, 1U);
+  return (lack.left_its_name || skip.reason == Note::kBusy) && catalog.places(skip.id, links + 1).size() > links;
+}
+
+void keepAllNames(ObjectId id, ObjectRecord record, Step& step) {
   // A count of zero stands for none.
   record.attributes.links = 0;
   record.old = record.data != ObjectRecord::kMissing;

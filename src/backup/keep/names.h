@@ -49,12 +49,16 @@ class NameJudge {
   const uint64_t base_stamp_;
 };
 
+// Without a log, no file has more names than links unless the verdict owns up to it, as pending or as an error. The
+// seal holds that: the audit finds the files that were read, and this the skipped ones, whichever night skipped them.
+bool hasSurplusNames(CatalogView& catalog, const Note& skip, const ObjectRecord& record);
+
 // A count of links does not say which name has gone, and a link that comes or goes as it is read makes it look like a
 // move. So a night that is cut short takes a name from a file only if a listing or a lookup has shown it gone.
 bool isCutShort(const Walk& walk);
 // But a file that had one link tonight, and had not changed since the walk began, has only the name that was seen.
 bool hasMovedBefore(Walk& walk, ObjectId id, const ObjectRecord& record, size_t seen);
 // For a file that is then left with more names than links. It is listed until a later night has seen which are true.
-void keepAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t names, Step& step);
+void keepAllNames(ObjectId id, ObjectRecord record, Step& step);
 
 }  // namespace sheaf

@@ -282,7 +282,7 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   const size_t seen = places.size();
   places.insert(places.end(), unseen.begin(), unseen.end());
   if (file && places.size() > keeps && isCutShort(walk_) && !hasMovedBefore(walk_, id, *record, seen))
-    return keepAllNames(walk_, id, *record, places.size(), step);
+    return keepAllNames(id, *record, step);
   for (const Place& place : places | std::views::drop(keeps)) {
     takeName(id, place, step);
     if (file) putNote(step, {.reason = Note::kSlipped, .place = place});

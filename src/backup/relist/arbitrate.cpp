@@ -134,11 +134,26 @@ void giveUpLostNames(Walk& walk, ObjectId id, std::vector<Sighting>& sightings, 
   if (in_doubt && sightings.size() > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
 }
 
+// Those go first, and also in a night that is cut short. A file that is pending again has no count to go by.
+void giveUpMissedNames(Walk& walk, ObjectId id, uint32_t links, std::vector<Sighting>& sightings, Step& step) {
+  const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp);
+  if (skip && lackOf(*skip).isPending()) return;
+  size_t left = sightings.size();
+  std::erase_if(sightings, [&](const Sighting& each) {
+    if (left <= links || !walk.table(kLossesTable).get(missedNameKey(id, each.place))) return false;
+    giveUp(id, each, step);
+    putNote(step, {.reason = Note::kSlipped, .place = each.place});
+    --left;
+    return true;
+  });
+}
+
 void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks,
                    Step& step) {
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
+  if (walk.state.closing.goes_on) giveUpMissedNames(walk, id, links, sightings, step);
   if (sightings.size() > 1 && (links > 1 || isCutShort(walk))) giveUpLostNames(walk, id, sightings, step);
   // No listing tells which of its names has moved, and the others must not suffer for it.
   const size_t current = std::ranges::count(sightings, true, &Sighting::current);
@@ -153,7 +168,7 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
       isCutShort(walk) && !hasMovedBefore(walk, id, record, std::ranges::count_if(sightings, is_seen));
   const bool keeps_all = cut_short && current > links;
   if (keeps_all) {
-    keepAllNames(walk, id, record, current, step);
+    keepAllNames(id, record, step);
     links = current;
   }
   std::ranges::sort(sightings, std::greater(), [&](const Sighting& each) {

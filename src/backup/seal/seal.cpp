@@ -335,6 +335,7 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
       if (is_file && !state_.closing.goes_on && !judge_.mayHaveLeft(note.id)) note.is_error = true;
       oweVisit(step, note.id, record->attributes.type);
     }
+    if (record && !state_.logged && hasSurplusNames(catalog_, note, *record)) markContested(note.id, 0, step);
     // An older release stored it as no error.
     if (lackOf(note).why == Lack::kOutOfReach) note.is_error.reset();
     putNote(step, note);

@@ -6,6 +6,7 @@
 #include "backup/walk/decide.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/postpone.h"
+#include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -237,11 +238,14 @@ bool locateFile(Walk& walk, FileTask& file, Step& step) {
   PathFinder finder(walk, PathFinder::kRemembering);
   // Where listings do not show which file a name leads to, no other call finds that one has gone to a new file.
   const bool asks_all = !listingsTellApart(walk, id);
+  // It may be pending for a name too many. Arbitration comes last, when the night may have no time to ask.
+  const bool uncounted = walk.catalog.record(id).value_or(ObjectRecord{}).attributes.links == 0;
   std::optional<Handle> found;
   bool has_lost_name = false;
   for (const Place& place : walk.catalog.places(id, kMostPlacesOfOwed)) {
-    if (found && !asks_all) break;
+    if (found && !asks_all && !uncounted) break;
     std::optional<Handle> handle = finder.find(id, place);
+    if (!handle && finder.failure().ok()) step.put(kLossesTable, missedNameKey(id, place), {});
     // If the look has seen the name gone, to miss it is no news.
     has_lost_name |= !handle && walk.catalog.path(place.parent);
     if (!found) found = std::move(handle);

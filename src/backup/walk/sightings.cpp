@@ -26,6 +26,10 @@ bool wasListedTonight(Walk& walk, ObjectId id) {
 
 Bytes lossKey(ObjectId id, LossRow row) { return idKey(id) + static_cast<char>(row); }
 
+Bytes missedNameKey(ObjectId id, const Place& place) {
+  return lossKey(id, LossRow::kMissedName) + nameKey(place.parent, place.name);
+}
+
 Bytes visitKey(const DirectoryVisit& visit) {
   return idKey(visit.node.handle.id) + encode(visit.stamp) + encode(visit.settled);
 }

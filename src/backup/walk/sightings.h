@@ -46,6 +46,7 @@ enum class LossRow : char {
   kLost,         // then the pass in which the directory left its path
   kParent,       // -> the directory whose last listing showed this one; empty once a listing has lacked it
   kUncaught,     // after the id {0, number} -> Uncaught
+  kMissedName,   // then the key of a name whose path no longer led to the file when a later night of a look asked
 };
 
 // A subdirectory that listing after listing showed, and that was never there when it was looked up.
@@ -61,6 +62,7 @@ enum class ContestedRow : char {
 };
 
 Bytes lossKey(ObjectId id, LossRow row);
+Bytes missedNameKey(ObjectId id, const Place& place);
 Bytes visitKey(const DirectoryVisit& visit);
 DirectoryVisit visitOf(Node node, const Capture& capture);
 
