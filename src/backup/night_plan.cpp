@@ -27,6 +27,8 @@ std::optional<std::string> reasonToWalk(const NightFacts& facts) {
   if (facts.last.rescan_cut_short) return "the last run closed before its rescan had ended";
   if (facts.last.rules != describeRules(facts.parameters) && !logServesNewRules(facts))
     return "the rules for what is left out have changed";
+  if (facts.last.may_lack_names && facts.base && facts.base->edition > 0)
+    return "names have been erased from the last snapshot";
   if (facts.last.may_lack_names) return "the last snapshot was made by an older release, and may lack names";
   return std::nullopt;
 }

@@ -130,6 +130,7 @@ struct Schema<RunFacts> {
     visit(optional(22), &RunFacts::unbroken_since);
     visit(optional(24), &RunFacts::rescan_is_late);
     visit(optional(26), &RunFacts::doubts);
+    visit(required(27), &RunFacts::is_filtered);
   }
 };
 
@@ -173,6 +174,9 @@ struct Schema<SnapshotInfo> {
     visit(optional(25), &SnapshotInfo::out_of_reach);
     visit(optional(26), &SnapshotInfo::newest_time);
     visit(optional(27), &SnapshotInfo::arrival);
+    visit(required(28), &SnapshotInfo::edition);
+    visit(required(29), &SnapshotInfo::extract_of);
+    visit(required(30), &SnapshotInfo::extracted_from);
   }
 };
 

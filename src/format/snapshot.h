@@ -69,6 +69,10 @@ struct SnapshotInfo {
   // If it goes on with an earlier night's rescan, time() is that night's, and this is its own.
   std::optional<Time> newest_time;
   std::optional<PullDates> arrival;  // only in a copy
+  uint64_t edition = 0;              // how often `erase` has written it anew. Only the highest counts.
+  // Only of an extract, which has some projects of another snapshot: that one's source and id.
+  std::string extract_of;
+  std::string extracted_from;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }
@@ -114,6 +118,7 @@ struct RunFacts {
   std::optional<Time> unbroken_since;
   std::vector<Doubt> doubts;
   bool rescan_is_late = false;  // the rolling one, by more than its period
+  bool is_filtered = false;     // it no longer has all that its run saved
 
   // Releases 0.3.0 and 0.4.0 kept this part of the handover here (backup/run/handover.h). It is only read.
   std::string list_token;

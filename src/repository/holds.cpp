@@ -46,8 +46,9 @@ enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten };
 // proves nothing: it may be as late.
 Lateness withdrawIfLate(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
   for (const Listed& listed : readListing(repository, snapshot.source)) {
-    if (listed.id != snapshot.id || listed.tombstones.empty()) continue;
+    if (listed.id != snapshot.id || (listed.tombstones.empty() && listed.edition() <= snapshot.edition)) continue;
     removeHolds(repository.store(), {key});
+    requireEdition(listed, snapshot);
     const bool others = std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; });
     return others ? Lateness::kHeldByOthers : Lateness::kForgotten;
   }

@@ -19,9 +19,15 @@ constexpr std::string_view kHeld = ".held";
 constexpr size_t kSequenceDigits = 10;
 constexpr int kMostListings = 3;
 
-std::string newKey(const std::string& source, uint64_t sequence, const std::string& id,
-                   const std::string& writer = randomName()) {
+std::string newKey(const std::string& source, uint64_t sequence, const std::string& id, const std::string& writer) {
   return fmt::format("{}{}/{:0{}}-{}-{}", stored::kSnapshots.prefix, source, sequence, kSequenceDigits, id, writer);
+}
+
+uint64_t editionOf(std::string_view entry) {
+  uint64_t edition = 0;
+  entry.remove_prefix(entry.rfind('-') + 1);
+  if (entry.starts_with('v')) std::from_chars(entry.data() + 1, entry.data() + entry.size(), edition);
+  return edition;
 }
 
 // Nothing for a stray file.
@@ -107,6 +113,23 @@ std::vector<Listed> parseKeys(const std::vector<std::string>& keys) {
   return joined(parseBySource(loose));
 }
 
+uint64_t Listed::edition() const {
+  uint64_t highest = 0;
+  for (const std::string& entry : entries) highest = std::max(highest, editionOf(entry));
+  return highest;
+}
+
+std::vector<std::string> entriesBefore(const Listed& listed, uint64_t edition) {
+  std::vector<std::string> keys = listed.entries;
+  std::erase_if(keys, [&](const std::string& entry) { return editionOf(entry) >= edition; });
+  return keys;
+}
+
+void requireEdition(const Listed& listed, const SnapshotInfo& info) {
+  if (listed.id == info.id && listed.edition() > info.edition)
+    fail(Fault::kNotFound, "`sheaf erase` has just written snapshot {} anew: repeat the command", info.id);
+}
+
 std::string Listed::tombstoneKey(const std::string& writer) const {
   return newKey(source, sequence, id, writer).append(kTombstoneSuffix);
 }
@@ -177,24 +200,30 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
   }
   std::optional<Error> damage;
   std::vector<std::string> keys = listed.entries;
+  std::erase_if(keys, [&](const std::string& entry) { return editionOf(entry) < listed.edition(); });
   keys.insert(keys.end(), listed.holds.begin(), listed.holds.end());
   for (const std::string& key : keys) {
     try {
-      return key.ends_with(kHeld) ? getSealed<Hold>(store, sealer, key).snapshot
-                                  : getSealed<SnapshotInfo>(store, sealer, key);
+      const SnapshotInfo info = key.ends_with(kHeld) ? getSealed<Hold>(store, sealer, key).snapshot
+                                                     : getSealed<SnapshotInfo>(store, sealer, key);
+      if (info.edition >= listed.edition()) return info;
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
       if (error.fault() == Fault::kDamaged) damage = error;
     }
   }
   if (damage) fail(Fault::kDamaged, "snapshot {}: {}", listed.id, damage->what());
+  for (const Listed& now : parseListing(store, listed.source)) {
+    if (now.id == listed.id && now.edition() > listed.edition()) return readListed(store, sealer, now);
+  }
   // Prune deletes by this answer, so a store that lists an entry and then lacks it is not believed.
   if (isForgotten(store, listed.id)) return std::nullopt;
   fail(Fault::kDamaged, "snapshot {}: {} is listed, but cannot be read", listed.id, keys.at(0));
 }
 
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info) {
-  putSealed(store, sealer, newKey(info.source, info.sequence, info.id), info);
+  const std::string edition = info.edition == 0 ? "" : fmt::format("v{}.", info.edition);
+  putSealed(store, sealer, newKey(info.source, info.sequence, info.id, edition + randomName()), info);
 }
 
 std::string holdKey(const SnapshotInfo& info, const std::string& holder) {

@@ -4,6 +4,7 @@
 // and a key with ".forgotten" appended is a tombstone. Publishing may be repeated, so a snapshot may
 // have several entries; one tombstone that `forget` wrote outweighs them all. A key with ".held" appended is a
 // hold (repository/holds.h), which outweighs a tombstone. Old tombstones are gathered (repository/graveyards.h).
+// The writer of a later edition starts with "v<edition>.", and such an entry outweighs the earlier ones.
 
 #include <set>
 
@@ -28,6 +29,8 @@ struct Listed {
   std::string graveyard;                     // that has one of its tombstones, which may then be no object
 
   bool forgotten() const { return !tombstones.empty() && holds.empty(); }
+  // The highest that one of its entries has.
+  uint64_t edition() const;
   std::string tombstoneKey(const std::string& writer) const;
   bool hasTombstoneOf(const std::string& writer) const;
   // Only a gap in the sequence shows it, and its id is made up.
@@ -51,6 +54,10 @@ const Listed& findListed(const std::vector<Listed>& listing, const std::string& 
 // Nothing if it has been forgotten since. Throws Error(kDamaged).
 std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Listed& listed);
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info);
+// The entries that one of that edition outweighs.
+std::vector<std::string> entriesBefore(const Listed& listed, uint64_t edition);
+// Throws Error(kNotFound) if `listed` is a later edition of that snapshot.
+void requireEdition(const Listed& listed, const SnapshotInfo& info);
 // `holder` is [a-z0-9._].
 std::string holdKey(const SnapshotInfo& info, const std::string& holder);
 // Leaves a tombstone of that writer, then removes the entries. Bears repeating.

@@ -49,15 +49,20 @@ inline constexpr ObjectKind kDrills{.prefix = "drills/"};
 inline constexpr ObjectKind kAcceptedFalls{.prefix = "accepted/"};
 inline constexpr ObjectKind kReceipts{.prefix = "receipts/", .twinned = true};
 inline constexpr ObjectKind kOpenRestores{.prefix = "restores/", .twinned = true};
+inline constexpr ObjectKind kErasures{.prefix = "erasures/", .twinned = true};
+inline constexpr ObjectKind kUnprunedErasures{.prefix = "unpruned/", .twinned = true};
+inline constexpr ObjectKind kCopies{.prefix = "copies/"};
 inline constexpr ObjectKind kMarkers{.prefix = "markers/"};
 inline constexpr ObjectKind kReserve{.prefix = "reserve"};
 inline constexpr ObjectKind kReserveFiles{.prefix = "reserve-files/"};
 
-inline constexpr std::array kAll{kConfig,     kKeys,          kLedgerNotes,   kSnapshots,   kPacks,       kMovedPacks,
-                                 kPackTables, kSegments,      kManifests,     kRunStates,   kLogCopies,   kHistories,
-                                 kParameters, kAbandonedRuns, kDamageReports, kDamageRows,  kCheckPlaces, kFindings,
-                                 kDrills,     kAcceptedFalls, kReceipts,      kMarkers,     kReserve,     kReserveFiles,
-                                 kPackLayers, kPackRows,      kOpenRestores,  kResumePoints};
+inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSnapshots,     kPacks,
+                                 kMovedPacks, kPackTables,   kSegments,     kManifests,     kRunStates,
+                                 kLogCopies,  kHistories,    kParameters,   kAbandonedRuns, kDamageReports,
+                                 kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
+                                 kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
+                                 kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
+                                 kCopies};
 
 }  // namespace stored
 

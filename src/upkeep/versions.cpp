@@ -17,12 +17,6 @@ constexpr size_t kSharesOpenedAtOnce = 16;
 // What one task opens, in lengths of a list.
 constexpr size_t kMostOpenedLists = 32;
 
-struct ShareCursor {
-  SnapshotSet snapshots;
-  std::unique_ptr<TableReader> reader;
-  std::optional<Cursor> cursor;
-};
-
 Table allSegments(const VersionRange& versions) {
   Table all;
   for (const VersionRange::Share& share : versions.shares)
@@ -76,43 +70,12 @@ std::vector<KeyRange> cutByEntries(const VersionRange& versions) {
   return parts;
 }
 
-// The rows of one key come best first, and each wins in its snapshots that no better one has taken.
-void visitWinners(std::vector<ShareCursor>& shares, const RowVisitor& visit) {
-  const auto comesLater = [](const ShareCursor* a, const ShareCursor* b) {
-    const Row& first = *a->cursor->row();
-    const Row& second = *b->cursor->row();
-    const int order = first.key.compare(second.key);
-    return order != 0 ? order > 0 : beats(second, first);
-  };
-  std::vector<ShareCursor*> heap;
-  for (ShareCursor& share : shares) {
-    if (share.cursor->row() != nullptr) heap.push_back(&share);
-  }
-  std::ranges::make_heap(heap, comesLater);
-
-  Bytes key;
-  SnapshotSet taken;
-  SnapshotSet won;
-  while (!heap.empty()) {
-    std::ranges::pop_heap(heap, comesLater);
-    ShareCursor& share = *heap.back();
-    const Row& row = *share.cursor->row();
-    if (row.key != key) {
-      key = row.key;
-      taken.clear();
-    }
-    won = share.snapshots;
-    won.remove(taken);
-    taken.add(share.snapshots);
-    if (!row.deleted && !won.empty()) visit(row, won);
-    share.cursor->next();
-    if (share.cursor->row() == nullptr) {
-      heap.pop_back();
-    } else {
-      std::ranges::push_heap(heap, comesLater);
-    }
-  }
-}
+constexpr auto kComesLater = [](const VersionCursor::Share& a, const VersionCursor::Share& b) {
+  const Row& first = *a.cursor->row();
+  const Row& second = *b.cursor->row();
+  const int order = first.key.compare(second.key);
+  return order != 0 ? order > 0 : beats(second, first);
+};
 
 }  // namespace
 
@@ -128,11 +91,21 @@ void SnapshotSet::add(const SnapshotSet& more) {
 
 void SnapshotSet::remove(const SnapshotSet& less) {
   for (size_t i = 0; i < std::min(words_.size(), less.words_.size()); ++i) words_[i] &= ~less.words_[i];
+  trim();
 }
 
 void SnapshotSet::keep(const SnapshotSet& only) {
   words_.resize(std::min(words_.size(), only.words_.size()));
   for (size_t i = 0; i < words_.size(); ++i) words_[i] &= only.words_[i];
+  trim();
+}
+
+void SnapshotSet::trim() {
+  while (!words_.empty() && words_.back() == 0) words_.pop_back();
+}
+
+bool SnapshotSet::has(size_t place) const {
+  return place / kWordBits < words_.size() && (words_[place / kWordBits] >> place % kWordBits & 1) != 0;
 }
 
 bool SnapshotSet::meets(const SnapshotSet& other) const {
@@ -156,7 +129,7 @@ bool SnapshotSet::empty() const {
 std::vector<size_t> SnapshotSet::places() const {
   std::vector<size_t> places;
   for (size_t place = 0; place < words_.size() * kWordBits; ++place) {
-    if ((words_[place / kWordBits] >> place % kWordBits & 1) != 0) places.push_back(place);
+    if (has(place)) places.push_back(place);
   }
   return places;
 }
@@ -213,7 +186,63 @@ void visitSharedObjects(SegmentCache& cache, const Task& task, Step& step,
   }
 }
 
-void scanVersionRows(SegmentCache& cache, const Task& task, size_t group_bytes, Step& step, const RowVisitor& visit) {
+VersionCursor::VersionCursor(std::vector<Share> shares, Deletions deletions)
+    : heap_(std::move(shares)), deletions_(deletions) {
+  std::erase_if(heap_, [](const Share& share) { return share.cursor->row() == nullptr; });
+  std::ranges::make_heap(heap_, kComesLater);
+  settle();
+}
+
+template <typename Move>
+void VersionCursor::moveFirst(const Move& move) {
+  std::ranges::pop_heap(heap_, kComesLater);
+  move(*heap_.back().cursor);
+  if (heap_.back().cursor->row() == nullptr) return heap_.pop_back();
+  std::ranges::push_heap(heap_, kComesLater);
+}
+
+// A row wins in those of its snapshots that no better one has taken.
+void VersionCursor::settle() {
+  for (; row() != nullptr; moveFirst(std::mem_fn(&Cursor::next))) {
+    if (row()->key != key_) {
+      key_ = row()->key;
+      taken_.clear();
+    }
+    won_ = holders();
+    won_.remove(taken_);
+    taken_.add(holders());
+    if (!won_.empty() && (!row()->deleted || deletions_ == Deletions::kShow)) return;
+  }
+}
+
+void VersionCursor::next() {
+  moveFirst(std::mem_fn(&Cursor::next));
+  settle();
+}
+
+void VersionCursor::seek(ByteView key) {
+  if (row() == nullptr || row()->key >= key) return;
+  while (row() != nullptr && row()->key < key) moveFirst([&](Cursor& cursor) { cursor.seek(key); });
+  settle();
+}
+
+VersionReader::VersionReader(SegmentCache& cache, const std::vector<VersionRange::Share>& shares) {
+  for (const VersionRange::Share& share : shares)
+    shares_.emplace_back(SnapshotSet(share.snapshots), std::make_unique<TableReader>(cache, share.segments));
+}
+
+VersionCursor VersionReader::scan(const KeyRange& range, Deletions deletions, bool whole) {
+  std::vector<VersionCursor::Share> opened(shares_.size());
+  parallelFor(opened.size(), kSharesOpenedAtOnce, [&](size_t i) {
+    TableReader& reader = *shares_[i].second;
+    opened[i] = {&shares_[i].first,
+                 whole ? reader.scanWhole(range, Deletions::kShow) : reader.scan(range, Deletions::kShow)};
+  });
+  return {std::move(opened), deletions};
+}
+
+void readVersionPiece(SegmentCache& cache, const Task& task, size_t group_bytes, Deletions deletions, Step& step,
+                      const std::function<void(VersionCursor&)>& read) {
   auto versions = decode<VersionRange>(task.state);
   if (const Table all = allSegments(versions); hasList(all) && isWorthOpening(cache, all, versions))
     openLists(cache.state(), versions);
@@ -230,15 +259,15 @@ void scanVersionRows(SegmentCache& cache, const Task& task, size_t group_bytes, 
   // One group may be too large to hold.
   const bool fits = group_bytes == 0 || all.divideWork(versions.range, 2 * versions.piece, 2).size() == 1;
   const Budget::Lease room = cache.holdPiece(allSegments(versions), versions.piece);
-  std::vector<ShareCursor> shares(versions.shares.size());
-  parallelFor(shares.size(), kSharesOpenedAtOnce, [&](size_t i) {
-    shares[i].snapshots = SnapshotSet(versions.shares[i].snapshots);
-    shares[i].reader = std::make_unique<TableReader>(cache, versions.shares[i].segments);
-    TableReader& reader = *shares[i].reader;
-    shares[i].cursor =
-        fits ? reader.scanWhole(versions.range, Deletions::kShow) : reader.scan(versions.range, Deletions::kShow);
+  VersionReader reader(cache, versions.shares);
+  VersionCursor rows = reader.scan(versions.range, deletions, fits);
+  read(rows);
+}
+
+void scanVersionRows(SegmentCache& cache, const Task& task, size_t group_bytes, Step& step, const RowVisitor& visit) {
+  readVersionPiece(cache, task, group_bytes, Deletions::kHide, step, [&](VersionCursor& rows) {
+    for (; rows.row() != nullptr; rows.next()) visit(*rows.row(), rows.won());
   });
-  visitWinners(shares, visit);
 }
 
 Chunk pieceOf(const Row& row) {

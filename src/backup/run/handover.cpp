@@ -115,6 +115,7 @@ Handover readHandover(const Snapshot& snapshot) {
   if (handover.rota.stretches.empty()) handover.rota = rotaOf(std::exchange(handover.older_rota, {}), snapshot.info);
   for (const CarriedTable& each : kCarriedTables) handover.tables.*each.field = tableOf(snapshot.tables, each.id);
   handover.saw_all_xattrs = snapshot.facts.trust.all_xattrs;
+  handover.may_lack_names = snapshot.facts.is_filtered;
   if (snapshot.facts.revision < kNamesRevision) {
     handover.may_lack_names = true;
     handover.young_until = snapshot.stamp;
