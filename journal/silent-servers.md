@@ -14,7 +14,7 @@ silent call, and (31/32)^128 is 1.7%. With a metadata server down there was no s
 
 So nearly all of it lies in the one layer that every call passes, and the walk did not change. That layer must tell a part of the source from the whole, since a machine that has lost its
 mount must hand its work on, and must not list a million errors. It asks the root. It also waits once, for up to 40 s, so that a restart costs no verdict. Meanwhile it throws as before, so
-that a machine which alone cannot reach the server loses its tasks to the others. A counter tells later stages that the wait is over, or each would wait again. A run without a deadline never gives up, as before.
+that a machine which alone cannot reach the server loses its tasks to the others. The wait is the run's, and not each process's (see below). A run without a deadline never gives up, as before.
 
 simfs's client now remembers a server that is out of reach and fails at once, while it asks for a sign of life every 100 ms.
 
@@ -60,4 +60,22 @@ Lustre's own log goes the same way, but was not tried with a server down.
 **Found by the simulator.** Each came in one or two of 2,000 seeds of `nights`. Seeds take another course after any change, so these hold for d1ae3b06 only.
 
 - 4471091: a file with a name on the silent server gains a link. The night could not confirm the old name, and dropped it. That has since been mended.
-- 4470277, 4470627: the run takes over five minutes, with thousands of steals. The cause is not traced. Each walker counts the patience for itself, so tasks that keep moving may never use it up.
+- 4470277, 4470627: the run takes over five minutes, with thousands of steals. The next part has the cause.
+
+## One clock for the run
+
+At first each process counted the patience for itself, and began anew after 15 s without a silent call. A task that waits is offered to idle jobs, so among many walkers it seldom came back to one in time.
+`nights` showed that in 2 of 10,000 seeds, since it has at most five jobs and allows five minutes. A scene of its own, `simulate outage`, has up to 30 jobs and no other fault. There 14 of 30 nights took
+80 to 1,346 s, with a patience of 40 s. Those of 80 s had a second cause: the lead waited for a log, and then the walkers waited again.
+
+| Option | Why, or why not |
+|---|---|
+| Never begin anew | Two restarts, hours apart, would cost a verdict. And each of 1,000 walkers would still have to meet the task twice. |
+| Let each task carry its wait | It changes every checkpoint, and leaves out the lead. |
+| Stop moving tasks that wait | A machine that alone cannot reach the server would list errors that the others need not have. |
+| **Pass the clock along with the heartbeats** | Chosen. It needs no new message and no write, and any job can tell a new lead. |
+
+Only the way up prolongs an outage. The way down carries just the longest so far, so no echo keeps one going. The counter that told later stages is gone, so a run that is resumed after all its jobs have ended waits once more.
+
+**The judges** had believed any `EHOSTDOWN`. A server of simfs now journals each start with its last stamp before it, and the judge accepts the error only of an object that needs a server which may have been down.
+The simulator asks the same of every error and blind place.

@@ -35,7 +35,7 @@ class BackupWorker final : public Worker {
     if (Outages* outages = source_.outages()) {
       const Hangs hangs = context.services.hangs;
       if (hangs != Hangs::kNone) source_.expectHangs();
-      if (hangs == Hangs::kProved || counter(stage.counters, kLostPatienceCounter) > 0) outages->losePatience();
+      if (hangs == Hangs::kProved) outages->losePatience();
     }
     addWalkTasks(kinds_, walk_);
     addRelistTasks(kinds_, walk_);
@@ -77,7 +77,6 @@ class BackupWorker final : public Worker {
     const uint64_t operations = source_.operations();
     step.count("source_operations", operations - operations_);
     operations_ = operations;
-    if (!source_.gone() && source_.outages()->hasLostPatience()) step.count(kLostPatienceCounter);
   }
 
   Throttle* throttle() override { return &source_.throttle(); }

@@ -121,6 +121,7 @@ class Job::State {
       status_.credit = credit_.takeRequest();
       status_.delays = credit_.delays().take();
       status_.time = clock_.read();
+      status_.outages = reachability_.outages().takeNews();
       const Bytes message = encode(status_);
       status_.committed.clear();
       status_due_ = false;
@@ -142,6 +143,7 @@ class Job::State {
       jobs_ = order.jobs;
       attended_ = order.attended;
       clock_.hear(order.time);
+      reachability_.outages().hear(order.outages);
       // A lead that has not read the ledger yet knows of none.
       if (order.limits && order.deadline != deadline_) {
         deadline_ = deadline_ || order.deadline > clock_.read() ? order.deadline : std::nullopt;

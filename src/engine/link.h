@@ -44,6 +44,7 @@ struct JobStatus {
   uint32_t commit_ms = 0;      // how long its slower checkpoints have lately taken
   uint32_t ledger_ms = 0;      // likewise, for one request to the ledger
   Time time;                   // by the run's clock
+  OutageNews outages;
 };
 
 struct Assignment {
@@ -76,6 +77,7 @@ struct LeadOrder {
   Time time;
   std::optional<Time> deadline;
   bool attended = false;  // a command drives the run
+  OutageNews outages;
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/throttle.h"
+#include "engine/outage_clock.h"
 #include "engine/step.h"
 #include "table/reader.h"
 
@@ -43,6 +44,7 @@ struct Services {
   // There too: the latest that it may be. That clock stands still while no job works.
   std::function<Time()> latest_time = wallClock;
   Hangs hangs = Hangs::kNone;  // in a walker: as it started
+  std::shared_ptr<OutageClock> outages = std::make_shared<OutageClock>();
 };
 
 // How near a run's deadline is. A program may use that to end early, with what it has.

@@ -5,6 +5,7 @@
 #include "base/fading_peak.h"
 #include "base/retry.h"
 #include "engine/host.h"
+#include "engine/outage_clock.h"
 #include "engine/timing.h"
 #include "store/write_blocked.h"
 
@@ -23,6 +24,7 @@ class Reachability {
   bool hung() const { return now() < hung_until_; }
   // How long the ledger's slower answers have lately taken.
   FadingPeak& ledgerTime() { return ledger_time_; }
+  OutageClock& outages() { return outages_; }
 
   void noteFailure(const std::string& message) {
     if (!impaired()) host_.notify({.kind = Notice::kWarning, .message = message + "; trying again"});
@@ -73,6 +75,7 @@ class Reachability {
   Duration hang_patience_ = kHungCall;
   size_t stalled_calls_ = 0;
   FadingPeak ledger_time_{kCommitHalfLife};
+  OutageClock outages_;
 };
 
 }  // namespace sheaf

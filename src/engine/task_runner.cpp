@@ -28,6 +28,7 @@ void DaemonConnection::send(WalkerMessage message, ByteView payload) {
   message.queued = queued;
   message.tasks_run = tasks_run;
   message.ready = ready;
+  message.outages = outages->takeNews();
   frames.send(encode(message), payload);
 }
 
@@ -44,6 +45,7 @@ void DaemonConnection::sendObject(Object object) {
 WalkerOrder DaemonConnection::receive() {
   auto order = decode<WalkerOrder>(frames.receive().record);
   for (const uint64_t slot : order.stored_slots) lent.erase(slot);
+  outages->hear(order.outages);
   return order;
 }
 

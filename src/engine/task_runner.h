@@ -16,6 +16,7 @@ struct DaemonConnection {
   uint64_t queued = 0;
   uint64_t tasks_run = 0;
   bool ready = false;
+  std::shared_ptr<OutageClock> outages = std::make_shared<OutageClock>();
 
   void send(WalkerMessage message, ByteView payload = {});
   void sendObject(Object object);

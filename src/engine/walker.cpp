@@ -13,6 +13,7 @@ void work(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramF
   SegmentCache cache(store, sealer);
   Services services{daemon.setup.run, sealer, cache};
   services.hangs = daemon.setup.hangs;
+  services.outages = daemon.outages;
   const std::unique_ptr<Program> program = factory(daemon.setup.kind, daemon.setup.parameters, services);
   daemon.ready = true;
   daemon.send({});

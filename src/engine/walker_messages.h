@@ -33,6 +33,7 @@ struct WalkerOrder {
   Credit credit;
   std::vector<WindowShare> windows;
   std::vector<uint64_t> stored_slots;  // of the shared memory, which the walker may use again
+  OutageNews outages;
 };
 
 // The change to a walker's tasks, with all that the finished ones wrote. The objects that it refers
@@ -75,6 +76,7 @@ struct WalkerMessage {
   uint64_t blocked_ms = 0;        // see longestBlockingCall()
   bool waits_with_limit = false;  // see LimitedWait
   bool held_up = false;           // see Worker::isHeldUp(); it has reported all that it has finished
+  OutageNews outages;
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

@@ -33,6 +33,7 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"firewall", firewallWorkload},
                                                     {"takeover", takeoverWorkload},
                                                     {"stalling-lead", stallingLeadWorkload},
+                                                    {"outage", outageWorkload},
                                                     {"nights", nightsWorkload}};
 
 // Shared by the worker processes.

@@ -55,6 +55,10 @@ TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
   EXPECT_TRUE(sweep(takeoverWorkload, "takeover", 30).contains("successor"));
 }
 
+TEST(Simulator, ANightWaitsOnceForAServerThatIsDown) {
+  EXPECT_TRUE(sweep(outageWorkload, "outage", 12).contains("server given up"));
+}
+
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 120);
   for (const char* event : {"steal",

@@ -11,8 +11,6 @@ constexpr Duration kLeastHangAmongOthers = 250ms;
 constexpr int kHangFactor = 4;
 constexpr Duration kProbeLife = 250ms;
 constexpr Duration kWaryFor = 10s;
-// Failures that lie further apart are of different outages.
-constexpr Duration kLongestLull = 15s;
 constexpr size_t kMostLeftBehind = 512;
 
 template <typename Value>
@@ -59,7 +57,8 @@ std::shared_ptr<Outages::Apart> Outages::start(std::function<void()> body) {
 
 std::optional<Duration> Outages::longestCall(Wait wait) const {
   if (wait != Wait::kBriefly && !hasLostPatience()) return patience_;
-  return std::max(lost_patience_ ? kLeastHangAmongOthers : kLeastHang, kHangFactor * answer_time_.value());
+  return std::max(lost_patience_ || hasLostPatience() ? kLeastHangAmongOthers : kLeastHang,
+                  kHangFactor * answer_time_.value());
 }
 
 bool Outages::runApart(Wait wait, std::function<void()> body) {
@@ -70,7 +69,7 @@ bool Outages::runApart(Wait wait, std::function<void()> body) {
     call->blocking->leaveBehind();
     call->is_left = true;
     ++left_behind_;
-    lost_patience_ |= wait != Wait::kBriefly;
+    if (wait != Wait::kBriefly && patience_ && !hasLostPatience()) clock_->note(*patience_);
     return false;
   }
   if (call->failure) std::rethrow_exception(call->failure);
@@ -94,8 +93,7 @@ bool Outages::rootAnswers() {
 bool Outages::givesUp(Wait wait) {
   wary_until_ = now() + kWaryFor;
   if (wait == Wait::kBriefly) return true;
-  if (now() - std::exchange(waited_at_, now()) > kLongestLull) waiting_since_ = now();
-  lost_patience_ |= patience_ && now() - waiting_since_ >= *patience_;
+  if (patience_ && !hasLostPatience()) clock_->note();
   return hasLostPatience();
 }
 

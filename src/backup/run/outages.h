@@ -9,13 +9,12 @@
 
 #include "base/error.h"
 #include "base/fading_peak.h"
+#include "engine/outage_clock.h"
 #include "source/source.h"
 
 namespace sheaf {
 
 constexpr Outcome kSilent{Outcome::kFailed, EHOSTDOWN};
-// By this a stage tells the next that the patience has run out.
-constexpr std::string_view kLostPatienceCounter = "lost_patience";
 
 class Outages {
  public:
@@ -29,10 +28,13 @@ class Outages {
   explicit Outages(Source& source) : source_(source) {}
 
   // Until this is called, it has no end.
-  void setPatience(Duration patience) { patience_ = patience; }
-  // Another process has waited for all of it.
+  void setPatience(Duration patience, std::shared_ptr<OutageClock> clock) {
+    patience_ = patience;
+    clock_ = std::move(clock);
+  }
+  // An earlier walker was clogged.
   void losePatience() { lost_patience_ = true; }
-  bool hasLostPatience() const { return lost_patience_ && patience_; }
+  bool hasLostPatience() const { return patience_ && (lost_patience_ || clock_->longest() >= *patience_); }
   // Whether calls have lately been silent, so that a batch of them is likely to be.
   bool isWary() const { return left_behind_ > 0 || now() < wary_until_; }
   // So many threads hang that the process should be replaced.
@@ -83,8 +85,7 @@ class Outages {
   Source& source_;
   std::optional<Duration> patience_;
   bool lost_patience_ = false;
-  Instant waiting_since_;
-  Instant waited_at_ = now() - 1h;
+  std::shared_ptr<OutageClock> clock_;
   Instant wary_until_;
   FadingPeak answer_time_{10s};
   size_t left_behind_ = 0;

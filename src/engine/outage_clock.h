@@ -1,0 +1,53 @@
+#pragma once
+
+// How long a run has waited for a part of its source. Tasks that wait keep moving to idle walkers, so no one process
+// sees all of an outage. Each keeps a clock, and passes its news on: walkers to their job, jobs to the lead, and back.
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/time.h"
+
+namespace sheaf {
+
+struct OutageNews {
+  uint64_t longest_ms = 0;
+  std::optional<uint64_t> present_ms;  // if a call has been silent since the last news
+};
+
+class OutageClock {
+ public:
+  // A call has just been silent, in an outage that is at least so old.
+  void note(Duration age = {}) {
+    const Instant before = std::exchange(noted_at_, now());
+    if (before < noted_at_ - kLongestLull) since_ = noted_at_;
+    since_ = std::min(since_, noted_at_ - age);
+    longest_ = std::max(longest_, noted_at_ - since_);
+    is_news_ = true;
+  }
+  Duration longest() const { return longest_; }
+
+  // Toward the lead.
+  OutageNews takeNews() {
+    if (!std::exchange(is_news_, false)) return summary();
+    return {summary().longest_ms, (noted_at_ - since_) / 1ms};
+  }
+  // Away from it. This prolongs no outage, or an echo would keep one going.
+  OutageNews summary() const { return {static_cast<uint64_t>(longest_ / 1ms)}; }
+  void hear(const OutageNews& news) {
+    longest_ = std::max<Duration>(longest_, news.longest_ms * 1ms);
+    if (news.present_ms) note(*news.present_ms * 1ms);
+  }
+
+ private:
+  // Silent calls that lie further apart are of different outages.
+  static constexpr Duration kLongestLull = 15s;
+
+  Instant since_;
+  Instant noted_at_ = Instant::min();
+  Duration longest_{};
+  bool is_news_ = false;
+};
+
+}  // namespace sheaf

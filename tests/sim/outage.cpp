@@ -1,0 +1,52 @@
+// A night of many jobs while one server of the source is down, and nothing else is wrong.
+
+#include "backup/program.h"
+#include "sim/simulation.h"
+#include "support/memory_source.h"
+
+namespace sheaf::sim {
+namespace {
+
+constexpr Duration kPatience = 40s;
+// For the work itself, which takes a few seconds, and for the pauses between tries.
+constexpr Duration kSlack = 20s;
+
+}  // namespace
+
+void outageWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  MemoryFilesystem filesystem(world.below(UINT64_MAX), {});
+  for (uint64_t left = world.between(10, 60); left > 0; --left) filesystem.change(kGrowingMix);
+  filesystem.before_call = [&](std::string_view) { visit(world, kSource); };
+  simulation.cluster.jobs_each = world.between(1, 6);
+
+  std::vector<std::unique_ptr<Source>> sources;
+  Group jobs;
+  const auto back_up = [&] {
+    BackupParameters parameters{
+        .name = "site", .location = "/site", .identity = "memory", .reader = "sheaf", .started = wallClock()};
+    parameters.has_deadline = true;
+    parameters.patience_ms = kPatience / 1ms;
+    const Run run = simulation.cluster.drive(
+        jobs, kBackupKind, encode(parameters), [&](auto& repository, ByteView bytes, auto& services) {
+          sources.push_back(makeMemorySource(filesystem));
+          return makeBackup(repository, *sources.back(), decode<BackupParameters>(bytes), services);
+        });
+    return decode<BackupState>(run.result).result.verdict;
+  };
+  if (world.chance(0.5)) back_up();
+  for (uint64_t left = world.between(1, 20); left > 0; --left) filesystem.change(kGrowingMix);
+  if (world.chance(0.7)) {
+    filesystem.data_server_down = world.below(4);
+  } else {
+    filesystem.metadata_server_down = (filesystem.serverOf(MemoryFilesystem::kRoot) + world.between(1, 2)) % 3;
+  }
+  const Instant began = now();
+  if (back_up() == Verdict::kComplete) return;
+  ++world.seen["server given up"];
+  const Duration length = now() - began;
+  if (length < kPatience || length > kPatience + kSlack)
+    fail(Fault::kFailed, "the night took {:.0f} s, with a patience of {} s", toSeconds(length), kPatience / 1s);
+}
+
+}  // namespace sheaf::sim
