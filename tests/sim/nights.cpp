@@ -4,6 +4,7 @@
 
 #include "backup/program.h"
 #include "engine/deadline.h"
+#include "format/lack.h"
 #include "repository/holds.h"
 #include "restore/restore.h"
 #include "sim/archive.h"
@@ -205,11 +206,11 @@ class Site {
         });
     abort.wait();
     changes_left_ = 0;
-    filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
     is_slow_ = false;
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
     oracle.lag_seconds = world_.most_lag_seconds;
     if (run.state == Run::kClosed) accept(decode<BackupState>(run.result).result, parameters, oracle);
+    filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
   }
 
   // For the whole night. Without the root's metadata server there would be no snapshot.
@@ -257,9 +258,7 @@ class Site {
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    if (parameters.patience_ms == 0 && !follows_outage_ &&
-        std::ranges::any_of(cluster_.truth.load(info).facts.doubts, &Doubt::hasPlaces))
-      fail(Fault::kFailed, "the snapshot has a blind place, though nothing was unreadable");
+    checkExcuses(info);
     const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
                           world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete ||
                           lacks_log_;
@@ -271,9 +270,34 @@ class Site {
     if (new_excludes_) ++world_.seen["new excludes"];
     new_excludes_ &= cut_short;
     lacks_log_ = parameters.patience_ms > 0 && info.mode != BackupMode::kLog;
-    follows_outage_ = cut_short && (follows_outage_ || parameters.patience_ms > 0);
     snapshots_.push_back(info);
     saved_[info.sequence] = savedTimes(cluster_.truth, info);
+  }
+
+  // Only a server that is down explains an error or a blind place, and only of an object that needs it.
+  void checkExcuses(const SnapshotInfo& info) {
+    if (info.verdict == Verdict::kComplete) silenced_.clear();
+    for (Note note : archive_.rowsOf(info).notes) {
+      const Lack lack = lackOf(note);
+      if (lack.why == Lack::kSkipped || lack.isPending()) continue;
+      if (lack.why != Lack::kError && info.verdict == Verdict::kIncomplete) continue;
+      // One that left its name before the run saw it is listed as name~id in the root, which is then blind.
+      if (const Bytes& name = note.place.name; !note.id && name.find('~') != Bytes::npos) {
+        note.id = {MemoryFilesystem::kRoot.high, std::stoull(name.substr(name.size() - 16), nullptr, 16)};
+        silenced_.insert(std::exchange(note.place.parent, {}));
+      }
+      for (const ObjectId id : {note.id, note.place.parent}) {
+        const bool was_its_file = filesystem_.find(id) == nullptr && filesystem_.data_server_down == id.low % 4;
+        if (id && (filesystem_.isOutOfReach(id) || was_its_file)) silenced_.insert(id);
+      }
+      if (note.error != EHOSTDOWN || !(silenced_.contains(note.id) || silenced_.contains(note.place.parent)))
+        fail(Fault::kFailed, "object {} is listed as {} ({}), and no outage explains it", note.id.low, lack.word,
+             note.error);
+    }
+    for (const Doubt& doubt : cluster_.truth.load(info).facts.doubts) {
+      if (doubt.anywhere || !std::ranges::includes(silenced_, doubt.places))
+        fail(Fault::kFailed, "the snapshot has a blind place that was not unreadable");
+    }
   }
 
   // The store lists the snapshots that were reported and no others, and each is as it was then.
@@ -327,9 +351,9 @@ class Site {
   uint64_t changes_left_ = 0;
   std::vector<Bytes> excludes_;
   bool new_excludes_ = false;    // since the last complete night
-  bool follows_outage_ = false;  // likewise
   bool is_slow_ = false;         // a quarter of the source's answers
   bool lacks_log_ = false;       // the last night has walked, and perhaps could not register
+  std::set<ObjectId> silenced_;  // what outages have hidden since the last complete night
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;
   int pruning_ = 0;

@@ -82,8 +82,9 @@ LIES = {
 }
 
 
-def claim_an_unreadable(directory: str) -> str:
-    excuse = {"type": "skipped", "reason": "unlisted", "error": True, "errno": 5, "id": directory, "parent": "0" * 32}
+def claim_an_unreadable(directory: str, number: int = errno.EIO) -> str:
+    excuse = {"type": "skipped", "reason": "unlisted", "error": True, "errno": number, "id": directory,
+              "parent": "0" * 32}
     return json.dumps(excuse) + "\n"
 
 
@@ -112,8 +113,9 @@ def main() -> None:
         LIES[lie](rows)
         rows.append(["end", *(str(sum(row[0] == tag for row in rows)) for tag in "on")])
         printed = "".join("\t".join(row) + "\n" for row in rows)
-    elif (command, lie) == ("skipped", "excuse"):
-        printed = claim_an_unreadable(ask("ls", sys.argv[2], "--by-id").split("\t")[1])
+    elif command == "skipped" and lie in ("excuse", "outage"):
+        root = ask("ls", sys.argv[2], "--by-id").split("\t")[1]
+        printed = claim_an_unreadable(root, errno.EIO if lie == "excuse" else errno.EHOSTDOWN)
     elif (command, lie) == ("skipped", "unlisted"):
         printed += claim_an_unreadable(os.environ["LIE_ABOUT"])
     elif command == "skipped" and lie in ("busy", "lacks_attributes"):

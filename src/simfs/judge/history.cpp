@@ -185,6 +185,12 @@ bool History::wasFailing(Id id, Window window) const {
   return false;
 }
 
+bool History::wasDown(size_t server, Window window) const {
+  return std::ranges::any_of(faults_.at(server), [window](const auto& event) {
+    return event.second.down_since && window.meets(*event.second.down_since, event.first);
+  });
+}
+
 bool History::logUpsetSince(Stamp stamp) const {
   return std::ranges::any_of(faults_, [stamp](const auto& events) {
     return std::any_of(events.lower_bound(stamp), events.end(),

@@ -86,6 +86,8 @@ class History {
   bool anyAbove(Id id, Id top, Window window, const std::function<bool(Id)>& test) const;
   // Whether the file or directory gave I/O errors at some time in the window.
   bool wasFailing(Id id, Window window) const;
+  // Whether the server may have been down at some time in the window.
+  bool wasDown(size_t server, Window window) const;
   // Whether anything was done to a change log at or after that time.
   bool logUpsetSince(Stamp stamp) const;
   // A path that the object had at about that time, for messages.

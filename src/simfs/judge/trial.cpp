@@ -22,6 +22,20 @@ bool hadXattrs(const History& history, Id id, Window window) {
                              [](const Attributes& state) { return !state.xattrs.empty(); });
 }
 
+bool lackedAServer(const History& history, Id id, Window window) {
+  if (id == 0) return false;
+  const uint32_t metadata_servers = history.generator().shape().metadata_servers;
+  std::vector<size_t> servers;
+  for (uint32_t stripe = stripesOf(id); stripe-- > 0;) servers.push_back((serverOf(id) + stripe) % metadata_servers);
+  for (const Attributes& state : statesOf(history, id, {0, window.to})) {
+    if (state.type != FileType::kRegular) continue;
+    for (const LayoutExtent& extent : state.layout.extents) {
+      for (const uint32_t server : extent.servers) servers.push_back(metadata_servers + server);
+    }
+  }
+  return std::ranges::any_of(servers, [&](size_t server) { return history.wasDown(server, window); });
+}
+
 }  // namespace
 
 Trial::Trial(const History& history, const Circumstances& circumstances, const std::vector<Skip>& skips,
@@ -68,8 +82,8 @@ void Trial::weigh(const Skip& skip) {
 
 bool Trial::wasTrue(const Skip& skip) const {
   if (skip.reason == "pending" || (skip.reason == "hidden" && !skip.error && unseen(skip.id))) return true;
-  // A server that is down keeps no record of it.
-  if (skip.error && skip.error_number == EHOSTDOWN) return true;
+  if (skip.error && skip.error_number == EHOSTDOWN)
+    return lackedAServer(history, skip.id, window) || lackedAServer(history, skip.parent, window);
   if (skip.error && skip.error_number == EIO) {
     if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
     // A failed listing stands until one succeeds, and none can once the directory is removed.

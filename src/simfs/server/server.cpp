@@ -29,6 +29,7 @@ void Server::run(Listener& listener) {
       recoverNote(note, body, offset + (body.data() + body.size() - entries.data()));
     });
   });
+  noteFaults(/*upsets_log=*/false, clock_);
   Group fibers;
   start(fibers);
   fibers.spawn([this] { syncOnDemand(); });
@@ -136,8 +137,8 @@ void Server::noteAnswered(const Request& request, Id id) {
   remember(request.client, request.once, id);
 }
 
-void Server::noteFaults(bool upsets_log) {
-  FaultEvent event{settings_.failed_files, upsets_log};
+void Server::noteFaults(bool upsets_log, std::optional<Stamp> down_since) {
+  FaultEvent event{settings_.failed_files, upsets_log, down_since};
   for (const FailedStripe& stripe : settings_.failed_stripes) event.failing.push_back(stripe.directory);
   journal_.add(Note::kFault, nextStamp(), event);
 }

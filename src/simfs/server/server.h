@@ -55,7 +55,7 @@ class Server {
   // Notes that a change has been made. It belongs in the same block of the journal as the change.
   void noteAnswered(const Request& request, Id id);
   // Records, for the judge, which faults the settings hold now.
-  void noteFaults(bool upsets_log);
+  void noteFaults(bool upsets_log, std::optional<Stamp> down_since = std::nullopt);
   static void answerLater(const Request& request, Errno error, ByteView body);
 
   // By this server's skewed clock.

@@ -41,8 +41,9 @@ struct DataEvent {
 
 // A server's bad day begins, changes or ends.
 struct FaultEvent {
-  std::vector<Id> failing;  // the files and directories that give I/O errors there from now on
-  bool upsets_log = false;  // its log was switched, limited or cut, or lost its readers
+  std::vector<Id> failing;          // the files and directories that give I/O errors there from now on
+  bool upsets_log = false;          // its log was switched, limited or cut, or lost its readers
+  std::optional<Stamp> down_since;  // it has just started, and this is its last stamp before that
 };
 
 }  // namespace sheaf::simfs

@@ -33,7 +33,8 @@ def test_lies_in_the_listing(repo, simfs_up):
     assert sum(judge(repo, filesystem, "--part", f"{part}/2", "--threads", 4)["files"] for part in (1, 2)) == 5000
     for lie, kind in [("lose_file", "lost"), ("lose_link", "lost"), ("hide", "lost"), ("double_object", "doubled"),
                       ("double_name", "doubled"), ("misplace", "stray"), ("version", "torn"), ("mode", "attributes"),
-                      ("layout", "layout"), ("excuse", "excuse"), ("proof", "proof"), ("bytes", "torn")]:
+                      ("layout", "layout"), ("excuse", "excuse"), ("outage", "excuse"), ("proof", "proof"),
+                      ("bytes", "torn")]:
         caught = simfs("judge", filesystem, "--sheaf", LIAR, env={**repo.env, "LIE": lie}, code=1).summary
         assert findings(caught) - {"count", "verdict"} == {kind}, lie
 
