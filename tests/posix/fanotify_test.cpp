@@ -102,6 +102,23 @@ POSIX_TEST(Watching, NoDirectoryIsReplacedUnnoticedWhenEventsAreMerged) {
   EXPECT_NE(tells([&] { fs::permissions(root_ / "e", fs::perms::owner_all), move("f", "free"); }), true);
 }
 
+POSIX_TEST(Watching, RenamesThatWouldEachProbeManyDirectoriesAreAGap) {
+  constexpr int kDirectories = 64;
+  for (int i = 0; i < 2 * kDirectories; ++i) fs::create_directory(root_ / std::to_string(i));
+  const posix::Node root(::open(root_.c_str(), O_RDONLY), O_RDONLY);
+  const Descriptor watch = posix::watchFilesystem(root);
+  if (!watch) GTEST_SKIP() << "fanotify needs root and a local filesystem";
+  for (int i = 0; i < kDirectories; ++i) fs::permissions(root_ / std::to_string(i), fs::perms::owner_all);
+  for (int i = kDirectories; i < 2 * kDirectories; ++i)
+    fs::rename(root_ / std::to_string(i), root_ / std::to_string(-i));
+  const posix::Mount mount = posix::mountOf(root.status());
+  const posix::Volume volume(root, mount, posix::traitsOf(mount.type));
+  Bytes events(16 * kMiB, '\0');
+  events.resize(::read(watch.get(), events.data(), events.size()));
+  std::vector<Change> changes;
+  EXPECT_FALSE(posix::EventTranslator(root, volume).translate(events, {}, changes));
+}
+
 POSIX_TEST(Watching, OverflowOfTheKernelsQueueIsNoticed) {
   const posix::Node root(::open(root_.c_str(), O_RDONLY), O_RDONLY);
   const Descriptor watch = posix::watchFilesystem(root);

@@ -94,7 +94,7 @@ class Recorder {
       pollfd ready[] = {{listener_.get(), POLLIN}, {watch_.get(), POLLIN}};
       ::poll(ready, 2, -1);
       if (ready[0].revents == 0) ::poll(ready, 1, kGatherMilliseconds);
-      drain();
+      drain(stop);
       const Descriptor client(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
       if (client && peerIsUs(client)) attend(client, stop);
     }
@@ -105,17 +105,17 @@ class Recorder {
     pollfd asked{client.get(), POLLIN};
     for (int waits = 0; ::poll(&asked, 1, kGatherMilliseconds) <= 0; ++waits) {
       if (waits == kMostWaits || stop.stop_requested()) return;
-      drain();
+      drain(stop);
     }
     const Bytes request = receivePacket(client, sizeof(Request) * 2);
     const int room = 2 * kLargestPacket;
     ::setsockopt(client.get(), SOL_SOCKET, SO_SNDBUFFORCE, &room, sizeof room);
-    if (!request.empty()) sendPacket(client, encode(answer(decode<Request>(request))));
+    if (!request.empty()) sendPacket(client, encode(answer(decode<Request>(request), stop)));
   }
 
-  Reply answer(const Request& request) {
-    if (request.verb == Request::kEnd) drain();
-    if (request.verb == Request::kStop) stopWatching();
+  Reply answer(const Request& request, const std::stop_token& stop) {
+    if (request.verb == Request::kEnd) drain(stop);
+    if (request.verb == Request::kStop || stop.stop_requested()) stopWatching();
     if (request.verb == Request::kClear) {
       for (; first_ < request.to && !records_.empty(); ++first_) {
         kept_bytes_ -= records_.front().size() + sizeof(Bytes);
@@ -132,9 +132,9 @@ class Recorder {
     return reply;
   }
 
-  void drain() {
+  void drain(const std::stop_token& stop) {
     std::vector<Change> changes;
-    for (size_t drained = 0; watch_ && drained < kMostDrainedBytes;) {
+    for (size_t drained = 0; watch_ && drained < kMostDrainedBytes && !stop.stop_requested();) {
       const ssize_t size = ::read(watch_.get(), buffer_.data(), buffer_.size());
       if (size < 0 && errno == EAGAIN) return;
       timespec now{};
@@ -145,6 +145,8 @@ class Recorder {
       for (const Change& change : changes) kept_bytes_ += records_.emplace_back(encode(change)).size() + sizeof(Bytes);
       drained += size;
       if (!whole || kept_bytes_ > kMostKeptBytes) stopWatching();
+      // With many writers there is always another event, so no read would ever find none.
+      if (EventTranslator::hasEmptiedQueue(size)) return;
     }
   }
 
@@ -181,6 +183,7 @@ class FanotifyLog : public ChangeLog {
     const sockaddr_un address = addressOf(reader);
     if (!watch || ::bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
         ::listen(listener.get(), SOMAXCONN) != 0) {
+      if (errno == EADDRINUSE) return "the change log had a gap before the walk began";
       return fmt::format("fanotify cannot be used: {}", std::generic_category().message(errno));
     }
     recorder_.emplace(std::move(listener), std::move(watch), root_, volume_);

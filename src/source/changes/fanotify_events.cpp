@@ -16,6 +16,8 @@ constexpr uint64_t kEvents =
 // An event can be merged only into one that is still queued, so this need only outlast the queue.
 constexpr size_t kLinkedPerGeneration = 1 << 18;
 constexpr size_t kMostOpenRenames = 1 << 16;
+// Each rename of a directory may ask after all that are queued, which would take minutes for a long queue.
+constexpr size_t kMostProbesPerRead = 2048;
 
 Descriptor makeGroup() {
   return Descriptor(::fanotify_init(
@@ -75,7 +77,8 @@ EventTranslator::Event EventTranslator::parse(ByteView records) const {
 }
 
 bool EventTranslator::translate(ByteView events, Time time, std::vector<Change>& changes) {
-  const bool emptied_queue = events.size() < kReadBytes / 2;
+  const bool emptied_queue = hasEmptiedQueue(events.size());
+  probes_left_ = kMostProbesPerRead;
   while (!events.empty()) {
     const auto header = headerOf<fanotify_event_metadata>(events);
     if ((header.mask & FAN_Q_OVERFLOW) != 0) return false;
@@ -100,8 +103,8 @@ bool EventTranslator::translate(ByteView events, Time time, std::vector<Change>&
     if ((event.mask & FAN_RENAME) != 0) changes.push_back({Change::kOther, event.id, event.from, event.to, time});
     if ((event.mask & (FAN_ATTRIB | FAN_CLOSE_WRITE)) != 0) changes.push_back({.id = event.id, .time = time});
   }
-  if (emptied_queue) queued_.clear();
-  return queued_.size() < kMostOpenRenames;
+  if (emptied_queue) queue_ = {};
+  return queue_.directories.size() < kMostOpenRenames;
 }
 
 void EventTranslator::findVictim(const Event& event, Time time, std::vector<Change>& changes) {
@@ -120,36 +123,45 @@ void EventTranslator::findVictim(const Event& event, Time time, std::vector<Chan
   }
   if (rename.victim && (event.mask & FAN_MOVE_SELF) != 0 && event.id == rename.moved) {
     changes.push_back({Change::kOther, rename.victim, rename.to, std::nullopt, time});
-    queued_.erase(rename.victim);
+    queue_.directories.erase(rename.victim);
   }
   renames_.erase(open);
 }
 
 // What has just left a directory needs that directory's place, so no such victim may go unnoticed.
 bool EventTranslator::findMergedVictim(const Event& event, Time time, std::vector<Change>& changes) {
-  Queued& own = queued_[event.id];
+  Queued& own = queue_.directories[event.id];
   const auto rename = renames_.find(event.thread);
   if ((event.mask & FAN_RENAME) != 0 && event.to) {
     rename->second.may_lack_own = own.threads.contains(event.thread);
-    for (const auto& [id, other] : queued_) {
+    std::set<ObjectId> suspects = queue_.placeless_by_thread[event.thread];
+    suspects.merge(std::set(queue_.by_place[*event.to]));
+    for (const ObjectId id : suspects) {
+      const Queued& other = queue_.directories[id];
+      if (!other.places.empty() || other.threads.empty()) queue_.placeless_by_thread[event.thread].erase(id);
       if (id == event.id || !other.threads.contains(event.thread)) continue;
       if (other.places.contains(*event.to)) changes.push_back({Change::kOther, id, event.to, std::nullopt, time});
-      if (other.places.empty() && !isAlive(other.handle)) return false;
+      if (other.places.empty() && !isSurelyAlive(other.handle)) return false;
     }
     own.places.insert(*event.to);
+    queue_.by_place[*event.to].insert(event.id);
   } else if (event.place) {
     own.places.insert(*event.place);
+    queue_.by_place[*event.place].insert(event.id);
   } else {
     own.threads.insert(event.thread);
+    if (own.places.empty()) queue_.placeless_by_thread[event.thread].insert(event.id);
     own.handle = event.handle;
     const bool unconfirmed =
         rename != renames_.end() && rename->second.victim == event.id && rename->second.may_lack_own;
-    if (unconfirmed && !isAlive(own.handle)) return false;
+    if (unconfirmed && !isSurelyAlive(own.handle)) return false;
   }
   return true;
 }
 
-bool EventTranslator::isAlive(Bytes handle) const {
+bool EventTranslator::isSurelyAlive(Bytes handle) {
+  if (probes_left_ == 0) return false;
+  --probes_left_;
   const Descriptor opened(
       ::open_by_handle_at(root_.fd(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
   struct stat status{};

@@ -21,10 +21,13 @@ class EventTranslator {
  public:
   // What one read(2) should have room for.
   static constexpr size_t kReadBytes = 256 * kKiB;
+  // The kernel ends a read only at the end of its queue, or at an event that does not fit.
+  static bool hasEmptiedQueue(size_t bytes_read) { return bytes_read < kReadBytes / 2; }
 
   EventTranslator(const Node& root, const Volume& volume) : root_(root), volume_(volume) {}
 
-  // `events` is what one read(2) gave. False if the kernel has dropped events, or they cannot be told apart.
+  // `events` is what one read(2) gave. False if the kernel has dropped events, or they cannot be told apart
+  // with bounded work.
   bool translate(ByteView events, Time time, std::vector<Change>& changes);
 
  private:
@@ -48,17 +51,25 @@ class EventTranslator {
     std::set<Place> places;  // that it has come to
     Bytes handle;
   };
+  // The indexes only narrow a search, and may hold more than `directories` bears out.
+  struct Queue {
+    std::map<ObjectId, Queued> directories;
+    std::map<Place, std::set<ObjectId>> by_place;
+    std::map<int32_t, std::set<ObjectId>> placeless_by_thread;
+  };
 
   Event parse(ByteView records) const;
   void findVictim(const Event& event, Time time, std::vector<Change>& changes);
   // False if the rename may have replaced a directory, and there is no telling.
   bool findMergedVictim(const Event& event, Time time, std::vector<Change>& changes);
-  bool isAlive(Bytes handle) const;
+  // False also once this read has used up its probes.
+  bool isSurelyAlive(Bytes handle);
   void rememberLinked(ObjectId id);
 
   const Node& root_;
   const Volume& volume_;
-  std::map<ObjectId, Queued> queued_;
+  Queue queue_;
+  size_t probes_left_ = 0;
   std::unordered_map<int32_t, Rename> renames_;
   // The files whose link counts changed lately, in two generations.
   std::unordered_set<uint64_t> linked_[2];
