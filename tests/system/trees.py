@@ -111,9 +111,11 @@ def allocated(path: Path) -> int:
 
 
 def flip(path: Path, offset: int | None = None) -> None:
-    """Flips one bit, by default in the middle."""
+    """Flips one bit, by default in the middle. In a bundle that may be the header of the second of two equal packs,
+    which no reader needs. So there it goes by the golden ratio, which is far from every simple fraction."""
     data = bytearray(path.read_bytes())
-    data[len(data) // 2 if offset is None else offset] ^= 1
+    share = 0.618 if "packs" in path.parts else 0.5
+    data[int(len(data) * share) if offset is None else offset] ^= 1
     path.unlink()
     path.write_bytes(data)
 

@@ -64,8 +64,8 @@ Totals printFindings(Session& session, bool repair, const RunReport& report, Che
         without_twin));
   }
   findings.forEachProblem([&](const Problem& problem) {
-    print(problem,
-          problem.harmless && !problem.mended ? ", but no snapshot uses it" : describeSnapshots(problem.snapshots));
+    print(problem, problem.harmless && !problem.mended ? ", but no snapshot uses that part"
+                                                       : describeSnapshots(problem.snapshots));
   });
   out.flush();
   findings.forEachFile([&](const DamagedFile& file) {

@@ -19,12 +19,6 @@ def files_in(folder):
     return sorted(path for path in folder.rglob("*") if path.is_file())
 
 
-def flip_each_bundle(repo):
-    """Any one of them may be unused, if the run has read its files again."""
-    for bundle in files_in(repo.path / "packs"):
-        flip(bundle)
-
-
 def fill_tree(tree, files, size, seed=0):
     for number in range(files):
         write(tree / f"file-{number}", random.Random(f"{seed} {number}").randbytes(size))
@@ -294,13 +288,13 @@ def test_a_tombstone_that_forget_did_not_write_hides_nothing(repo, tree, tmp_pat
 def test_a_tombstone_under_another_source_hides_no_damage(repo, tree):
     snapshot = repo.backup(tree, *SMALL)["snapshot"]
     write(repo.path / f"snapshots/other/0000000001-{snapshot}-0000000000000000.forgotten")
-    flip_each_bundle(repo)
+    flip(files_in(repo.path / "packs")[0])
     assert "damaged: file-" in repo("check", "--read-data", *SMALL, code=1).stdout
 
 
 def test_a_flipped_bit_in_the_list_of_damaged_files_costs_no_mending(repo, tree):
     repo.backup(tree, *SMALL)
-    flip_each_bundle(repo)
+    flip(files_in(repo.path / "packs")[0])
     repo("check", "--read-data", *SMALL, code=1)
     flip(files_in(repo.path / "damage")[0])
     repo.backup(tree, *SMALL)
