@@ -17,3 +17,6 @@ A file that cannot be read has no count to go by, and its other names may be tru
 To drop every missed name at once would be simpler. It would take a true link from a file whose directory was only renamed.
 
 `SurplusNames` has a scene for each way, and all three failed before. The oracle of `backup_test` now checks the rule in every snapshot without a log.
+
+**A count chose among names that errors hid.** A file had three links, one was removed, and two of the directories gave EIO. The count of two was true, so the night dropped one of the two names that it could not see: in half of the cases the one that nobody had touched. And a file that could not be read kept its old count of one, so a new link looked like a move.
+Now names behind an error or a mount go only all together, once every link has been seen elsewhere, and a failed reading keeps no old count. So a file can have a name too many there, below a directory that is listed. A seeded test had demanded the opposite, no more names than links. It now demands that no true name goes, and none too many once all links are in view.

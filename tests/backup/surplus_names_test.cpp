@@ -1,4 +1,4 @@
-// No file has more names than links, unless it is listed as pending.
+// No file has more names than links, unless it is pending or errors hide them.
 
 #include "backup/night.h"
 
@@ -95,6 +95,50 @@ TEST(SurplusNames, TheRescanHasPassedTheNameThatIsGoneAndEachNightIsCut) {
       for (int nights = 0; file.night(calls) == Verdict::kIncomplete; ++nights) ASSERT_LT(nights, 12);
     });
   }
+}
+
+// With a log or without, and with each name in turn as the one that stays.
+void withThreeDirectories(const std::function<void(MemorySite&, const std::vector<ObjectId>&)>& body) {
+  for (const int variant : {0, 1, 2, 3}) {
+    SCOPED_TRACE(variant);
+    onSite(1, {.logged = variant < 2}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      std::vector<ObjectId> directories;
+      for (const char* name : {"x", "y", "z"}) directories.push_back(makeFiles(filesystem, {kRoot, name}, 0));
+      if (variant % 2 == 1) std::swap(directories[1], directories[2]);
+      body(site, directories);
+    });
+  }
+}
+
+TEST(SurplusNames, ACountDoesNotChooseAmongNamesThatErrorsHide) {
+  withThreeDirectories([](MemorySite& site, const std::vector<ObjectId>& directories) {
+    MemoryFilesystem& filesystem = site.filesystem;
+    const ObjectId file = filesystem.make({directories[0], "f"}, FileType::kRegular);
+    for (const size_t i : {1, 2}) filesystem.link(file, {directories[i], "f"});
+    backUp(site);
+    filesystem.remove({directories[1], "f"});
+    filesystem.failing = [&](ObjectId id) { return id == directories[1] || id == directories[2]; };
+    for (int night = 0; night < 2; ++night) {
+      const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+      EXPECT_TRUE(rows.names.contains({directories[2], "f"}));
+    }
+    filesystem.failing = [](ObjectId) { return false; };
+    backUp(site);
+  });
+}
+
+TEST(SurplusNames, AnOldCountTakesNoNameThatAnErrorHides) {
+  withThreeDirectories([](MemorySite& site, const std::vector<ObjectId>& directories) {
+    MemoryFilesystem& filesystem = site.filesystem;
+    const ObjectId file = filesystem.make({directories[1], "f"}, FileType::kRegular);
+    backUp(site);
+    filesystem.link(file, {directories[2], "f"});
+    filesystem.failing = [&](ObjectId id) { return id == directories[1] || id == file; };
+    const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+    EXPECT_TRUE(rows.names.contains({directories[1], "f"}));
+    filesystem.failing = [](ObjectId) { return false; };
+    backUp(site);
+  });
 }
 
 }  // namespace

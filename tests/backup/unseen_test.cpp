@@ -194,7 +194,17 @@ void coverAtRandom(MemorySite& site, MemoryFilesystem& filesystem) {
     std::set<ObjectId> in_view;
     for (const auto& [place, id] : seen) {
       ASSERT_TRUE(rows.names.contains(place) && rows.names.at(place).id == id) << "object " << id.low;
-      EXPECT_LE(rows.backlinks.at(id).size(), filesystem.find(id)->places.size()) << "object " << id.low;
+      // A link that is out of view may be any of those that were saved there.
+      const std::set<Place>& links = filesystem.find(id)->places;
+      const bool all_seen = std::ranges::all_of(links, [&](const Place& link) { return seen.contains(link); });
+      for (const Place& name : rows.backlinks.at(id)) {
+        const bool is_kept = !all_seen && !seen.contains(name) && before.backlinks[id].contains(name);
+        EXPECT_TRUE(links.contains(name) || is_kept) << "object " << id.low;
+      }
+      for (const Place& link : links) {
+        if (before.backlinks[id].contains(link) && rows.records.contains(link.parent))
+          EXPECT_TRUE(rows.backlinks.at(id).contains(link)) << "object " << id.low;
+      }
       in_view.insert(id);
     }
     for (const auto& [id, contents] : rows.contents) {

@@ -111,6 +111,14 @@ bool hasSurplusNames(CatalogView& catalog, const Note& skip, const ObjectRecord&
   return (lack.left_its_name || skip.reason == Note::kBusy) && catalog.places(skip.id, links + 1).size() > links;
 }
 
+void raiseCount(ObjectId id, ObjectRecord record, size_t names, Step& step) {
+  record.attributes.links = names;
+  // Its version need not show that the count is another, so the next run looks again.
+  record.settled = false;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  oweVisit(step, id, record.attributes.type);
+}
+
 void keepAllNames(ObjectId id, ObjectRecord record, Step& step) {
   // A count of zero stands for none.
   record.attributes.links = 0;

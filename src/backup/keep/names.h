@@ -60,5 +60,8 @@ bool isCutShort(const Walk& walk);
 bool hasMovedBefore(Walk& walk, ObjectId id, const ObjectRecord& record, size_t seen);
 // For a file that is then left with more names than links. It is listed until a later night has seen which are true.
 void keepAllNames(ObjectId id, ObjectRecord record, Step& step);
+// Nor does a count choose among names that errors hide: they go only once all links have been seen elsewhere. This is
+// for a file that so keeps more names than it had links when it was read, or that had more at another time.
+void raiseCount(ObjectId id, ObjectRecord record, size_t names, Step& step);
 
 }  // namespace sheaf

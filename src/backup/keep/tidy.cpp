@@ -283,6 +283,7 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   places.insert(places.end(), unseen.begin(), unseen.end());
   if (file && places.size() > keeps && isCutShort(walk_) && !hasMovedBefore(walk_, id, *record, seen))
     return keepAllNames(id, *record, step);
+  if (file && places.size() > keeps && seen < keeps) return raiseCount(id, *record, places.size(), step);
   for (const Place& place : places | std::views::drop(keeps)) {
     takeName(id, place, step);
     if (file) putNote(step, {.reason = Note::kSlipped, .place = place});

@@ -100,8 +100,9 @@ uint32_t confirm(Walk& walk, ObjectId id, uint32_t links, std::vector<Sighting>&
     const std::optional<Handle> handle = each.current ? findAt(walk, id, each.place).handle : std::nullopt;
     if (!handle) continue;
     Capture now;
-    const bool counted = walk.source.capture(*handle, FileType::kUnknown, {}, now).ok() && now.handle.id == id;
-    linked |= counted && now.attributes.links > 1;
+    const Outcome outcome = walk.source.capture(*handle, FileType::kUnknown, {}, now);
+    const bool has_no_count = outcome.code == Outcome::kFailed && !isPostponed(outcome);
+    linked |= has_no_count || (outcome.ok() && now.handle.id == id && now.attributes.links > 1);
     // The count says something only of a name that outlasted it.
     each.confirmed = findAt(walk, id, each.place).handle.has_value();
     confirmed += each.confirmed;
@@ -171,6 +172,12 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
     keepAllNames(id, record, step);
     links = current;
   }
+  // A name from an earlier night of the look may be the one that has gone.
+  const size_t shown = std::ranges::count_if(
+      sightings, [&](const Sighting& each) { return is_seen(each) || (each.listed && !each.current); });
+  const bool keeps_hidden = !cut_short && (shown < links || record.attributes.links == 0);
+  const size_t hidden = std::erase_if(
+      sightings, [&](const Sighting& each) { return keeps_hidden && each.current && !each.listed && !each.confirmed; });
   std::ranges::sort(sightings, std::greater(), [&](const Sighting& each) {
     return std::tuple(each.confirmed, cut_short ? each.current : is_seen(each), each.listed, each.current,
                       each.confirmed ? ~each.stamp : each.stamp);
@@ -185,13 +192,8 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
       putClaim({rank, ~sighting.stamp, id, record.attributes.type, sighting.place}, step);
     }
   }
-  // It had more links at another time than when it was read. Its version does not show that, so the next run looks
-  // again.
-  if (!keeps_all && std::min<size_t>(links, sightings.size()) > std::max(record.attributes.links, 1U)) {
-    record.attributes.links = links;
-    record.settled = false;
-    step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-  }
+  const size_t names = std::min<size_t>(links, sightings.size()) + hidden;
+  if (!keeps_all && names > std::max(record.attributes.links, 1U)) raiseCount(id, std::move(record), names, step);
 }
 
 // Where an id stands for a path, what has moved is there anew. Once the last listings are proved, they are the tree.

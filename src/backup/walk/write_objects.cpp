@@ -257,7 +257,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
     record.old = true;
     if (unfinished) record.unfinished = unfinished;
     // With no log, only this count keeps a file that moves from being given all the names that it has had.
-    const bool recounts = !directory && (isPostponed(outcome) || walk.state.missesRecords() ||
+    const bool recounts = !directory && (outcome.code == Outcome::kFailed || walk.state.missesRecords() ||
                                          (walk.state.logged && walk.state.in("walk")));
     if ((!walk.state.logged || recounts) && file.links > 0) record.attributes.links = file.links;
     // The last count proves nothing, since a new name may be a new link. Zero says so.
