@@ -118,6 +118,9 @@ void applyTag(const Note& note, Lack& lack) {
     lack.meaning = "was not found, and is kept as it was, since it may only have moved";
     lack.extent = Lack::kBelow;
     lack.kept_unproved = lack.is_lost = true;
+  } else if (is(Note::kHidden, ENOMSG)) {
+    lack.meaning = "had saved files, which a cache tag or a marker now leaves out";
+    lack.extent = Lack::kItself;
   } else if (is(Note::kHidden, ENOENT)) {
     lack.is_lost = true;
   } else if (is(Note::kUnproved, Note::kLateRescanErrno)) {

@@ -1,6 +1,7 @@
 // Cache tags on nights from a log.
 
 #include "backup/night.h"
+#include "browse/projects.h"
 #include "exclude/exclude.h"
 
 namespace sheaf {
@@ -22,6 +23,22 @@ TEST(CacheTag, OneThatTakesSavedFilesOutIsListed) {
     EXPECT_EQ(night.info.mode, BackupMode::kLog);
     EXPECT_THAT(reasons(site, night), testing::ElementsAre(Note::kHidden));
   });
+}
+
+TEST(CacheTag, LeavesItsProjectSaved) {
+  for (const bool logged : {false, true}) {
+    onSite(1, {.logged = logged, .page_entries = 64, .tag_share = 1}, [](MemorySite& site, MemoryFilesystem& fs) {
+      const ObjectId project = makeFiles(fs, {kRoot, "p"}, 3);
+      backUp(site);
+      fs.make({project, Bytes(kCacheTagName)}, FileType::kRegular);
+      sleepFor(24h);
+      const SnapshotInfo info = Night(site, {}).run([] {});
+      const ProjectRow row = projectNamed(readProjects(site.repository, info), "p").row;
+      EXPECT_EQ(info.skipped, 1);
+      EXPECT_EQ(stateOf(row), ProjectState::kProved);
+      EXPECT_EQ(row.saved, info.time());
+    });
+  }
 }
 
 TEST(CacheTag, StopsCountingWhenItsDirectoryGetsAnotherOwner) {

@@ -65,7 +65,7 @@ void listIfUsersHide(CatchUpTools& tools, const DirtyPlace& dirty, const NameRow
   if (rule && filter.isRestoreRule(*rule)) return listRestoreStaging(tools.walk, dirty.place, step);
   const bool was_saved = dirty.old && !dirty.old->excluded;
   if (was_saved && !rule && tools.walk.filter.excludesCaches() && tools.wasCache(dirty.place.parent, step))
-    putNote(step, {.reason = Note::kHidden, .id = dirty.place.parent});
+    putNote(step, {.reason = Note::kHidden, .id = dirty.place.parent, .error = ENOMSG});
 }
 
 // The row that a name which was just looked up should have. Nothing if its object has gone since.

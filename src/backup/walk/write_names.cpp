@@ -147,7 +147,7 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
   if (facts.capture.not_in_view && facts.excluded == Facts::kIncluded)
     putNote(step, {.reason = Note::kMountPoint, .place = {parent.handle.id, facts.entry->listed.name}, .error = EXDEV});
   if (decision.note == Note::kHidden) {
-    putNote(step, {.reason = Note::kHidden, .id = parent.handle.id});
+    putNote(step, {.reason = Note::kHidden, .id = parent.handle.id, .error = ENOMSG});
   } else if (decision.note) {
     putNote(step, {.reason = *decision.note, .place = {parent.handle.id, facts.entry->listed.name}});
   }
