@@ -177,6 +177,8 @@ struct SourceInfo {
   Bytes birth;
   Bytes server;
   MountMarks mounts;  // when it was opened
+  // By how much the ctime of a change may be behind this machine's clock, apart from rounding to whole seconds.
+  int64_t clock_lag_ms = 10'000;
 };
 
 // Whether the view may be older than the command that printed its path.

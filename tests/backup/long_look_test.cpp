@@ -356,5 +356,32 @@ TEST(LongLook, OverPickedViewsIsProvedByRecordsAlone) {
   }
 }
 
+// The tree rests for three seconds before the first view, which is less than a server's clock may be behind.
+Verdict endFirstBackupOfViews(bool has_our_clock, int directories, bool moves) {
+  SnapshotInfo info;
+  onSite(1, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    describeAs(site, [&](SourceInfo& source) {
+      source.trust.versions = Trust::Versions::kFrozen;
+      source.made = wallClock();
+      if (has_our_clock) source.clock_lag_ms = 20;
+    });
+    ObjectId deepest = kRoot;
+    for (int level = 0; level < directories; ++level) deepest = makeFiles(filesystem, {deepest, "d"}, 40 / directories);
+    sleepFor(3s);
+    EXPECT_GT(Night(site, {.begin = 30}).run([] {}).pending, 0);
+    if (moves) filesystem.rename({deepest, "0"}, {kRoot, "moved"});
+    info = nextNight(site, kAmple);
+  });
+  return info.verdict;
+}
+
+TEST(LongLook, ProvesAFirstBackupWhoseTreeChangedJustBeforeItsFirstView) {
+  for (const bool moves : {false, true}) {
+    const Verdict expected = moves ? Verdict::kPartial : Verdict::kComplete;
+    EXPECT_EQ(endFirstBackupOfViews(/*has_our_clock=*/false, 1, moves), expected) << "by the first night's records";
+    EXPECT_EQ(endFirstBackupOfViews(/*has_our_clock=*/true, 20, moves), expected) << "by the clock";
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -261,6 +261,7 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   next.first_round = !run.state.base || run.handover().first_round;
   if (!keepsPlace(run.state)) return;
   look.disturbed = isDisturbed(run);
+  if (!closing.goes_on && closing.source.trust.frozen()) look.view_stamp = run.stage.stamp;
   look.lost_reader |= closing.lost_log;
   look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
   const bool looked_at_all = !run.has(kUnlookedTable);

@@ -29,6 +29,7 @@ struct Look {
   bool missed_name = false;    // the night before it has ended for a change that the log lacked
   bool followed_log = false;   // so it is disturbed, and nothing tells where
   bool put_off = false;        // it was asked for, and what is owed has had the night first
+  uint64_t view_stamp = 0;     // if it began on a view, rows up to this are of that view or older
   bool operator==(const Look&) const = default;
 };
 

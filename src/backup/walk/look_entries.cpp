@@ -12,14 +12,19 @@
 namespace sheaf {
 namespace {
 
-// A server's clock may be this far behind.
-constexpr int64_t kSlackSeconds = 10;
 constexpr size_t kRowsPerCopy = 16384;
 // More in one directory are a drop, which waits with what is owed.
 constexpr size_t kNewNamesAtOnce = 64;
 
 bool wasUnlooked(Walk& walk, ObjectId directory, const Entry& entry) {
   return hasRow(walk, kLastUnlookedTable, nameKey(directory, entry.listed.name));
+}
+
+// Whether a change at `instant` would get a later stamp, from a clock that is so far behind.
+bool isBefore(Time stamp, Time instant, int64_t lag_ms) {
+  const int64_t tick_ms = stamp.nanoseconds != 0 ? 20 : 2020;
+  const int64_t limit_ms = instant.seconds * 1000 + instant.nanoseconds / 1'000'000 - std::max(lag_ms, tick_ms);
+  return stamp < Time{limit_ms / 1000, stamp.nanoseconds != 0 ? static_cast<uint32_t>(limit_ms % 1000) * 1'000'000 : 0};
 }
 
 bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
@@ -158,13 +163,16 @@ Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
   if (isPostponed(outcome)) return outcome;
   const Look& look = walk.state.closing.look;
   const Attributes& attributes = now.attributes;
-  bool still = outcome.ok() && !look.undated && attributes.ctime.seconds < look.began.seconds - kSlackSeconds;
+  const auto is_old = [&](int64_t lag_ms) { return !look.undated && isBefore(attributes.ctime, look.began, lag_ms); };
+  bool still = outcome.ok() && is_old(walk.source.info().clock_lag_ms);
   // A record needs no clock: one from before the look can prove it still, and a later one that it was not.
   const Cursor rows = walk.catalog.objects.scan(partRange(directory.id, ObjectPart::kRecord));
   if (const ObjectRecord last = rows.row() ? decodeRecord(rows.row()->value) : ObjectRecord{.old = true};
       outcome.ok() && !last.old) {
     const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
-    still = rows.row()->stamp <= look.stamp ? still || (same && (last.settled || frozen)) : still && same;
+    // So can one of the view on which it began, unless that was made within the stamp's tick.
+    const bool is_older = rows.row()->stamp <= look.stamp || (rows.row()->stamp <= look.view_stamp && is_old(0));
+    still = is_older ? still || (same && (last.settled || frozen)) : still && same;
   }
   if (!still) noteDisturbed(walk, directory.id, step);
   return {};

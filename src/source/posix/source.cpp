@@ -12,9 +12,13 @@
 #include "source/posix/runs.h"
 #include "source/posix/spelling.h"
 #include "source/posix/width.h"
+#include "source/versions/server_clock.h"
 
 namespace sheaf::posix {
 namespace {
+
+// The kernel stamps by a clock that it sets once in a tick, or less often under load.
+constexpr Duration kCoarseClockLag = 250ms;
 
 // The kernel takes a lease away after 45 s, unless it is set to another time.
 constexpr Duration kLongestLeaseBreak = 46s;
@@ -306,8 +310,11 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .run_length = connection_.dispatcher().local() ? longestRun() : 1,
            .width = connection_.dispatcher().local() ? connection_.dispatcher().width() : Width::kMost};
   if (options.cross_mounts) info_.mounts = first_->crossings().marks();
-  if (const std::optional<ViewFacts>& view = first_->parts().view)
-    info_.made = view->making.ended.value_or(view->making.began);
+  const std::optional<ViewFacts>& view = first_->parts().view;
+  if (view) info_.made = view->making.ended.value_or(view->making.began);
+  // A view that does not tell its own time may be of a disk that another machine writes to.
+  if (first_->parts().traits().local && !options.cross_mounts && (!view || view->making.ended))
+    info_.clock_lag_ms = (kCoarseClockLag + (view ? ageOf(view->making.began, *info_.made) : 0s)) / 1ms;
   const Outcome outcome = Dispatcher::guarded([&] { describeOrigin(first_->parts(), first_->root().node, info_); });
   if (!outcome.ok())
     fail(Fault::kUnavailable, "cannot reach the source {}: {}", options.location,
