@@ -77,5 +77,8 @@ At first each process counted the patience for itself, and began anew after 15 s
 
 Only the way up prolongs an outage. The way down carries just the longest so far, so no echo keeps one going. The counter that told later stages is gone, so a run that is resumed after all its jobs have ended waits once more.
 
+**A last copy could show private bytes.** A file was redacted in a 0700 directory and moved to an open one, and the night could not read it. The snapshot had the old bytes under the new name, for all to read.
+Closing each copy that gets a new name would miss a directory that moves or is opened up. So the seal compares the closed directories above each old copy with those in the last snapshot, where it reads that record anyway.
+
 **The judges** had believed any `EHOSTDOWN`. A server of simfs now journals each start with its last stamp before it, and the judge accepts the error only of an object that needs a server which may have been down.
 The simulator asks the same of every error and blind place.

@@ -23,6 +23,19 @@ void expectNoCopyLost(const MemoryFilesystem& filesystem, const SnapshotRows& be
   }
 }
 
+bool isPublic(const SnapshotRows& rows, ObjectId id) {
+  if ((rows.records.at(id).attributes.mode & 07) == 0) return false;
+  const auto leads_there = [&](const Place& place) { return isPublic(rows, place.parent); };
+  return id == rows.root || std::ranges::any_of(rows.backlinks.at(id), leads_there);
+}
+
+void expectNoCopyOpened(const SnapshotRows& before, const SnapshotRows& rows) {
+  for (const auto& [id, contents] : before.contents) {
+    if (!rows.contents.contains(id) || !rows.records.at(id).old) continue;
+    EXPECT_LE(isPublic(rows, id), isPublic(before, id)) << "object " << id.low << " shows its old bytes to others";
+  }
+}
+
 void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
   std::mt19937_64& random = filesystem.random;
   site.parameters.has_deadline = true;
@@ -49,6 +62,7 @@ void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
     EXPECT_LT(now() - began, kPatience + 20s);
     const SnapshotRows rows(site.repository, night.info);
     EXPECT_TRUE(of_data || night.info.verdict == Verdict::kIncomplete);
+    expectNoCopyOpened(before, rows);
     if (!churns) expectNoCopyLost(filesystem, before, rows, night.info);
     for (const auto& [id, record] : before.records) {
       const MemoryFilesystem::Object* file = filesystem.find(id);
@@ -88,6 +102,40 @@ TEST(SilentServers, AFileThatCannotBeAskedKeepsItsNameBesideANewLink) {
     filesystem.metadata_server_down = down;
     EXPECT_TRUE(SnapshotRows(site.repository, site.backUp().info).names.contains(place));
   });
+}
+
+TEST(SilentServers, ALastCopyIsClosedIfItHasLostAGuard) {
+  enum Step : uint8_t { kStays, kMovesToALikeDirectory, kMovesOut, kIsLinkedOut, kItsDirectoryMovesOut, kIsOpenedUp };
+  for (const Step step :
+       {kStays, kMovesToALikeDirectory, kMovesOut, kIsLinkedOut, kItsDirectoryMovesOut, kIsOpenedUp}) {
+    onSite(1, {}, [step](MemorySite& site, MemoryFilesystem& filesystem) {
+      const auto make = [&](const Place& place, FileType type, uint32_t mode) {
+        const ObjectId id = filesystem.make(place, type);
+        filesystem.chmod(id, mode);
+        return id;
+      };
+      const ObjectId closed = make({kRoot, "closed"}, FileType::kDirectory, 0700);
+      const ObjectId alike = make({kRoot, "alike"}, FileType::kDirectory, 0700);
+      const ObjectId inner = make({closed, "inner"}, FileType::kDirectory, 0755);
+      const ObjectId file = make({inner, "file"}, FileType::kRegular, 0644);
+      backUp(site);
+      filesystem.write(file);
+      if (step == kMovesToALikeDirectory) filesystem.rename({inner, "file"}, {alike, "file"});
+      if (step == kMovesOut) filesystem.rename({inner, "file"}, {kRoot, "file"});
+      if (step == kIsLinkedOut) filesystem.link(file, {kRoot, "file"});
+      if (step == kItsDirectoryMovesOut) filesystem.rename({closed, "inner"}, {kRoot, "inner"});
+      if (step == kIsOpenedUp) filesystem.chmod(closed, 0755);
+      const auto mode_after = [&](Verdict verdict) {
+        return SnapshotRows(site.repository, backUp(site, verdict).info).records.at(file).attributes.mode;
+      };
+      site.parameters.patience_ms = kPatience / 1ms;
+      filesystem.data_server_down = file.low % 4;
+      for (int night = 0; night < 2; ++night)
+        EXPECT_EQ(mode_after(Verdict::kPartial), step < kMovesOut ? 0644 : 0600) << int{step};
+      filesystem.data_server_down.reset();
+      EXPECT_EQ(mode_after(Verdict::kComplete), 0644) << int{step};
+    });
+  }
 }
 
 TEST(SilentServers, NightsSaveWhatTheyReachAndTheNextIsExactWithoutARescan) {

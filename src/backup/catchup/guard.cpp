@@ -10,23 +10,13 @@
 #include "backup/catchup/worker.h"
 #include "backup/keep/last_places.h"
 #include "backup/run/orphans.h"
+#include "backup/run/rights.h"
 #include "backup/walk/predecessors.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMostLinks = 1024;
-
-std::vector<Xattr> aclsOf(Attributes attributes) {
-  std::erase_if(attributes.xattrs, std::not_fn(isAccessAcl));
-  return std::move(attributes.xattrs);
-}
-
-bool isOpenToAll(const Attributes& directory) { return (directory.mode & 055) == 055 && aclsOf(directory).empty(); }
-
-bool admitTheSame(const Attributes& one, const Attributes& other) {
-  return one.mode == other.mode && one.uid == other.uid && one.gid == other.gid && aclsOf(one) == aclsOf(other);
-}
 
 // One object's rows in kLateHistory.
 class History {

@@ -7,6 +7,7 @@
 #include "backup/keep/tidy.h"
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
+#include "backup/run/rights.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/unseen.h"
 
@@ -28,18 +29,13 @@ bool mayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record) {
 // The directories that guard it now are not known. The next run reads its true attributes.
 void close(ObjectId id, ObjectRecord record, Step& step) {
   Attributes& attributes = record.attributes;
-  attributes.mode &= ~077U;
-  std::erase_if(attributes.xattrs, isAccessAcl);
+  closeToOthers(attributes);
   record.settled = false;
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   oweVisit(step, id, attributes.type);
 }
 
 }  // namespace
-
-bool isAccessAcl(const Xattr& xattr) {
-  return xattr.name == "system.posix_acl_access" || xattr.name == "system.nfs4_acl";
-}
 
 void closeIfItMayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record, Step& step) {
   if (mayHoldNews(walk, id, record)) close(id, record, step);

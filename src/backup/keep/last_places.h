@@ -7,7 +7,6 @@
 
 namespace sheaf {
 
-bool isAccessAcl(const Xattr& xattr);
 // For an object that the snapshot shows at a place which it has left, for one that is not known. If it may hold what
 // was written there, only its owner may read it.
 void closeIfItMayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record, Step& step);

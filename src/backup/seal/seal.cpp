@@ -339,6 +339,7 @@ void Sealing::siftNotes(const KeyRange& range, Step& step) {
     // An older release stored it as no error.
     if (lackOf(note).why == Lack::kOutOfReach) note.is_error.reset();
     putNote(step, note);
+    if (record) old_copies_.closeIfUnguarded(note.id, *record, step);
     markIfBlind(note, record, context_.source.info().trust, step);
     postNote(walk_, note, record, postings);
     counter_.add(note, record ? record->attributes.size : 0, step);

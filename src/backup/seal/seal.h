@@ -4,6 +4,7 @@
 
 #include "backup/keep/names.h"
 #include "backup/run/planner.h"
+#include "backup/seal/old_copies.h"
 #include "backup/seal/stored_objects.h"
 #include "backup/seal/tally.h"
 #include "backup/walk/walk.h"
@@ -47,6 +48,7 @@ class Sealing {
   Reach reach_;
   TableReader notes_;
   NoteCounter counter_;
+  OldCopies old_copies_{walk_};
   const bool left_unproved_;  // the run is closing, so a name that has moved may still have its old row
   PackChecker packs_;
 };
