@@ -141,5 +141,20 @@ TEST(SurplusNames, AnOldCountTakesNoNameThatAnErrorHides) {
   });
 }
 
+TEST(SurplusNames, ACountOfOneDoesNotChooseAmongFailedLookups) {
+  withThreeDirectories([](MemorySite& site, const std::vector<ObjectId>& directories) {
+    MemoryFilesystem& filesystem = site.filesystem;
+    const ObjectId file = filesystem.make({directories[1], "f"}, FileType::kRegular);
+    filesystem.link(file, {directories[2], "f"});
+    backUp(site);
+    filesystem.remove({directories[1], "f"});
+    filesystem.failing = [&](ObjectId id) { return id == directories[1] || id == directories[2]; };
+    const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+    EXPECT_TRUE(rows.names.contains({directories[2], "f"}));
+    filesystem.failing = [](ObjectId) { return false; };
+    backUp(site);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

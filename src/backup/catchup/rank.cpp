@@ -175,6 +175,16 @@ void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved
   if (moved.looked_up) step.count(kLinksCounter);
 }
 
+// A night that closes, lacks a server or cannot read a file may not know how many links that has. And no count tells
+// which of the names that could not be looked up has gone. So the seal decides (backup/keep/names.h).
+bool countCannotDecide(const CatchUpTools& tools, const LateObject& file) {
+  if (file.directory()) return false;
+  const auto is_doubted = [&](const Place& place) { return file.moves.doubted.contains(place); };
+  return !tools.walk.source.allows(ClosingSource::Calls::kAll) ||
+         (file.old && (file.links == 0 || tools.walk.state.missesRecords())) ||
+         (file.places.size() > 1 && std::ranges::all_of(file.places, is_doubted));
+}
+
 void contest(CatchUpTools& tools, const LateObject& object, Step& step) {
   const Moves& moves = object.moves;
   MovedObject moved{object.type, moves.newborn, object.empty()};
@@ -216,11 +226,7 @@ void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     LateObject object{std::move(*summary), id, Moves(group)};
     std::ranges::sort(object.places);
     dropLostNames(tools.catalog, object, step);
-    // A night that closes, or lacks a server, may not know how many links a file has. So the seal decides
-    // (backup/keep/names.h).
-    const bool lacks_count =
-        !tools.walk.source.allows(ClosingSource::Calls::kAll) || (object.old && tools.walk.state.missesRecords());
-    if (object.linked() || (lacks_count && !object.directory())) object.moves.doubted.clear();
+    if (object.linked() || countCannotDecide(tools, object)) object.moves.doubted.clear();
     if (const Place* place = standingPlace(object)) {
       keepPlace(tools, object, *place, step);
     } else {

@@ -155,6 +155,11 @@ class ListingCheck {
     const Tenures tenures = history_.tenures(object.id.low, window);
     if (object.names.size() > tenures.size() || std::ranges::adjacent_find(object.names) != object.names.end())
       return false;
+    // Of a file that was not read, nothing tells a move from a new link while its old name is hidden too.
+    const auto is_seen = [this](const Place& place) { return !trial_.unseen(place.parent.low); };
+    if (object.attributes.type != FileType::kDirectory && trial_.failed(object.id.low) &&
+        std::ranges::count_if(object.names, is_seen) <= 1)
+      return true;
     const States states = statesOf(history_, object.id.low, window);
     return std::ranges::any_of(states, [](const Attributes& state) { return state.links > 1; });
   }
