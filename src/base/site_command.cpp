@@ -44,6 +44,13 @@ std::vector<char*> environmentOf(const SiteCommand& command) {
 // The command may then ask for a code or a password, which only the terminal's own process group can.
 bool isAttended() { return ::tcgetpgrp(STDIN_FILENO) == ::getpgrp(); }
 
+Descriptor fileWith(ByteView input, const std::string& what) {
+  Descriptor file(::memfd_create("input", MFD_CLOEXEC));
+  if (!file || ::pwrite(file.get(), input.data(), input.size(), 0) != std::ssize(input))
+    failSystem(fmt::format("cannot make a file for the input of {}", what));
+  return file;
+}
+
 class Shell {
  public:
   // It gets none of the signals ignored or blocked that this process has.
@@ -57,6 +64,8 @@ class Shell {
       posix_spawnattr_destroy(&attributes);
     };
     if (own_group_) posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+    const Descriptor input = command.input ? fileWith(*command.input, what_) : Descriptor();
+    if (input) posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
     posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
     sigset_t signals;
     sigemptyset(&signals);

@@ -20,6 +20,7 @@ struct SiteCommand {
   std::vector<std::string> variables;  // are added to its environment, as NAME=value
   Duration limit = 1h;                 // the user is warned after a third; none holds while one is at the terminal
   bool gets_aws_variables = false;     // only for the command that is asked for the keys
+  std::optional<Bytes> input;
 };
 
 // Returns its standard output, or the last MiB of that. Throws Error(kFailed) unless it exits with 0.

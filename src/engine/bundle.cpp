@@ -31,6 +31,7 @@ void Bundle::addPart(Part part, std::vector<BundledPack> packs) {
 }
 
 void Bundle::end() {
+  gathered_ += paddingOf(key_, size());
   if (!gathered_.empty()) addPart({std::exchange(gathered_, {})}, std::exchange(gathered_packs_, {}));
   ended_ = true;
   changed_.notifyAll();
@@ -82,7 +83,9 @@ void Bundle::writeSideBySide() {
   };
   Group senders;
   for (size_t number = 0;; ++number) {
-    changed_.await([&] { return failure || ended_ || unwritten_bytes_ >= part_bytes; });
+    for (; !failure && !ended_ && unwritten_bytes_ < part_bytes; changed_.wait()) {
+      if (isForTape()) copyRest();
+    }
     if (failure || unwritten_bytes_ == 0) break;
     window_.enter();
     const std::shared_ptr<PartWindow> place(&window_, [](PartWindow* window) { window->leave(); });
@@ -104,6 +107,17 @@ Bundle::Cut Bundle::cut(size_t bytes) {
   }
   unwritten_bytes_ -= cut.size;
   return cut;
+}
+
+// What is too little for a part may wait for a minute. It must not hold a walker's memory, or the uploader's, so long.
+void Bundle::copyRest() {
+  if (unwritten_.empty() || unwritten_.back()->is_copy) return;
+  const Cut rest = cut(unwritten_bytes_);
+  Bytes bytes;
+  bytes.reserve(rest.size);
+  for (const ByteView piece : rest.pieces) bytes += piece;
+  unwritten_bytes_ = bytes.size();
+  unwritten_.push_back(std::make_shared<Part>(Part{.bytes = std::move(bytes), .is_copy = true}));
 }
 
 void Bundle::abort() {

@@ -30,12 +30,14 @@ class Bundle {
   uint64_t size() const { return size_ + gathered_.size(); }
   size_t unwrittenBytes() const { return unwritten_bytes_; }
   bool takesPartsSideBySide() const { return upload_->evenPartBytes() > 0; }
+  bool isForTape() const { return stored::kLargeBundles.has(key_); }
   bool hasEnded() const { return ended_; }
 
  private:
   struct Part {
     Buffer bytes;
     Budget::Lease lease;
+    bool is_copy = false;
   };
 
   // One of the store's even parts, and what holds its memory.
@@ -50,6 +52,7 @@ class Bundle {
   void writeInTurn();
   void writeSideBySide();
   Cut cut(size_t bytes);
+  void copyRest();
 
   Store& store_;
   Reachability& reachability_;

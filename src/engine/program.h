@@ -22,6 +22,7 @@ struct Stage {
   Counters counters;                // likewise; they run on through the stages
   bool last = false;                // the run is over, and `state` is its result
   bool bundles_packs = false;       // jobs then join them, and say where in kPackPlacesTable (repository/bundles.h)
+  bool is_cold = false;             // and keep those of chunks apart, in bundles for tape
   bool outlives_ledger = false;     // the lead then keeps resume points (engine/resume_points.h)
   uint64_t resume_interval_ms = 0;  // so often; the engine sets it
   uint64_t merge_fan_in = 64;       // how many overlapping segments one merge may read; the engine sets it by the store

@@ -1,5 +1,7 @@
 #include "engine/uploader.h"
 
+#include "repository/contents.h"
+
 namespace sheaf {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr size_t kMaxBytesOnTheirWay = 192 * kMiB;
 constexpr size_t kPutsForEachWalker = 12;
 constexpr size_t kMaxPuts = 96;
 constexpr uint64_t kMostBundleBytes = 512 * kMiB;
+constexpr uint64_t kWantedTapeBytes = kMostBundleBytes * 3 / 4;
 // Where a bundle is written by one stream, another is begun once this much waits for each.
 constexpr size_t kBusyBundleBytes = 24 * kMiB;
 constexpr size_t kLeastStreams = 3;
@@ -52,11 +55,12 @@ void Uploader::start(std::function<void()> write) {
   });
 }
 
-void Uploader::addPack(Object pack, const std::string& run) {
+void Uploader::addPack(Object pack, const std::string& run, bool is_cold) {
   Budget::Lease lease = bytes_.take(pack.bytes.size());
   // Nothing will be committed, so the walkers need only be kept going until that is noticed.
   if (dropped_) return;
-  Bundle& bundle = bundleWithRoom(run);
+  const PackId id = parsePackKey(pack.key).value();
+  Bundle& bundle = is_cold && holdsChunks(id) ? largeBundleOf(id.writer, run) : bundleWithRoom(run);
   bundle.add(std::move(pack), std::move(lease));
   if (bundle.size() >= kMostBundleBytes) bundle.end();
 }
@@ -65,13 +69,23 @@ Bundle& Uploader::bundleWithRoom(const std::string& run) {
   Bundle* idlest = nullptr;
   size_t taking = 0;
   for (const std::shared_ptr<Bundle>& bundle : open_) {
-    if (bundle->hasEnded()) continue;
+    if (bundle->hasEnded() || bundle->isForTape()) continue;
     if (bundle->takesPartsSideBySide()) return *bundle;
     ++taking;
     if (idlest == nullptr || bundle->unwrittenBytes() < idlest->unwrittenBytes()) idlest = bundle.get();
   }
   if (idlest != nullptr && (idlest->unwrittenBytes() < kBusyBundleBytes || taking >= most_bundles_)) return *idlest;
-  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, parts_, newBundleKey(run)));
+  return beginBundle(newBundleKey(run, stored::kPacks));
+}
+
+Bundle& Uploader::largeBundleOf(uint64_t writer, const std::string& run) {
+  Bundle*& bundle = large_[writer];
+  if (bundle == nullptr || bundle->hasEnded()) bundle = &beginBundle(newBundleKey(run, stored::kLargeBundles));
+  return *bundle;
+}
+
+Bundle& Uploader::beginBundle(std::string key) {
+  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, parts_, std::move(key)));
   start([this, bundle] {
     const auto give_up = [&] {
       bundle->dropParts();
@@ -94,6 +108,7 @@ Bundle& Uploader::bundleWithRoom(const std::string& run) {
 
 RowBuffer Uploader::closeBundles(Sealer& sealer, uint64_t stamp) {
   RowBuffer rows;
+  large_.clear();
   for (const std::shared_ptr<Bundle>& bundle : std::exchange(open_, {})) rows.append(bundle->close(sealer, stamp));
   return rows;
 }
@@ -102,6 +117,17 @@ uint64_t Uploader::bundledBytes() const {
   uint64_t bytes = 0;
   for (const std::shared_ptr<Bundle>& bundle : open_) bytes += bundle->size();
   return bytes;
+}
+
+bool Uploader::wantsMoreForTape() const {
+  uint64_t bytes = 0;
+  uint64_t wanted = 0;
+  for (const std::shared_ptr<Bundle>& bundle : open_) {
+    if (!bundle->isForTape()) continue;
+    bytes += bundle->size();
+    wanted += kWantedTapeBytes;
+  }
+  return bytes < wanted && !dropped_;
 }
 
 bool Uploader::awaitDurable(uint64_t mark) {
@@ -113,6 +139,7 @@ void Uploader::discard() {
   puts_.cancel();
   pending_.clear();
   open_.clear();
+  large_.clear();
   dropped_ = false;
 }
 

@@ -13,14 +13,17 @@ class Uploader {
 
   // These wait only while too many bytes, or too many objects for that many walkers, are on their way.
   void add(Object object);
-  // Into a bundle of that run.
-  void addPack(Object pack, const std::string& run);
+  // Into a bundle of that run. In a cold repository each walker's chunks get bundles of their own, so that a file lies
+  // in few.
+  void addPack(Object pack, const std::string& run, bool is_cold = false);
   // Never waits, for the few objects that the daemon makes itself.
   void addAtOnce(Object object) { put(std::move(object), {}); }
 
   // Ends all bundles, and returns the rows that say where their packs lie. It does not wait.
   RowBuffer closeBundles(Sealer& sealer, uint64_t stamp);
   uint64_t bundledBytes() const;
+  // Whether closing them now would send small bundles to tape.
+  bool wantsMoreForTape() const;
 
   // Stands for everything that has been added so far. Bundles must be closed.
   uint64_t mark() const { return next_; }
@@ -35,6 +38,8 @@ class Uploader {
   void put(Object object, Budget::Lease lease);
   void start(std::function<void()> write);
   Bundle& bundleWithRoom(const std::string& run);
+  Bundle& largeBundleOf(uint64_t writer, const std::string& run);
+  Bundle& beginBundle(std::string key);
 
   Store& store_;
   Reachability& reachability_;
@@ -45,6 +50,7 @@ class Uploader {
   uint64_t next_ = 0;
   std::set<uint64_t> pending_;
   std::vector<std::shared_ptr<Bundle>> open_;
+  std::map<uint64_t, Bundle*> large_;  // the latest of those for each writer
   bool dropped_ = false;
   std::exception_ptr failure_;
   Signal changed_;

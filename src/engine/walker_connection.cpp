@@ -172,7 +172,7 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
 
 void WalkerConnection::upload(Object object) {
   if (!state_.bundles_packs || !parsePackKey(object.key)) return state_.uploader.add(std::move(object));
-  state_.uploader.addPack(std::move(object), state_.walker.run);
+  state_.uploader.addPack(std::move(object), state_.walker.run, state_.is_cold);
 }
 
 Buffer WalkerConnection::borrow(Process& walker, SharedObject object) {

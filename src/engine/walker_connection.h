@@ -28,6 +28,7 @@ struct PoolState : PoolSetup {
   uint64_t stamp = 0;
   Bytes stage;
   bool bundles_packs = false;
+  bool is_cold = false;
   std::vector<Task> unassigned;  // tasks that no walker holds, oldest first
   Results results;
   uint64_t tasks_run = 0;           // over all shards

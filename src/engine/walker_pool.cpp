@@ -24,6 +24,7 @@ void WalkerPool::begin(const Stage& stage, std::vector<Task> tasks, Results resu
     state_.stamp = stage.stamp;
     state_.stage = encode(stage);
     state_.bundles_packs = stage.bundles_packs;
+    state_.is_cold = stage.is_cold;
     state_.blame.clear();
   }
   state_.unassigned = std::move(tasks);

@@ -9,6 +9,7 @@ namespace sheaf {
 namespace {
 
 constexpr std::string_view kBundleSuffix = ".bundle";
+constexpr uint64_t kLeastLargeBytes = 256 * kKiB;
 constexpr size_t kRowsBetweenPuts = 1 << 16;
 
 std::string rootsFolder(const std::string& run) { return stored::kPackTables.folder(run) + "roots/"; }
@@ -21,12 +22,21 @@ class PackTableSink final : public BufferedSink {
 
 }  // namespace
 
-std::string newBundleKey(const std::string& run) {
-  return fmt::format("{}{}{}", stored::kPacks.folder(run), randomName(), kBundleSuffix);
+std::string newBundleKey(const std::string& run, const ObjectKind& kind) {
+  return fmt::format("{}{}{}", kind.folder(run), randomName(), kBundleSuffix);
 }
 
 bool isBundleKey(std::string_view key) {
-  return key.size() == kBundleKeyBytes && stored::kPacks.has(key) && key.ends_with(kBundleSuffix);
+  return key.size() == kBundleKeyBytes && (stored::kPacks.has(key) || stored::kLargeBundles.has(key)) &&
+         key.ends_with(kBundleSuffix);
+}
+
+const ObjectKind& bundleKindFor(const PackId& pack, bool is_cold) {
+  return is_cold && holdsChunks(pack) ? stored::kLargeBundles : stored::kPacks;
+}
+
+Bytes paddingOf(std::string_view key, uint64_t size) {
+  return stored::kLargeBundles.has(key) && size < kLeastLargeBytes ? randomBytes(kLeastLargeBytes - size) : Bytes();
 }
 
 std::pair<Bytes, Bytes> packPlaceRow(Sealer& sealer, const std::string& bundle, uint64_t bundle_size,

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/retry.h"
 #include "repository/pack_finder.h"
+#include "store/offline.h"
 #include "table/loading_cache.h"
 
 namespace sheaf {
@@ -14,15 +15,40 @@ constexpr size_t kBlockBytes = kMiB;
 constexpr size_t kPackBytes = 16 * kMiB;
 // Four chunks that do not shrink still make one pack.
 constexpr size_t kSlackBytes = 4 * kKiB;
+constexpr uint32_t kChunksBit = 1U << 31;
 
 }  // namespace
 
+bool holdsChunks(const PackId& pack) { return (pack.number & kChunksBit) != 0; }
+
 struct ContentWriter::State {
+  ContentRef add(ByteView bytes) {
+    SHEAF_ASSERT(bytes.size() <= kChunkBytes);
+    if (bytes.empty()) return {};
+    if (block.size() + bytes.size() > kBlockBytes) closeBlock();
+    // A chunk must not make the pack outgrow its buffer.
+    if (pack && block.empty() && pack->size() + bytes.size() > kPackBytes + kSlackBytes) closePack();
+    const PackBuilder& open = openPack();
+    const ContentRef ref{open.pack(), open.blocks(), static_cast<uint32_t>(block.size()),
+                         static_cast<uint32_t>(bytes.size())};
+    if (bytes.size() >= kBlockBytes) {
+      addBlock(bytes);
+    } else {
+      block += bytes;
+    }
+    return ref;
+  }
+
+  void flush() {
+    closeBlock();
+    if (pack) closePack();
+  }
+
   PackBuilder& openPack() {
-    if (!pack)
-      pack.emplace(sealer, parsePackKey(sink.newKey(stored::kPacks)).value(),
-                   sink.takeBuffer(kPackBytes + kBlockBytes));
-    return *pack;
+    if (pack) return *pack;
+    PackId id = parsePackKey(sink.newKey(stored::kPacks)).value();
+    id.number |= mark;
+    return pack.emplace(sealer, id, sink.takeBuffer(kPackBytes + kBlockBytes));
   }
 
   void closePack() {
@@ -42,35 +68,22 @@ struct ContentWriter::State {
 
   Sealer& sealer;
   ObjectSink& sink;
+  uint32_t mark;  // in the numbers of its packs
   std::optional<PackBuilder> pack;
   Bytes block;
 };
 
-ContentWriter::ContentWriter(Sealer& sealer, ObjectSink& sink) : state_(new State{sealer, sink}) {}
+ContentWriter::ContentWriter(Sealer& sealer, ObjectSink& sink)
+    : files_(new State{sealer, sink, 0}), chunks_(new State{sealer, sink, kChunksBit}) {}
 ContentWriter::~ContentWriter() = default;
 
-ContentRef ContentWriter::add(ByteView bytes) {
-  SHEAF_ASSERT(bytes.size() <= kChunkBytes);
-  if (bytes.empty()) return {};
-  State& state = *state_;
-  if (state.block.size() + bytes.size() > kBlockBytes) state.closeBlock();
-  // A chunk must not make the pack outgrow its buffer.
-  if (state.pack && state.block.empty() && state.pack->size() + bytes.size() > kPackBytes + kSlackBytes)
-    state.closePack();
-  const PackBuilder& pack = state.openPack();
-  const ContentRef ref{pack.pack(), pack.blocks(), static_cast<uint32_t>(state.block.size()),
-                       static_cast<uint32_t>(bytes.size())};
-  if (bytes.size() >= kBlockBytes) {
-    state.addBlock(bytes);
-  } else {
-    state.block += bytes;
-  }
-  return ref;
-}
+ContentRef ContentWriter::add(ByteView bytes) { return files_->add(bytes); }
+
+ContentRef ContentWriter::addChunk(ByteView bytes) { return chunks_->add(bytes); }
 
 void ContentWriter::flush() {
-  state_->closeBlock();
-  if (state_->pack) state_->closePack();
+  files_->flush();
+  chunks_->flush();
 }
 
 struct ContentReader::State {
@@ -115,6 +128,13 @@ Buffer ContentReader::read(const ContentRef& ref) {
     if (const auto bytes = block->find(extent)) return Bytes(*bytes);
   }
   return std::move(*load()).take(extent).value();
+}
+
+std::optional<Store::Entry> ContentReader::offlineHolderOf(const ContentRef& ref) try {
+  if (ref.size > 0 && holdsChunks(ref.pack)) tolerate(Fault::kDamaged, [&] { state_->packs.requireOnline(ref.pack); });
+  return std::nullopt;
+} catch (const Offline& offline) {
+  return offline.bundles().front();
 }
 
 void ContentReader::useOpenRun(const std::string& run, const Table& places) {

@@ -16,6 +16,8 @@ std::string packKey(const PackId& pack);
 std::string runOfPack(const PackId& pack);
 // The pack that a key under "packs/" or "moved/" holds.
 std::optional<PackId> parsePackKey(std::string_view key);
+// Whether it is a pack of large files' chunks, which the top bit of its number says.
+bool holdsChunks(const PackId& pack);
 
 // Fills blocks and packs, and hands full packs to the sink. No call waits.
 class ContentWriter {
@@ -24,12 +26,15 @@ class ContentWriter {
   ~ContentWriter();
   // At most kChunkBytes.
   ContentRef add(ByteView bytes);
+  // The same for a chunk of a large file. Those get packs of their own.
+  ContentRef addChunk(ByteView bytes);
   // Hands over everything that has been added.
   void flush();
 
  private:
   struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<State> files_;
+  std::unique_ptr<State> chunks_;
 };
 
 // The object that a pack lies in, and the size that it should have.
@@ -44,8 +49,10 @@ class ContentReader {
  public:
   ContentReader(Store& store, Sealer& sealer, size_t cache_bytes = 48 * kMiB);
   ~ContentReader();
-  // Throws Error(kDamaged) if the bytes are missing or do not authenticate.
+  // Throws Error(kDamaged) if the bytes are missing or do not authenticate, or Offline.
   Buffer read(const ContentRef& ref);
+  // The bundle under "large/" that must be recalled before that, if any. Damage is left for read() to find.
+  std::optional<Store::Entry> offlineHolderOf(const ContentRef& ref);
   // Lets it find the packs of a run that is open, by the rows of its kPackPlacesTable.
   void useOpenRun(const std::string& run, const Table& places);
   // Whether the store has a pack that is long enough, and whose header names the block. It reads no block, and

@@ -28,7 +28,7 @@ void complete(PlacedPacks& packs, const Store::Entry& bundle) {
 uint32_t shelfOf(std::string_view source) { return XXH32(source.data(), source.size(), 0); }
 
 bool isJoinedBundle(std::string_view key) {
-  return isBundleKey(key) && key.starts_with(stored::kPacks.key(kShelfMark));
+  return isBundleKey(key) && key.substr(key.find('/') + 1).starts_with(kShelfMark);
 }
 
 PlacedPacks readBundleIndex(Store& store, Sealer& sealer, const Store::Entry& bundle) {
@@ -46,10 +46,10 @@ PlacedPacks readBundleIndex(Store& store, Sealer& sealer, const Store::Entry& bu
   return packs;
 }
 
-JoinedBundle::JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf)
+JoinedBundle::JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf, const ObjectKind& kind)
     : store_(store),
       sealer_(sealer),
-      key_(newBundleKey(fmt::format("{}{:08x}", kShelfMark, shelf))),
+      key_(newBundleKey(fmt::format("{}{:08x}", kShelfMark, shelf), kind)),
       upload_(store.begin(key_)) {}
 
 void JoinedBundle::add(const PackId& pack, ByteView copy, uint64_t generation) {
@@ -66,6 +66,7 @@ PlacedPacks JoinedBundle::finish() {
     index.places.push_back(place);
   }
   const Bytes sealed = sealer_.seal(key_, encode(index));
+  open_ += paddingOf(key_, open_offset_ + open_.size());
   open_ += sealed;
   Encoder(open_).fixed32(sealed.size());
   complete(packs_, {key_, open_offset_ + open_.size()});

@@ -25,7 +25,7 @@ class JoinedBundle {
   // Writers close one once it has about so many bytes.
   static constexpr uint64_t kWantedBytes = 256 * kMiB;
 
-  JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf);
+  JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf, const ObjectKind& kind = stored::kPacks);
 
   const std::string& key() const { return key_; }
   bool empty() const { return packs_.empty(); }

@@ -5,6 +5,7 @@
 
 #include "base/retry.h"
 #include "store/listing_lag.h"
+#include "store/offline.h"
 #include "store/unserved.h"
 
 namespace sheaf {
@@ -185,15 +186,44 @@ uint64_t PackFinder::nextGeneration(const PackId& pack) {
          std::max(rows.empty() ? 0 : rows.front().place.generation, moved.empty() ? 0 : generationOf(moved.front()));
 }
 
-void PackFinder::reading(const PackId& pack, const Reader& read) {
-  Search search(*this, pack, read);
+void PackFinder::search(const PackId& pack, const Reader& visit) {
+  Search search(*this, pack, visit);
   if (!search.tryKnownCopies() && !search.searchTables()) search.giveUp();
+}
+
+void PackFinder::unlessOffline(const PackCopy& copy, const std::function<void()>& read) {
+  if (!stored::kLargeBundles.has(copy.key)) return read();
+  const auto known = failures_.find(copy.key);
+  auto size = known != failures_.end() && now() < known->second.until ? known->second.offline_size : std::nullopt;
+  if (!size) {
+    if (tolerate(Fault::kArchived, read)) return;
+    size = store_.size(copy.key);
+    failureOf(copy.key).offline_size = size;
+  }
+  if (*size < copy.offset + copy.header.copySize()) fail(Fault::kDamaged, "it is cut short");
+  throw Offline({{copy.key, *size}});
+}
+
+void PackFinder::reading(const PackId& pack, const Reader& read) {
+  search(pack, [&](const PackCopy& copy) { unlessOffline(copy, [&] { read(copy); }); });
+}
+
+void PackFinder::requireOnline(const PackId& pack) {
+  search(pack, [&](const PackCopy& copy) {
+    if (!stored::kLargeBundles.has(copy.key)) return;
+    online_.get(copy.key, [&] {
+      unlessOffline(copy, [&] {
+        if (store_.isOffline(copy.key)) fail(Fault::kArchived, "it is offline");
+      });
+      return std::make_shared<const Online>();
+    });
+  });
 }
 
 PackCopy PackFinder::wholeCopy(const PackId& pack, const std::function<void(const PackHeader&)>& judge) {
   std::optional<PackCopy> found;
-  reading(pack, [&](const PackCopy& copy) {
-    const auto probe = [&](uint64_t size) { store_.getRange(copy.key, size - 1, 1); };
+  search(pack, [&](const PackCopy& copy) {
+    const auto probe = [&](uint64_t size) { requireLength(store_, copy.key, size); };
     const auto probeAll = [&] {
       probe(copy.objectSize());
       return std::make_shared<const PackCopy>(copy);

@@ -28,8 +28,10 @@ class PackFinder {
   PackTables& tables() { return tables_; }
   // Calls `read` with the latest copy, and with the next if that one has gone or is damaged. Whatever is missing in the
   // end, or unsound, is thrown as an Error(kDamaged) that names its object. The search for the packs of a lost object
-  // is made once, and stands for some seconds.
+  // is made once, and stands for some seconds. So does the news that one is on tape, which is thrown as Offline.
   void reading(const PackId& pack, const Reader& read);
+  // Throws likewise, but reads no contents. It asks once for a bundle under "large/", and for no other.
+  void requireOnline(const PackId& pack);
   // A copy that is as long as it should be, and in which `judge` finds no damage. Throws likewise.
   PackCopy wholeCopy(const PackId& pack, const std::function<void(const PackHeader&)>& judge = {});
   // Whether a layer has a row of it, or an older release has moved it. That copy may have gone.
@@ -45,6 +47,7 @@ class PackFinder {
     Instant until;
     bool missing = false;
     bool searched = false;  // the tables have been listed since, and showed no other copy
+    std::optional<uint64_t> offline_size;
   };
 
   // Some of the copies that an older release has put in a folder.
@@ -53,7 +56,14 @@ class PackFinder {
     std::vector<std::string> keys;
   };
 
+  struct Online {
+    static size_t memoryBytes() { return 0; }
+  };
+
   Failure& failureOf(const std::string& key);
+  // Runs a call that reads the copy's object, unless that is known to be offline.
+  void unlessOffline(const PackCopy& copy, const std::function<void()>& read);
+  void search(const PackId& pack, const Reader& visit);
   // The latest first.
   std::vector<std::string> movedCopies(const PackId& pack);
 
@@ -61,7 +71,8 @@ class PackFinder {
   Sealer& sealer_;
   PackTables tables_;
   LoadingCache<PackCopy> copies_;  // that have served last, by their pack
-  LoadingCache<PackCopy> whole_;   // objects whose last byte has been read
+  LoadingCache<PackCopy> whole_;   // objects that are long enough
+  LoadingCache<Online> online_{kMiB};
   LoadingCache<Moved> moved_runs_{kMiB};
   std::map<std::string, Failure> failures_;
   Budget searching_{1};

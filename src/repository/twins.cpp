@@ -22,8 +22,8 @@ bool readTwinOfStuck(Store& store, const std::string& key, const std::function<v
 
 bool isWhole(Store& store, const std::string& key, uint64_t size) {
   bool found = false;
-  const auto readEnd = [&] { store.getRange(key, size > 0 ? size - 1 : 0, size > 0 ? 1 : 0); };
-  return tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, readEnd); }) && found;
+  const auto probe = [&] { requireLength(store, key, size); };
+  return tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, probe); }) && found;
 }
 
 bool hasTwin(std::string_view key) { return kindOfKey(key).twinned; }

@@ -84,7 +84,7 @@ bool isSmallRepository(Repository& repository) {
   uint64_t objects = 0;
   uint64_t bytes = 0;
   try {
-    for (const ObjectKind& kind : {stored::kPacks, stored::kMovedPacks, stored::kSegments}) {
+    for (const ObjectKind& kind : {stored::kPacks, stored::kLargeBundles, stored::kMovedPacks, stored::kSegments}) {
       const auto add = [&](const Store::Entry& entry) {
         // Rows take far longer to go through than contents of the same size.
         bytes += stored::kSegments.has(entry.key) ? 32 * entry.size : entry.size;

@@ -20,6 +20,9 @@ class ForwardingStore : public Store {
     return inner_.getRange(key, offset, size);
   }
   uint64_t size(const std::string& key) override { return inner_.size(key); }
+  bool isOffline(const std::string& key) override { return inner_.isOffline(key); }
+  void recall(const std::string& key, RecallTier tier) override { inner_.recall(key, tier); }
+  std::string outsideName(const std::string& key) const override { return inner_.outsideName(key); }
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     inner_.list(folder, visit);
   }

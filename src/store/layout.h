@@ -29,6 +29,8 @@ inline constexpr ObjectKind kKeys{.prefix = "keys/", .twinned = true};
 inline constexpr ObjectKind kLedgerNotes{.prefix = "ledgers/", .twinned = true};
 inline constexpr ObjectKind kSnapshots{.prefix = "snapshots/", .twinned = true};
 inline constexpr ObjectKind kPacks{.prefix = "packs/", .by_run = true, .holds_contents = true};
+// The bundles that a cold repository lets its store move to tape.
+inline constexpr ObjectKind kLargeBundles{.prefix = "large/", .by_run = true, .holds_contents = true};
 inline constexpr ObjectKind kMovedPacks{.prefix = "moved/", .by_run = true, .holds_contents = true};
 inline constexpr ObjectKind kPackTables{.prefix = "pack-tables/", .twinned = true, .by_run = true};
 inline constexpr ObjectKind kPackLayers{.prefix = "pack-layers/", .twinned = true};
@@ -62,7 +64,7 @@ inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSna
                                  kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
                                  kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
                                  kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
-                                 kCopies};
+                                 kCopies,     kLargeBundles};
 
 }  // namespace stored
 

@@ -81,6 +81,10 @@ class CountingStore final : public ForwardingStore {
     ++untaken.reads;
     return inner_.size(key);
   }
+  bool isOffline(const std::string& key) override {
+    ++untaken.reads;
+    return inner_.isOffline(key);
+  }
 
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     ++untaken.listings;

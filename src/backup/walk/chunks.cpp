@@ -69,7 +69,7 @@ Chunk storeChunk(Walk& walk, Span range, const Contents& contents, const std::op
   chunk.digest = digestOf(walk.sealer, chunk.spans, contents.bytes);
   const bool same = earlier && earlier->size == chunk.size &&
                     isDigestOf(walk.sealer, earlier->digest, chunk.spans, contents.bytes, chunk.digest);
-  chunk.content = same ? earlier->content : walk.contents.add(contents.bytes);
+  chunk.content = same ? earlier->content : walk.contents.addChunk(contents.bytes);
   return chunk;
 }
 

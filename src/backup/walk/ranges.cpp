@@ -99,9 +99,11 @@ void read(Walk& walk, RangeTask task, Step& step) {
   spawnParts(walk, task, parts, step);
 }
 
-// Damage is reported by the file, so it may lie in any of its chunks.
+// Damage is reported by the file, so it may lie in any of its chunks. Those that may be on tape are stored again.
 bool isStored(Walk& walk, const ContentRef& content, bool damaged) {
   if (!damaged || content.size == 0) return walk.storedContents().holds(content);
+  const std::optional<PackHolder> holder = walk.storedContents().holderOf(content);
+  if (holder && stored::kLargeBundles.has(holder->key)) return false;
   return tolerate(Fault::kDamaged, [&] { walk.storedContents().read(content); });
 }
 

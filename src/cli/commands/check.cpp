@@ -93,7 +93,8 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
     Json line = {{"type", "summary"},           {"verdict", totals.verdict()}, {"time", started},
                  {"problems", totals.problems}, {"damaged_files", damaged},    {"unread_files", totals.unserved_files},
                  {"snapshots", snapshots},      {"repaired", totals.repaired}};
-    for (const std::string_view name : {kSegmentsChecked, kPacksChecked, kPacksRead, std::string_view("bytes_read")}) {
+    for (const std::string_view name :
+         {kSegmentsChecked, kPacksChecked, kPacksRead, kPacksOffline, std::string_view("bytes_read")}) {
       line[std::string(name)] = counted(name);
     }
     line["seconds"] = report.seconds;
@@ -102,7 +103,9 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
   }
   fmt::print("Checked {} snapshots, {} segments and {} packs, and read {} of those packs whole.\n", snapshots,
              counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
-  if (counted(kPacksRead) < counted(kPacksChecked))
+  if (counted(kPacksOffline) > 0)
+    fmt::print("{} packs are unread, since their bundles are offline.\n", counted(kPacksOffline));
+  if (counted(kPacksRead) + counted(kPacksOffline) < counted(kPacksChecked))
     fmt::print("Only reading the others tells whether they are sound, or archived.\n");
   fmt::print("The check began at {}.\n", started);
   if (totals.problems == 0) return fmt::print("No problems were found.\n");

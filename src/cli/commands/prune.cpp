@@ -12,7 +12,7 @@ void printSummary(const Session& session, const PruneParameters& parameters, con
   if (session.json) {
     Json line = {{"type", "summary"}, {"verdict", complete ? "complete" : "partial"}, {"dry_run", parameters.dry_run}};
     for (const std::string_view name :
-         {kObjectsRemoved, kPacksRewritten, kPacksWithoutRoom, kBytesFreed, kBytesUnused}) {
+         {kObjectsRemoved, kPacksRewritten, kPacksWithoutRoom, kBytesFreed, kBytesUnused, kColdBytesUnused}) {
       line[std::string(name)] = counted(name);
     }
     line["seconds"] = report.seconds;
@@ -22,6 +22,10 @@ void printSummary(const Session& session, const PruneParameters& parameters, con
   fmt::print("{} {}: {} objects removed, {} packs rewritten. {} stays unused in other bundles.\n",
              parameters.dry_run ? "Would free about" : "Freed", formatBytes(counted(kBytesFreed)),
              counted(kObjectsRemoved), counted(kPacksRewritten), formatBytes(counted(kBytesUnused)));
+  if (counted(kColdBytesUnused) > 0) {
+    fmt::print("{} stays unused in cold bundles, each of which goes only once all of it is unused.\n",
+               formatBytes(counted(kColdBytesUnused)));
+  }
 }
 
 const Command kCommand("prune", "Give back the space that no snapshot uses", [](CLI::App& app) -> Action {

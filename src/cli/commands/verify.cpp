@@ -35,6 +35,7 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
                  const DrillRecord& drill) {
   const SnapshotInfo& info = parameters.snapshot;
   const uint64_t bytes = counter(report.run.counters, "bytes_read");
+  const uint64_t offline = counter(report.run.counters, kPiecesOffline);
   const double share = static_cast<double>(counter(report.run.counters, kSampleDrawn)) / kWholeSample;
   if (session.json) {
     return printJson({{"type", "summary"},
@@ -46,6 +47,7 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
                       {"sample", share},
                       {"pieces", drill.pieces},
                       {"pieces_compared", drill.pieces_compared},
+                      {"pieces_offline", offline},
                       {"bytes_read", bytes},
                       {"failures", drill.failures},
                       {"seconds", report.seconds},
@@ -55,6 +57,7 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
   fmt::print("Snapshot {} of {}, from {}\n", info.id, info.source, formatTime(info.time()));
   fmt::print("Read {:g}% of it: {} small files and chunks, {}. Compared {} of those with the source.\n", share * 100,
              drill.pieces, formatBytes(bytes), drill.pieces_compared);
+  if (offline > 0) fmt::print("{} more are unread, since their bundles are offline.\n", offline);
   fmt::print("{}\n", drill.failures == 0 ? "It passed." : fmt::format("It failed for {} files.", drill.failures));
 }
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kMostDroppedUploads = 8;
 constexpr size_t kEvenPartBytes = 8 * kMiB;
+constexpr size_t kBlockBytes = 4 * kKiB;
 
 // The requests of one upload. Each bears repeating.
 class Multipart {
@@ -104,13 +105,14 @@ class Multipart {
   bool completing_ = false;
 };
 
-// Some servers, such as R2, want one size for all parts but the last. So append() cuts all to that of the first.
+// Some servers, such as R2, want one size for all parts but the last. So append() cuts all to that of the first,
+// less what is not a whole block: a gateway to a filesystem can then join the parts without copying them.
 class S3Upload final : public Upload {
  public:
   explicit S3Upload(S3Object object) : parts_(std::move(object)) {}
 
   void append(ByteView part) override {
-    if (part_bytes_ == 0) part_bytes_ = part.size();
+    if (part_bytes_ == 0) part_bytes_ = std::max(part.size() / kBlockBytes * kBlockBytes, kLeastPartBytes);
     while (taken_ < part.size() || (!rest_.empty() && rest_.size() == part_bytes_)) {
       const ByteView next = part.substr(taken_, part_bytes_ - rest_.size());
       const bool whole = next.size() == part_bytes_;

@@ -102,7 +102,8 @@ class Planner {
   void audit() {
     enter(Phase::kAudit, "audit");
     scanVersions({{kAuditNames, kNamesTable}, {kAuditNotes, kNotesTable}, {kAuditObjects, kObjectsTable}});
-    stage_.tasks.push_back(makeTask(kListBundles, FolderPart{stored::kPacks.folder()}, kPackWeight));
+    for (const ObjectKind& kind : {stored::kPacks, stored::kLargeBundles})
+      stage_.tasks.push_back(makeTask(kListBundles, FolderPart{kind.folder()}, kPackWeight));
   }
 
   void judgeSnapshots() {

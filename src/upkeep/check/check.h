@@ -36,6 +36,7 @@ struct CheckParameters {
 constexpr std::string_view kSegmentsChecked = "segments";
 constexpr std::string_view kPacksChecked = "packs";
 constexpr std::string_view kPacksRead = "packs_read";
+constexpr std::string_view kPacksOffline = "packs_offline";  // that were to be read, and lie on tape
 constexpr std::string_view kWithoutTwin = "without_twin";
 
 // `parameters` is an encoded CheckParameters. The run's workspace should be outside the repository.

@@ -41,6 +41,8 @@ class PackReading {
     return losses_->used.empty();
   }
 
+  bool hasRead() const { return losses_.has_value(); }
+
   // Unless a copy was found, all is lost for this reason.
   void giveUp(const Error& error) {
     if (losses_) return;
@@ -120,7 +122,8 @@ PackLosses findLosses(Repository& repository, PackFinder& finder, const PackUse&
       if (!reading.add(copy)) Decoder::malformed();
     });
   } catch (const Error& error) {
-    if (error.fault() != Fault::kDamaged) throw;
+    // That a further copy is on tape excuses no damage.
+    if (error.fault() != Fault::kDamaged && (error.fault() != Fault::kArchived || !reading.hasRead())) throw;
     reading.giveUp(error);
   }
   return reading.finish();

@@ -3,6 +3,7 @@
 #include "base/retry.h"
 #include "repository/listing.h"
 #include "repository/pack_finder.h"
+#include "store/offline.h"
 #include "upkeep/check/audit.h"
 #include "upkeep/check/pack_reading.h"
 #include "upkeep/check/pairs.h"
@@ -71,7 +72,7 @@ class CheckWorker final : public Worker {
       case kCheckPacks:
         return visitPacks(packs_, task, step, [&](const PackUse& use) { checkPack(use, step); });
       case kReadPack:
-        return unlessArchived(step, [&] { readPack(readPackUse(packs_, decode<PackId>(task.state)), step); });
+        return unlessArchived(step, [&] { readIfOnline(readPackUse(packs_, decode<PackId>(task.state)), step); });
       case kListBundles:
         return listBundles(task, step);
       case kBlame:
@@ -212,8 +213,16 @@ class CheckWorker final : public Worker {
   // Block by block, since the other side may have pruned what is sound here. Nothing if it has nothing to add.
   std::optional<PackCopy> mendFromCopy(const PackUse& use, const PackLosses& losses, Step& step) {
     PackMerger merger(sealer_, use);
-    merger.gather(store_, finder_);
-    if (!merger.gather(copy_->repository.store(), copy_->finder)) return std::nullopt;
+    tolerate(Fault::kArchived, [&] { merger.gather(store_, finder_); });
+    try {
+      if (!merger.gather(copy_->repository.store(), copy_->finder)) return std::nullopt;
+    } catch (const Offline& offline) {
+      report(step,
+             fmt::format("nothing is mended from {} in {}, which is offline", offline.bundles().front().key,
+                         parameters_.copy),
+             kUnlisted);
+      return std::nullopt;
+    }
     const Bytes merged = merger.merged();
     PackDigests taken = digestsOf(use.pack);
     std::erase_if(taken, [&](const auto& block) {
@@ -231,6 +240,15 @@ class CheckWorker final : public Worker {
     const PlacedPacks placed = bundle.finish();
     putPlaces(placed, step, kPlaces);
     return PackCopy{bundle.key(), PackHeader(placed.front().second)};
+  }
+
+  // A cold repository means its large bundles to be on tape. But tape must not clear a pack that was found damaged.
+  void readIfOnline(const PackUse& use, Step& step) try { readPack(use, step); } catch (const Offline& offline) {
+    const std::string& bundle = offline.bundles().front().key;
+    step.count(kPacksOffline);
+    if (!parameters_.suspects.contains(use.pack)) return;
+    const Loss loss{.message = bundle + " has failed an earlier reading, and is offline now", .unserved = true};
+    for (const auto& [number, extents] : use.extents) step.put(kLostBlocks, blockKey(use.pack, number), encode(loss));
   }
 
   void readPack(const PackUse& use, Step& step) {

@@ -226,6 +226,8 @@ void Planner::planBundle(const Bundle& bundle, Step& step) {
   const uint64_t packs_size = bundle.uses.front().place.packs_size;
   const uint64_t size = packs_size > 0 ? packs_size : bundle.entry.size;
   candidate.unused_bytes = size - std::min(size, candidate.useful_bytes);
+  // It may lie on tape, so it goes only as a whole.
+  if (stored::kLargeBundles.has(key)) return step.count(kColdBytesUnused, candidate.unused_bytes);
   step.count(kBytesKept, size);
   step.count(kBytesUnused, candidate.unused_bytes);
   if (candidate.unused_bytes > 0 || candidate.useful_bytes == 0)

@@ -8,6 +8,7 @@
 #include "browse/file_reader.h"
 #include "engine/partition.h"
 #include "repository/damage.h"
+#include "store/offline.h"
 #include "table/lists.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/scratch.h"
@@ -162,7 +163,12 @@ class VerifyWorker final : public Worker {
   void verify(const Piece& piece, const Bytes& path, Step& step) {
     const std::optional<SnapshotEntry> entry = snapshot_.find(path);
     if (!entry || entry->id != piece.id) fail(Fault::kDamaged, "its name does not lead to it");
-    const Bytes saved = readSaved(piece, entry->record, step);
+    Bytes saved;
+    try {
+      saved = readSaved(piece, entry->record, step);
+    } catch (const Offline&) {
+      return step.count(kPiecesOffline);
+    }
     step.count(kPiecesRead);
     step.count("bytes_read", saved.size());
 
