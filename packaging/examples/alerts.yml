@@ -78,3 +78,12 @@ groups:
         expr: sheaf_pending_age_seconds > 3 * 86400
         labels: {severity: warning}
         annotations: {summary: "Some files of {{ $labels.source }} have waited three days for a backup: see sheaf status"}
+      # By the copy's own clock, so an origin cannot quiet it with made-up dates.
+      - alert: SheafCopyBehind
+        expr: time() - sheaf_last_arrival_timestamp_seconds > 36 * 3600
+        labels: {severity: critical}
+        annotations: {summary: "No snapshot of {{ $labels.source }} has reached this copy for 36 hours"}
+      - alert: SheafVaultAlarm
+        expr: sheaf_vault_alarms > 0
+        labels: {severity: critical}
+        annotations: {summary: "Much of {{ $labels.source }} has changed or gone at once, as after ransomware: see sheaf hold"}

@@ -12,8 +12,15 @@
 #include "cli/output/output.h"
 #include "cli/output/progress.h"
 #include "exclude/exclude.h"
+#include "store/approach.h"
 
 namespace sheaf {
+
+void chooseProfile(const std::string& location, const std::string& profile, std::string_view option) {
+  if (profile.empty()) return;
+  if (parseLocation(location).isPath()) fail(Fault::kUsage, "{} is for S3, and {} is a directory", option, location);
+  approachTo(location).profile = profile;
+}
 
 Bytes Session::givenPassword() {
   if (!given_password_) {
@@ -34,6 +41,7 @@ const std::string& Session::requireLocation() const {
   if (location.empty()) fail(Fault::kUsage, "no repository: give -r, or set SHEAF_REPOSITORY");
   parseLocation(location, "a repository", {Location::kPath, Location::kS3});
   if (!ledger.empty()) parseLocation(ledger, "a ledger", {Location::kPath, Location::kEtcd});
+  chooseProfile(location, profile, "--profile");
   return location;
 }
 
@@ -49,9 +57,10 @@ RepositoryAccess Session::unlock(const std::string& place, const std::function<B
 }
 
 const RepositoryAccess& Session::access() {
+  requireLocation();
   if (!access_) {
     tried_unlocking_ = true;
-    access_ = unlock(requireLocation(), [this] { return password(); });
+    access_ = unlock(location, [this] { return password(); });
     if (!ledger.empty()) access_->ledger = ledger;
   }
   return *access_;

@@ -8,12 +8,17 @@
 
 namespace sheaf {
 
+// That store is from now on reached with this AWS profile, which `option` has named. Nothing if it is empty.
+void chooseProfile(const std::string& location, const std::string& profile, std::string_view option);
+
 // The options that every command takes, and the repository that they name.
 class Session : public Caller {
  public:
   std::string location;
   std::string password_file;
-  std::string ledger;  // in place of the one that the repository names
+  std::string ledger;     // in place of the one that the repository names
+  std::string profile;    // of AWS, for the repository alone
+  std::string inventory;  // through which the repository is read
   std::string config_file;
   bool no_encryption = false;
   bool json = false;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace sheaf {
@@ -11,6 +13,7 @@ void requireKnown(const std::set<std::string>& needed, std::string_view to) {
   const Features own = ownFeatures();
   for (const std::string& name : needed) {
     if (own.to_read.contains(name) || own.to_write.contains(name) || own.to_delete.contains(name)) continue;
+    if (std::ranges::count(kSettings, name) > 0) continue;
     fail(Fault::kNewer, "to {} this repository takes the feature {:?}, which Sheaf {} lacks: install a newer one", to,
          name, SHEAF_VERSION);
   }

@@ -3,6 +3,7 @@
 // Format 2 grows by features. A repository's config names those that it uses, by what they are needed for, and a
 // release that lacks one refuses just that.
 
+#include <array>
 #include <set>
 #include <string>
 
@@ -25,7 +26,11 @@ struct Features {
 constexpr const char* kGraveyardsFeature = "graveyards";
 constexpr const char* kPackLayersFeature = "pack-layers";
 
-// All that this release knows. It gives them to each repository that it writes to.
+// What `sheaf set` turns on and off. While one is on, it is needed to write.
+constexpr const char* kVaultSetting = "vault";
+constexpr std::array kSettings{kVaultSetting};
+
+// All others that this release knows. It gives them to each repository that it writes to.
 Features ownFeatures();
 
 // Throws Error(kNewer), and names the feature, unless this release may so use a repository that has these.

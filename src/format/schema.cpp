@@ -203,6 +203,7 @@ struct Schema<Hold> {
     visit(optional(5), &Hold::of_a_run);
     visit(optional(6), &Hold::lapses);
     visit(optional(7), &Hold::restore);
+    visit(optional(8), &Hold::is_alarm);
   }
 };
 

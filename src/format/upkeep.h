@@ -16,6 +16,7 @@ struct Hold {
   bool of_a_run = false;  // a restore or a copy, which releases it
   Time lapses;            // unless zero: from then on, forget removes it
   Bytes restore;          // an OpenRestore, if a restore has placed it
+  bool is_alarm = false;  // a vault has placed it (upkeep/copy/alarm.h)
 
   bool operator==(const Hold&) const = default;
   void encodeTo(Encoder& out) const;

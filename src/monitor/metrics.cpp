@@ -10,6 +10,7 @@
 #include "monitor/pending.h"
 #include "repository/config.h"
 #include "upkeep/check/notes.h"
+#include "upkeep/copy/alarm.h"
 
 namespace sheaf {
 namespace {
@@ -38,6 +39,10 @@ void describeSource(Gauges& gauges, const std::string& name, const std::vector<S
   gauges.set("snapshots", "Snapshots kept", source, snapshots.size());
   if (snapshots.empty()) return;
   const SnapshotInfo& last = snapshots.back();
+  if (last.arrival) {
+    gauges.set("last_arrival_timestamp_seconds", "In a copy: when its newest snapshot came, by its own clock", source,
+               last.arrival->pulled.seconds);
+  }
   gauges.set("last_snapshot_complete", "1 if the newest snapshot is complete, 0 if it is partial or incomplete", source,
              last.verdict == Verdict::kComplete);
   gauges.set("last_snapshot_duration_seconds", "From its run's start to its end", source,
@@ -111,6 +116,15 @@ void describeProjects(Gauges& gauges, Repository& repository, const SnapshotInfo
     gauges.set("project_saved_timestamp_seconds", "Of the few that were saved longest ago; 0 for never",
                {source.front(), {"project", absl::CHexEscape('/' + path)}}, row.saved.value_or(Time{}).seconds);
   }
+}
+
+void describeAlarms(Gauges& gauges, const std::vector<SnapshotInfo>& heads, const std::vector<Hold>& alarms) {
+  std::map<std::string, size_t> counts;
+  for (const SnapshotInfo& head : heads) counts[head.source] = 0;
+  for (const Hold& alarm : alarms) ++counts[alarm.snapshot.source];
+  for (const auto& [source, count] : counts)
+    gauges.set("vault_alarms", "Snapshots that are held since a pull dropped much of them", {{"source", source}},
+               count);
 }
 
 void describeCheck(Gauges& gauges, const CheckRecord& check) {
@@ -201,14 +215,16 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
     repository.ledger().requireRoom();
   });
   std::map<std::string, std::vector<SnapshotInfo>> sources;
+  bool is_vault = false;
   attempt("store", "", [&] {
     // A store that has been emptied lists as a healthy one does.
     const std::optional<Config> config = readConfig(repository.store());
     if (!config || config->id != access.id)
       fail(Fault::kNotFound, "{} holds the repository no longer", access.location);
-    for (const SnapshotInfo& info : repository.describe(repository.listingUpTo(heads))) {
-      sources[info.source].push_back(info);
-    }
+    is_vault = config->features.to_write.contains(kVaultSetting);
+    const std::vector<Listed> listing = repository.listingUpTo(heads);
+    for (const SnapshotInfo& info : repository.describe(listing)) sources[info.source].push_back(info);
+    if (is_vault) describeAlarms(gauges, heads, standingAlarms(repository, listing));
     for (const auto& [source, location] : expected) {
       const auto lies_there = [&](const auto& saved) { return saved.second.back().location == location; };
       if (!sources.contains(source) && std::ranges::none_of(sources, lies_there)) describeSource(gauges, source, {});
@@ -226,7 +242,8 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
     describeSource(gauges, source, snapshots);
     attempt("log", source, [&] {
       describeReviews(gauges, source, repository.load(snapshots.back()).facts);
-      describeLogs(gauges, source, logLag(repository, access.id, snapshots.back()));
+      // The origin says where a source is.
+      if (!is_vault) describeLogs(gauges, source, logLag(repository, access.id, snapshots.back()));
     });
   }
   // A first run can take weeks, and has no snapshot to speak for its log.

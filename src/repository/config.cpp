@@ -91,6 +91,10 @@ void writeConfig(Store& store, const Config& config) {
   for (const std::string& key : {twinKey(stored::kConfig.key()), stored::kConfig.key()}) store.put(key, textOf(config));
 }
 
+bool isSet(Store& store, const std::string& setting) {
+  return readConfig(store).value_or(Config{}).features.to_write.contains(setting);
+}
+
 bool hasFeature(Store& store, const std::string& name) {
   const std::optional<Config> config = readConfig(store);
   return !config || config->features.to_read.contains(name);

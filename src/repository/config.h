@@ -24,7 +24,9 @@ std::optional<Config> readConfig(Store& store);
 bool hasFeature(Store& store, const std::string& name);
 // Of a new repository. False, and nothing is written, if there is one.
 bool createConfig(Store& store, const Config& config);
-// For an upgrade.
+// One of kSettings.
+bool isSet(Store& store, const std::string& setting);
+// For an upgrade, or a setting.
 void writeConfig(Store& store, const Config& config);
 
 }  // namespace sheaf

@@ -87,9 +87,11 @@ bool succeeds(const std::function<void()>& call) {
 
 bool hasOnlyTwinsOfHolds(Store& store) { return readConfig(store).value_or(Config{}).format < kRepositoryFormat; }
 
-void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason) {
+void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason, bool is_alarm) {
   const std::string key = holdKey(snapshot, randomName());
-  putSealed(repository.store(), repository.sealer(), key, newHold(snapshot, reason));
+  Hold hold = newHold(snapshot, reason);
+  hold.is_alarm = is_alarm;
+  putSealed(repository.store(), repository.sealer(), key, hold);
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
   const Lateness lateness = withdrawIfLate(repository, key, snapshot);
   if (lateness == Lateness::kInTime) return;

@@ -12,7 +12,7 @@ namespace sheaf {
 bool hasOnlyTwinsOfHolds(Store& store);
 
 // Throws Error(kNotFound) if the snapshot has been forgotten.
-void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason);
+void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason, bool is_alarm = false);
 // Releases all of a snapshot's holds.
 void releaseHolds(Repository& repository, const Listed& listed);
 // One that is damaged has only a reason that says so.

@@ -12,6 +12,7 @@
 #include "repository/config.h"
 #include "repository/markers.h"
 #include "repository/twins.h"
+#include "store/approach.h"
 #include "store/layout.h"
 #include "store/s3/address.h"
 
@@ -60,6 +61,7 @@ void requireOneStore(Repository& repository) {
   parallelFor(ways.size(), ways.size(), [&](size_t i) {
     try {
       within(kPatience, [&] {
+        approachTo(ways[i]) = approachTo(location.text);
         const std::unique_ptr<Store> store = openStore(ways[i]);
         for (; !tolerate(Fault::kNotFound, [&] { store->get(stored::kConfig.key()); }); sleepFor(kPatience / 10))
           lacking.insert(ways[i]);

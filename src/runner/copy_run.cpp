@@ -6,58 +6,124 @@
 #include "repository/holds.h"
 #include "store/listing_lag.h"
 #include "upkeep/copy/admission.h"
-#include "upkeep/copy/copy.h"
+#include "upkeep/copy/alarm.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
 
-std::vector<SnapshotInfo> holdDueSnapshots(Repository& origin, Repository& copy, const std::string& source) {
-  std::vector<SnapshotInfo> due = admitSnapshots(origin, copy, source).snapshots;
-  for (const SnapshotInfo& info : due) {
-    if (hasOpenBackup(copy, info.source))
-      fail(Fault::kFailed, "the copy has an open backup of {} of its own", info.source);
-    const std::string reason = "being copied to " + copy.access().location;
-    tolerate(Fault::kNotFound, [&] { holdForRun(origin, info, copyHolder(copy), reason); });
+class Pull {
+ public:
+  Pull(Repository& origin, Caller& destination, const CopyRequest& request)
+      : origin_(origin), copy_(destination.repository()), request_(request), runner_(destination, request.runner) {}
+
+  CopyOutcome run() && {
+    const size_t holds_before = countLastingHolds(copy_);
+    const std::vector<SnapshotInfo> due = holdDueSnapshots(request_.source);
+    std::set<std::string> sources;
+    for (const SnapshotInfo& info : due) sources.insert(info.source);
+    // Each run reads all of the copy's catalogs, so the sources go one by one only if they cannot go together.
+    const std::optional<std::string> refusal = take(request_.source);
+    if (refusal && sources.size() > 1) {
+      takeEach(sources);
+    } else if (refusal && !sources.empty() && report().exit == Exit::kComplete) {
+      outcome_.refusals[*sources.begin()] = *refusal;
+    }
+    if (report().exit == Exit::kComplete) review(due, holds_before);
+    return std::move(outcome_);
   }
-  return due;
-}
+
+ private:
+  RunReport& report() { return outcome_.report; }
+
+  std::vector<SnapshotInfo> holdDueSnapshots(const std::string& source) {
+    std::vector<SnapshotInfo> due = admitSnapshots(origin_, copy_, source).snapshots;
+    for (const SnapshotInfo& info : due) {
+      if (hasOpenBackup(copy_, info.source))
+        fail(Fault::kFailed, "the copy has an open backup of {} of its own", info.source);
+      if (request_.guards.vault) continue;
+      const std::string reason = "being copied to " + copy_.access().location;
+      tolerate(Fault::kNotFound, [&] { holdForRun(origin_, info, copyHolder(copy_), reason); });
+    }
+    return due;
+  }
+
+  // Returns why nothing was taken, if that may be the fault of one source.
+  std::optional<std::string> take(const std::string& source) {
+    for (uint64_t& allowed = request_.guards.most_new_bytes;; holdDueSnapshots(source)) {
+      const RepositoryAccess& from = origin_.access();
+      const CopyParameters parameters{
+          .location = from.location, .id = from.id, .source = source, .guards = request_.guards};
+      const OpenedRun opened = runner_.open({kCopyKind, kCopyKind, encode(parameters)});
+      applyLimits(runner_.workspace(), opened, request_.limits);
+      const RunReport earlier = std::exchange(report(), runner_.drive(opened.run));
+      const Counters own = report().run.counters;
+      if (report().exit != Exit::kComplete) report().run.counters.erase(std::string(kSnapshotsCopied));
+      addCounters(report().run.counters, earlier.run.counters);
+      addCosts(report().costs, earlier.costs);
+      report().seconds += earlier.seconds;
+      if (report().exit == Exit::kFailed && report().run.live() && request_.guards.vault) return report().failure;
+      if (report().exit != Exit::kComplete) return std::nullopt;
+      const bool too_much = counter(own, kTooMuchNew) > 0;
+      if (!too_much && allowed != UINT64_MAX) allowed -= std::min(allowed, counter(own, kNewBytes));
+      if (opened.outdated) continue;
+      if (!too_much) return std::nullopt;
+      return fmt::format("it has {} bytes of new contents, and --max-new leaves room for {}", counter(own, kNewBytes),
+                         allowed);
+    }
+  }
+
+  void takeEach(const std::set<std::string>& sources) {
+    for (const std::string& source : sources) {
+      if (!giveUpFailedRun()) return;
+      const std::optional<std::string> refusal = take(source);
+      if (refusal) outcome_.refusals[source] = *refusal;
+      if (!refusal && report().exit != Exit::kComplete) return;
+    }
+    giveUpFailedRun();
+  }
+
+  // It knows only the snapshots that the copy had when it began, so it may not go on after another.
+  bool giveUpFailedRun() {
+    if (report().exit != Exit::kComplete && !runner_.abandon(report().run)) return false;
+    report().exit = Exit::kComplete;
+    return true;
+  }
+
+  void review(const std::vector<SnapshotInfo>& due, size_t holds_before) {
+    DueSnapshots left = admitSnapshots(origin_, copy_, request_.source);
+    for (const SnapshotInfo& info : left.snapshots) {
+      if (std::ranges::count(due, info) == 0 || outcome_.refusals.contains(info.source)) continue;
+      fail(Fault::kFailed, "snapshot {} was not published, since a backup of {} into the copy has begun", info.id,
+           info.source);
+    }
+    outcome_.refusals.merge(left.refusals);
+    outcome_.passed_over = snapshotsPassedOver(origin_, copy_, request_.source);
+    if (request_.guards.vault) {
+      outcome_.alarms = standingAlarms(copy_, copy_.listing(request_.source));
+    } else {
+      outcome_.holds = std::max(countLastingHolds(copy_), holds_before) - holds_before;
+    }
+  }
+
+  Repository& origin_;
+  Repository& copy_;
+  CopyRequest request_;
+  Runner runner_;
+  CopyOutcome outcome_;
+};
 
 }  // namespace
 
-CopyOutcome runCopy(Repository& origin, Caller& destination, const std::string& source, const RunnerOptions& options) {
+CopyOutcome runCopy(Repository& origin, Caller& destination, CopyRequest request) {
   Repository& copy = destination.repository();
-  beginWriting(copy, Use::kWrite);
+  if (beginWriting(copy, Use::kWrite).to_write.contains(kVaultSetting)) {
+    request.guards.vault = true;
+  } else if (request.guards.vault) {
+    changeSetting(copy, kVaultSetting, true);
+  }
   outwaitListingLag(origin.store(), "since a copy does not ask its origin's ledger");
-
-  Runner runner(destination, options);
-  const size_t holds_before = countLastingHolds(copy);
-  const CopyParameters parameters{.location = origin.access().location, .id = origin.access().id, .source = source};
-  const RunRequest request{kCopyKind, kCopyKind, encode(parameters)};
-  const std::vector<SnapshotInfo> due = holdDueSnapshots(origin, copy, source);
-  OpenedRun opened = runner.open(request);
-  RunReport report = runner.drive(opened.run);
-  while (opened.outdated && report.exit == Exit::kComplete) {
-    const Counters earlier = report.run.counters;
-    const Costs earlier_costs = report.costs;
-    holdDueSnapshots(origin, copy, source);
-    opened = runner.open(request);
-    report = runner.drive(opened.run);
-    addCounters(report.run.counters, earlier);
-    addCosts(report.costs, earlier_costs);
-  }
-  if (report.exit != Exit::kComplete) return {report};
-
-  const DueSnapshots left = admitSnapshots(origin, copy, source);
-  for (const SnapshotInfo& info : left.snapshots) {
-    if (std::ranges::count(due, info) == 0) continue;
-    fail(Fault::kFailed, "snapshot {} was not published, since a backup of {} into the copy has begun", info.id,
-         info.source);
-  }
-  return {.report = report,
-          .holds = std::max(countLastingHolds(copy), holds_before) - holds_before,
-          .passed_over = snapshotsPassedOver(origin, copy, source),
-          .refusals = left.refusals};
+  return Pull(origin, destination, request).run();
 }
 
 }  // namespace sheaf

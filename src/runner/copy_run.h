@@ -2,19 +2,29 @@
 
 // One pull: holding the origin's snapshots, driving the copy's run, and finding what it has left out.
 
+#include "format/upkeep.h"
 #include "runner/runner.h"
+#include "upkeep/copy/copy.h"
 
 namespace sheaf {
 
-struct CopyOutcome {
-  RunReport report;
-  // The rest is known only if the run has finished.
-  size_t holds = 0;                             // that the copy has taken over
-  std::vector<Listed> passed_over;              // the copy never had them, and has a later one
-  std::map<std::string, std::string> refusals;  // by source: why nothing of it was taken
+struct CopyRequest {
+  std::string source;  // empty for all
+  CopyGuards guards;   // `vault` makes it one; one that is stays so
+  LimitOptions limits;
+  RunnerOptions runner;
 };
 
-// `origin` does without its ledger. An empty `source` means all.
-CopyOutcome runCopy(Repository& origin, Caller& destination, const std::string& source, const RunnerOptions& options);
+struct CopyOutcome {
+  RunReport report;
+  std::map<std::string, std::string> refusals;  // by source: why nothing of it was taken
+  // The rest is known only if the run has finished.
+  std::vector<Hold> alarms;         // of a vault: all that stand, of whichever pull
+  size_t holds = 0;                 // that the copy has taken over
+  std::vector<Listed> passed_over;  // the copy never had them, and has a later one
+};
+
+// `origin` does without its ledger.
+CopyOutcome runCopy(Repository& origin, Caller& destination, CopyRequest request);
 
 }  // namespace sheaf

@@ -5,6 +5,7 @@
 #include "backup/run/handover.h"
 #include "base/location.h"
 #include "base/warnings.h"
+#include "repository/config.h"
 #include "repository/places.h"
 #include "upkeep/verify/verify.h"
 
@@ -45,7 +46,8 @@ RunReport runDrill(Repository& repository, ScratchRun& scratch, const DrillReque
                               .location = describePlace(repository),
                               .least_pieces = request.sample ? 0 : kLeastFiles,
                               .started = wallClock()};
-  if (request.compare) chooseLiveSource(repository, parameters);
+  // A vault's origin says where a source is.
+  if (request.compare && !isSet(repository.store(), kVaultSetting)) chooseLiveSource(repository, parameters);
   return scratch.drive({"verify-" + info.source, kVerifyKind, encode(parameters)});
 }
 

@@ -37,7 +37,7 @@ std::optional<UnreleasedLog> releaseUnusedLog(Repository& repository, const Back
 void releaseHoldsOfCopy(Repository& repository, Workspace& workspace, const Run& run) {
   try {
     const auto from = decode<CopyParameters>(loadParameters(workspace, run));
-    releaseForRun(*openOrigin(from, repository.access().key), copyHolder(repository));
+    if (!from.guards.vault) releaseForRun(*openOrigin(from, repository.access().key), copyHolder(repository));
   } catch (const Error& error) {
     warnUser(fmt::format("the run's snapshots may stay held until the same command has ended: {}", error.what()));
   }

@@ -22,6 +22,7 @@ std::string scratchScope(const SiteAddress& address, Sealer& sealer) {
 
 const RepositoryAccess& withLogins(const SiteAddress& address) {
   ledgerLogins().insert(address.logins.begin(), address.logins.end());
+  storeApproaches().insert(address.approaches.begin(), address.approaches.end());
   return address.access;
 }
 

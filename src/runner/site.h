@@ -2,6 +2,7 @@
 
 #include "engine/run.h"
 #include "repository/repository.h"
+#include "store/approach.h"
 
 namespace sheaf {
 
@@ -12,6 +13,7 @@ struct SiteAddress {
   std::string scratch_ledger;
   bool joins = false;  // the process works for a run that another command drives
   LedgerLogins logins;
+  StoreApproaches approaches;
 };
 
 // A repository and a workspace, open.

@@ -58,6 +58,7 @@ void Supervisor::keepRunning(JobLaunch launch) {
     const Instant started = now();
     launch.options.name = fmt::format("{}-{}", host, randomName().substr(0, 6));
     launch.site.logins = ledgerLogins();
+    launch.site.approaches = storeApproaches();
     if (const std::optional<JobMessage> message = runOnce(launch)) {
       const JobMessage& last = *message;
       if (last.starved) {

@@ -1,5 +1,6 @@
 #include "upkeep/writing.h"
 
+#include "backup/run/parameters.h"
 #include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"
@@ -74,7 +75,7 @@ size_t abortRunsIfStale(Repository& repository) {
 
 }  // namespace
 
-void beginWriting(Repository& repository, Use use) {
+Features beginWriting(Repository& repository, Use use) {
   Store& store = repository.store();
   const Config config = requireConfig(store, use);
   // Others make do with one of two twin folders. But a snapshot or a hold may show only in the other.
@@ -86,7 +87,7 @@ void beginWriting(Repository& repository, Use use) {
   if (use == Use::kDelete) {
     withReserve(store, [&] { requireKnownPlace(repository); });
     tolerate(Fault::kNoSpace, [&] { upgrade(repository, config); });
-    return;
+    return config.features;
   }
   requireKnownPlace(repository);
   if (const std::optional<Run> run = upgrade(repository, config)) {
@@ -97,6 +98,29 @@ void beginWriting(Repository& repository, Use use) {
   }
   const std::string& location = repository.access().location;
   if (!location.empty() && parseLocation(location).isPath()) keepReserve(store);
+  return config.features;
+}
+
+void beginBackup(Repository& repository) {
+  if (!beginWriting(repository, Use::kWrite).to_write.contains(kVaultSetting)) return;
+  fail(Fault::kFailed,
+       "{} is a vault, which takes no backups. If it is to replace its origin after a disaster, run `sheaf set vault "
+       "off`",
+       repository.access().location);
+}
+
+void changeSetting(Repository& repository, const std::string& setting, bool on) {
+  if (beginWriting(repository, Use::kWrite).to_write.contains(setting) == on) return;
+  Workspace workspace = workspaceOf(repository);
+  for (const Run& run : on&& setting == kVaultSetting ? listRuns(workspace) : std::vector<Run>()) {
+    if (!run.live() || run.kind != kBackupKind) continue;
+    fail(Fault::kFailed, "a vault takes no backups, and {0} is open. Finish it, or give it up with `sheaf abort {0}`",
+         run.name);
+  }
+  Config config = requireConfig(repository.store(), Use::kWrite);
+  config.features.to_write.erase(setting);
+  if (on) config.features.to_write.insert(setting);
+  writeConfig(repository.store(), config);
 }
 
 void beginDeleting(Repository& repository) {

@@ -9,8 +9,14 @@ namespace sheaf {
 
 // Throws unless this release may so use the repository, through this location and with this ledger. It upgrades an
 // older format, which takes that no run of another release is open. Use::kDelete goes on without the upgrade if it
-// must, and on a full disk.
-void beginWriting(Repository& repository, Use use);
+// must, and on a full disk. Returns the features that it has found.
+Features beginWriting(Repository& repository, Use use);
+
+// That for Use::kWrite, but it refuses a vault.
+void beginBackup(Repository& repository);
+
+// One of kSettings.
+void changeSetting(Repository& repository, const std::string& setting, bool on);
 
 // That for Use::kDelete, but first it refuses a ledger that is older than the store.
 void beginDeleting(Repository& repository);

@@ -71,7 +71,10 @@ void Archive::copy(const std::vector<SnapshotInfo>& due) {
     origins_.push_back(std::make_unique<Repository>(cluster_.store, cluster_.ledger, cluster_.key));
     return makeCopyFrom(*origins_.back(), destination, parameters, services);
   };
-  cluster_.driveIn(cluster_.mirror, jobs_, kCopyKind, encode(CopyParameters{}), make);
+  const bool vault = copied_.size() % 2 == 1;
+  const CopyGuards guards = vault ? CopyGuards{.vault = true, .most_new_bytes = 1024 * kGiB} : CopyGuards{};
+  cluster_.driveIn(cluster_.mirror, jobs_, kCopyKind, encode(CopyParameters{.guards = guards}), make);
+  if (vault) releaseForRun(cluster_.truth, copyHolder(cluster_.mirror.truth));
   ++world_.seen[copied_.empty() ? "first copy" : "later copy"];
   for (const SnapshotInfo& info : due) copied_.insert(info.id);
 }

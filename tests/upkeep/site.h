@@ -135,7 +135,8 @@ class Site {
   Counters pull(Site& origin) {
     SegmentCache cache(store, repository.sealer());
     Services services{openRun(workspace, kCopyKind, kCopyKind, {}).id, repository.sealer(), cache};
-    const auto program = makeCopyFrom(origin.repository, repository, encode(CopyParameters{}), services);
+    const auto program =
+        makeCopyFrom(origin.repository, repository, encode(CopyParameters{.guards = guards}), services);
     Counters counters;
     std::exception_ptr failure;
     try {
@@ -156,15 +157,21 @@ class Site {
     return problems;
   }
 
-  Files read(const SnapshotInfo& info) {
+  std::map<uint64_t, ContentRef> contentsOf(const SnapshotInfo& info) {
     SegmentCache cache(store, repository.sealer());
-    ContentReader contents(store, repository.sealer());
     TableReader objects(cache, repository.load(info).tables.at(kObjectsTable));
-    Files files;
+    std::map<uint64_t, ContentRef> files;
     for (Cursor rows = objects.scan({idKey({2, 0})}); rows.row() != nullptr; rows.next()) {
       const ObjectKey key = parseObjectKey(rows.row()->key);
-      if (key.part == ObjectPart::kRecord) files[key.id.low] = contents.read(decodeRecord(rows.row()->value).content);
+      if (key.part == ObjectPart::kRecord) files[key.id.low] = decodeRecord(rows.row()->value).content;
     }
+    return files;
+  }
+
+  Files read(const SnapshotInfo& info) {
+    ContentReader contents(store, repository.sealer());
+    Files files;
+    for (const auto& [file, content] : contentsOf(info)) files[file] = contents.read(content);
     return files;
   }
 
@@ -197,6 +204,7 @@ class Site {
   std::map<std::string, Files> saved;
   std::string run = randomName();
   Bytes filesystem;
+  CopyGuards guards;
   std::function<void(Snapshot&)> amend;  // the next snapshot
   std::optional<bool> bundled;           // unset: each night at random
   uint64_t directories = 0;              // that a test has put

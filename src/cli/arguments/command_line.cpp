@@ -25,6 +25,8 @@ void addGlobalOptions(CLI::App& app, Session& session) {
   app.add_option("--ledger", session.ledger, "The ledger: a directory, or etcd://HOST:PORT,...")
       ->envname("SHEAF_LEDGER")
       ->type_name("LOCATION");
+  app.add_option("--profile", session.profile, "The repository's AWS profile, whatever keys the environment has")
+      ->type_name("NAME");
   app.add_option("-c,--config", session.config_file, "A TOML file of options and sources")
       ->envname("SHEAF_CONFIG")
       ->type_name("FILE");
@@ -98,7 +100,7 @@ std::vector<const ConfiguredSource*> sourcesMatching(const std::vector<Configure
   return found;
 }
 
-// The file's ledger is that of the file's repository.
+// The file's ledger and profile are those of the file's repository.
 bool namesOtherRepository(const std::vector<Setting>& settings, const std::string& location) {
   const std::string own = Configuration{settings}.value("", "repo");
   if (own.empty() || location.empty() || own == location) return false;
@@ -248,7 +250,8 @@ void CommandLine::apply(const std::vector<Setting>& settings) {
   for (const Setting& setting : settings) {
     if (!setting.command.empty() && setting.command != command_->get_name()) continue;
     if (setting.key == "password-file" && password != nullptr && *password != '\0') continue;
-    if (setting.key == "ledger" && namesOtherRepository(settings, session_.location)) continue;
+    if ((setting.key == "ledger" || setting.key == "profile") && namesOtherRepository(settings, session_.location))
+      continue;
     CLI::Option& option = setting.findOption(app_);
     if (std::ranges::any_of(option.get_excludes(), isInForce)) continue;
     if (option.count() == 0) {

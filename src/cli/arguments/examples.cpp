@@ -19,6 +19,8 @@ sheaf -c /etc/sheaf/site.toml backup
 sheaf -c /etc/sheaf/site.toml backup home)"},
     {"check", R"(# Run weekly, this reads all contents once a quarter.
 sheaf check --instalments 13)"},
+    {"copy", R"(# On a machine of its own: pull into a vault, which has its own S3 keys.
+sheaf -r /mnt/origin copy --to s3:https://s3.example.org/vault/site --to-profile vault --vault --max-new 200T)"},
     {"diff", R"(# What has changed since the last backup?
 sheaf diff latest /home)"},
     {"du", R"(# Who has the most?
@@ -58,6 +60,8 @@ sheaf restore 2026-03-03 /home --path /home/alice/thesis/thesis.tex --suffix .tu
 sheaf restore 3fa9 /mnt/new --in-order urgent.txt
 # Everything that differs, in place.
 sheaf restore latest /home --source home --overwrite if-changed)"},
+    {"set", R"(# After a disaster: let backups go on into what was the vault.
+sheaf set vault off)"},
     {"snapshots", R"(# The snapshots of one source.
 sheaf snapshots --source home)"},
     {"status", R"(# Is anything running, and when will it end?

@@ -37,12 +37,16 @@ void addScratchOptions(CLI::App& app, RunnerOptions& options) {
                  "Keep the checkpoints here. If other machines share it, they can help with `sheaf join --scratch`");
 }
 
-void addLimitOptions(CLI::App& app, LimitOptions& options) {
-  app.add_option("--max-ops", options.operations,
-                 "Most requests a second to each metadata server, over all jobs; 0 is no cap");
+void addRateOption(CLI::App& app, LimitOptions& options) {
   app.add_option("--max-rate", options.bytes, "Most bytes read a second, over all jobs, such as 500M; 0 is no cap")
       ->type_name("SIZE")
       ->transform([](const std::string& text) { return std::to_string(parseSize(text)); });
+}
+
+void addLimitOptions(CLI::App& app, LimitOptions& options) {
+  app.add_option("--max-ops", options.operations,
+                 "Most requests a second to each metadata server, over all jobs; 0 is no cap");
+  addRateOption(app, options);
   app.add_flag_function(
       "--greedy,!--no-greedy", [&options](int64_t count) { options.greedy = count > 0; },
       "Take all that the servers can give (the default), or only what other users leave");

@@ -11,7 +11,9 @@ namespace sheaf {
 void addRunnerOptions(CLI::App& app, RunnerOptions& options);
 // The same, and --scratch.
 void addScratchOptions(CLI::App& app, RunnerOptions& options);
-// --max-ops and --max-rate.
+// --max-rate.
+void addRateOption(CLI::App& app, LimitOptions& options);
+// That, --max-ops and --greedy.
 void addLimitOptions(CLI::App& app, LimitOptions& options);
 
 }  // namespace sheaf

@@ -1,6 +1,7 @@
 #include "upkeep/copy/copy.h"
 
 #include "base/location.h"
+#include "cli/arguments/criteria.h"
 #include "cli/output/costs_output.h"
 #include "cli/output/output.h"
 #include "cli/upkeep_run.h"
@@ -13,8 +14,8 @@ struct Options {
   std::string to;
   std::string to_ledger;
   std::string to_password_file;
-  std::string source;
-  RunnerOptions runner;
+  std::string to_profile;
+  CopyRequest request;
 };
 
 void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcome& outcome) {
@@ -25,12 +26,13 @@ void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcom
                formatBytes(counted("bytes_stored")), sheaf::quoted(to.location));
     return;
   }
-  const bool complete = outcome.passed_over.empty() && outcome.refusals.empty();
+  const bool complete = outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty();
   Json line = {{"type", "summary"}, {"verdict", complete ? "complete" : "partial"}, {"holds", outcome.holds}};
   for (const std::string_view name :
        {kSnapshotsCopied, kPacksCopied, kSegmentsCopied, std::string_view("bytes_stored")}) {
     line[std::string(name)] = counted(name);
   }
+  line["alarms"] = outcome.alarms.size();
   line["seconds"] = report.seconds;
   line["stages"] = stagesJson(report.costs);
   printJson(line);
@@ -45,25 +47,35 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
         "this repository is not encrypted, so its copy cannot be either: --to-password-file would keep nothing secret");
   }
   parseLocation(options.to, "a repository", {Location::kPath, Location::kS3});
+  chooseProfile(options.to, options.to_profile, "--to-profile");
   return openCopy(origin.access(), options.to, options.to_ledger, otherPassword(session, options.to_password_file));
 }
 
-Exit run(Session& session, const Options& options) {
+void tellOfAlarm(Session& session, const RepositoryAccess& vault, const Hold& alarm) {
+  const SnapshotInfo& held = alarm.snapshot;
+  if (session.json)
+    printJson({{"type", "alarm"}, {"snapshot", held.id}, {"source", held.source}, {"reason", alarm.reason}});
+  warn(fmt::format("snapshot {0} of {1} is held by an {2}. If that was meant, run `sheaf -r {3} hold --release {0}`",
+                   held.id, sheaf::quoted(held.source), alarm.reason, sheaf::quoted(vault.location)));
+}
+
+Exit run(Session& session, Options options) {
   session.repository().doWithoutLedger();
-  const std::string source = session.sourceNamed(options.source);
+  options.request.source = session.sourceNamed(options.request.source);
   OtherRepository to(session, openDestination(session, options));
-  const CopyOutcome outcome = runCopy(session.repository(), to, source, options.runner);
+  const CopyOutcome outcome = runCopy(session.repository(), to, options.request);
+  for (const auto& [name, why] : outcome.refusals)
+    warn(fmt::format("nothing of {} is copied: {}", sheaf::quoted(name), why));
   if (outcome.report.exit != Exit::kComplete) return reportUnfinished(session, outcome.report);
   for (const Listed& listed : outcome.passed_over) {
     warn(fmt::format(
         "snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
         listed.id, listed.source));
   }
-  for (const auto& [name, why] : outcome.refusals)
-    warn(fmt::format("nothing of {} is copied: {}", sheaf::quoted(name), why));
+  for (const Hold& alarm : outcome.alarms) tellOfAlarm(session, to.access(), alarm);
   printSummary(session, to.access(), outcome);
   if (!outcome.refusals.empty()) return Exit::kFailed;
-  return outcome.passed_over.empty() ? Exit::kComplete : Exit::kPartial;
+  return outcome.passed_over.empty() && outcome.alarms.empty() ? Exit::kComplete : Exit::kPartial;
 }
 
 const Command kCommand("copy", "Bring another repository up to date with this one", [](CLI::App& app) -> Action {
@@ -74,8 +86,22 @@ const Command kCommand("copy", "Bring another repository up to date with this on
   app.add_option("--to-ledger", options->to_ledger, "Its ledger, in place of the one that it names");
   app.add_option("--to-password-file", options->to_password_file, "Its password, if that is another")
       ->type_name("FILE");
-  app.add_option("--source", options->source, "Only the source with this name or location");
-  addRunnerOptions(app, options->runner);
+  app.add_option("--to-profile", options->to_profile, "Its AWS profile, if it has S3 keys of its own")
+      ->type_name("NAME");
+  CopyRequest& request = options->request;
+  app.add_option("--source", request.source, "Only the source with this name or location");
+  app.add_flag("--vault", request.guards.vault, "Make it a vault, which has an alarm, and takes no backups or holds");
+  app.add_option("--alarm-over", request.guards.alarm_percent,
+                 "A vault holds its newest snapshot if a pull drops more of its files or bytes")
+      ->type_name("PERCENT")
+      ->capture_default_str()
+      ->check(CLI::Range(0U, 100U).description(""))
+      ->transform([](const std::string& text) { return text.substr(0, text.size() - (text.ends_with('%') ? 1 : 0)); });
+  app.add_option("--max-new", request.guards.most_new_bytes, "Refuse to take more new contents than this, such as 200T")
+      ->type_name("SIZE")
+      ->transform([](const std::string& text) { return std::to_string(parseSize(text)); });
+  addRateOption(app, request.limits);
+  addRunnerOptions(app, request.runner);
   return [options](Session& session) { return run(session, *options); };
 });
 

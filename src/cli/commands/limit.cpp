@@ -4,6 +4,7 @@
 #include "repository/places.h"
 #include "restore/restore.h"
 #include "runner/run_place.h"
+#include "upkeep/copy/copy.h"
 
 namespace sheaf {
 namespace {
@@ -12,8 +13,8 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
   const Run run = choice.require(runner.workspace());
   const Limits limits = options.over(readLimits(runner.workspace(), run.name));
   if (options != LimitOptions()) {
-    if (run.kind != kBackupKind && run.kind != kRestoreKind) {
-      fail(Fault::kUsage, "only backups and restores have caps, and {} is neither", run.name);
+    if (run.kind != kBackupKind && run.kind != kRestoreKind && run.kind != kCopyKind) {
+      fail(Fault::kUsage, "only backups, restores and copies have caps, and {} is none of those", run.name);
     }
     if (livesInRepository(run)) refuseIfCopy(session.repository());
     writeLimits(runner.workspace(), run.name, limits);

@@ -110,16 +110,16 @@ AwsKeys keysOfEnvironment() {
                  "the environment (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)");
 }
 
-AwsKeys keysOfFiles() {
-  const AwsProfile profile;
+AwsKeys keysOfFiles(const std::string& chosen) {
+  const AwsProfile profile(chosen);
   return checked({profile["aws_access_key_id"], profile["aws_secret_access_key"], profile["aws_session_token"]},
                  "the AWS profile " + profile.name());
 }
 
 // In the order of the AWS command line.
-std::function<AwsKeys()> chooseSource() {
-  if (!environmentVariable("AWS_ACCESS_KEY_ID").empty()) return keysOfEnvironment;
-  const AwsProfile profile;
+std::function<AwsKeys()> chooseSource(const AwsProfile& profile) {
+  const std::string& chosen = profile.chosen();
+  if (chosen.empty() && !environmentVariable("AWS_ACCESS_KEY_ID").empty()) return keysOfEnvironment;
   for (const char* key : {"role_arn", "sso_session", "sso_start_url"}) {
     if (profile[key].empty()) continue;
     fail(Fault::kUsage,
@@ -127,7 +127,7 @@ std::function<AwsKeys()> chooseSource() {
          "credential_process = aws configure export-credentials --profile {0} --format process",
          profile.name(), key);
   }
-  if (!profile["aws_access_key_id"].empty()) return keysOfFiles;
+  if (!profile["aws_access_key_id"].empty()) return [chosen] { return keysOfFiles(chosen); };
   if (std::string command = profile["credential_process"]; !command.empty()) {
     return [command] { return runCredentialProcess(command); };
   }
@@ -138,6 +138,8 @@ std::function<AwsKeys()> chooseSource() {
       !url.empty()) {
     return [url] { return askInstanceService(url); };
   }
+  if (!chosen.empty())
+    fail(Fault::kUsage, "the AWS profile {} has no aws_access_key_id and no credential_process", chosen);
   fail(Fault::kUsage,
        "an S3 store needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a profile in ~/.aws/credentials. A machine's "
        "role is used only if AWS_EC2_METADATA_SERVICE_ENDPOINT is set");
@@ -162,14 +164,17 @@ std::string profileOfConfigHeading(const std::string& heading) {
 
 }  // namespace
 
-AwsProfile::AwsProfile() {
-  name_ = setting({"AWS_PROFILE", "AWS_DEFAULT_PROFILE"}, "");
+AwsProfile::AwsProfile(const std::string& chosen) : chosen_(chosen), name_(chosen) {
+  if (chosen.empty()) name_ = setting({"AWS_PROFILE", "AWS_DEFAULT_PROFILE"}, "");
   const bool named = !name_.empty();
   if (!named) name_ = "default";
-  const bool configured = read(pathOfAwsFile("AWS_CONFIG_FILE", "~/.aws/config"), profileOfConfigHeading);
-  const bool has_credentials =
-      read(pathOfAwsFile("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"), std::identity());
-  if (named && !configured && !has_credentials && environmentVariable("AWS_ACCESS_KEY_ID").empty()) {
+  const std::string config = pathOfAwsFile("AWS_CONFIG_FILE", "~/.aws/config");
+  const std::string credentials = pathOfAwsFile("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials");
+  const bool configured = read(config, profileOfConfigHeading);
+  const bool has_credentials = read(credentials, std::identity());
+  if (configured || has_credentials) return;
+  if (!chosen.empty()) fail(Fault::kUsage, "neither {} nor {} has the profile {}", config, credentials, chosen);
+  if (named && environmentVariable("AWS_ACCESS_KEY_ID").empty()) {
     fail(Fault::kUsage, "AWS_PROFILE is {}, but neither ~/.aws/config nor ~/.aws/credentials has that profile", name_);
   }
 }
@@ -210,13 +215,14 @@ std::string AwsProfile::operator[](const std::string& key) const {
 }
 
 std::string AwsProfile::setting(std::initializer_list<const char*> variables, const std::string& key) const {
+  if (!chosen_.empty() && values_.contains(key)) return values_.at(key);
   for (const char* variable : variables) {
     if (std::string value = environmentVariable(variable); !value.empty()) return value;
   }
   return (*this)[key];
 }
 
-AwsKeySource::AwsKeySource() : fetch_(chooseSource()) {}
+AwsKeySource::AwsKeySource(const AwsProfile& profile) : fetch_(chooseSource(profile)) {}
 
 AwsKeys AwsKeySource::current() {
   if (!keys_.id.empty() && now() < renew_at_) return keys_;

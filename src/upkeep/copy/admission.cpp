@@ -90,7 +90,7 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
   return due;
 }
 
-SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now) {
+SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now, bool vault) {
   info.removed = false;
   PullDates arrival{.pulled = now, .dated = info.nightTime(), .counted = info.nightTime()};
   arrival.is_first = head.id.empty() || head.removed;
@@ -98,7 +98,7 @@ SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now) {
     // Releases before 0.5.0 noted no pull, which came after the snapshot's end.
     const PullDates before = head.arrival.value_or(PullDates{.pulled = head.finished, .dated = head.nightTime()});
     arrival.dated = std::min(std::max(arrival.dated, before.dated), now);
-    arrival.counted = std::min(std::max(arrival.dated, before.pulled), now);
+    arrival.counted = vault ? now : std::min(std::max(arrival.dated, before.pulled), now);
   }
   info.arrival = arrival;
   return info;

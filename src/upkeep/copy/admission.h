@@ -11,6 +11,8 @@
 //    earlier pulls have left of it, and than all that a prune makes of those.
 // 4. For retention, a snapshot is dated by the copy's clock.
 // 5. The origin's ledger is never asked, since the origin says where it is, and so who gets the puller's login.
+//
+// A vault also takes no holds, writes nothing to its origin, counts each pull as one night, and has an alarm (alarm.h).
 
 #include "repository/repository.h"
 #include "upkeep/pack_uses.h"
@@ -38,6 +40,6 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
 
 // Rule 4: the snapshot as the copy lists it, but for its sequence and manifest. `head` is the copy's from before this
 // pull, or has no id.
-SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now);
+SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now, bool vault);
 
 }  // namespace sheaf

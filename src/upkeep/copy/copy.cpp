@@ -11,6 +11,7 @@
 #include "repository/segments.h"
 #include "table/lists.h"
 #include "upkeep/copy/admission.h"
+#include "upkeep/copy/alarm.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/joining.h"
 #include "upkeep/scratch.h"
@@ -58,8 +59,9 @@ class CopyProgram final : public Program {
   Resumption mayResume(ByteView begun, const Stage& stage) override {
     auto other = decode<CopyParameters>(begun);
     const std::string source = std::exchange(other.source, parameters_.source);
+    const CopyGuards guards = std::exchange(other.guards, parameters_.guards);
     if (encode(other) != encode(parameters_)) return {Resumption::kReplace};
-    const bool same = source == parameters_.source;
+    const bool same = source == parameters_.source && encode(guards) == encode(parameters_.guards);
     if (stage.state.empty()) return {same ? Resumption::kResume : Resumption::kFinishFirst};
     const std::vector<SnapshotInfo> due = admitSnapshots(origin_, destination_, source).snapshots;
     const std::vector<SnapshotInfo> planned = decode<State>(stage.state).snapshots;
@@ -70,7 +72,7 @@ class CopyProgram final : public Program {
 
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces}, kMostScratchDepth)) return;
+    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops}, kMostScratchDepth)) return;
     storePlaces(destination_, services_.cache, stage, kPlaces);
     switch (state.phase) {
       case Phase::kStart:
@@ -78,14 +80,20 @@ class CopyProgram final : public Program {
         break;
       case Phase::kCatalogs:
         planLists(stage, state);
+        if (parameters_.guards.most_new_bytes != UINT64_MAX && !state.catalogs_anew) scanWanted(stage, kMeasurePacks);
         break;
       case Phase::kLists:
+        if (counter(stage.counters, kNewBytes) > parameters_.guards.most_new_bytes) {
+          takeNothing(stage, state);
+          break;
+        }
         stage.name = "contents";
         state.phase = Phase::kPacks;
         for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, info, kPackWeight));
         if (!state.catalogs_anew) scanWanted(stage, kPlanPacks);
         break;
       case Phase::kPacks:
+        if (parameters_.guards.vault) planDrops(stage, state);
         beginSeal(stage, state);
         break;
       case Phase::kListing:
@@ -107,6 +115,7 @@ class CopyProgram final : public Program {
     auto state = decode<State>(last.state);
     TableReader manifests(services_.cache, tableOf(last.tables, kManifests));
     std::map<std::string, SnapshotInfo> last_published = state.bases;
+    if (parameters_.guards.vault) raiseAlarms(last, state);
     const Time now = wallClock();
     for (const SnapshotInfo& original : state.snapshots) {
       SnapshotInfo& base = last_published[original.source];
@@ -117,12 +126,13 @@ class CopyProgram final : public Program {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
         auto snapshot = decode<Snapshot>(*manifest);
-        snapshot.info = arrived(original, state.bases[original.source], now);
+        snapshot.info = arrived(original, state.bases[original.source], now, parameters_.guards.vault);
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }
       base.id = original.id;
     }
+    if (parameters_.guards.vault) return;
     copyHolds(origin_, destination_);
     releaseForRun(origin_, copyHolder(destination_));
   }
@@ -153,6 +163,44 @@ class CopyProgram final : public Program {
     }
     for (const VersionRange& range : present.finish())
       stage.tasks.push_back(makeTask(kMarkPresent, range, kScanWeight));
+  }
+
+  // The run ends, since prune would free nothing while it is open.
+  static void takeNothing(Stage& stage, State& state) {
+    state.snapshots.clear();
+    stage.counters[std::string(kSnapshotsCopied)] = 0;
+    stage.counters[std::string(kTooMuchNew)] = 1;
+    stage.last = true;
+  }
+
+  void planDrops(Stage& stage, const State& state) {
+    stage.tables.erase(kDrops);
+    TableReader manifests(services_.cache, tableOf(stage.tables, kManifests));
+    VersionPlanner planner;
+    for (const auto& [first, comparison] : comparisonsOf(state)) {
+      if (damageIn([&] { planner.add(first, destination_.load(comparison.head)); })) continue;
+      for (size_t i = 0; i < comparison.later.size(); ++i) {
+        auto snapshot = decode<Snapshot>(manifests.get(comparison.later[i]).value());
+        snapshot.info.source = comparison.head.source;
+        planner.add(first + 1 + i, snapshot);
+      }
+    }
+    for (const VersionRange& range : planner.finish()) stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));
+  }
+
+  void raiseAlarms(const Stage& last, const State& state) {
+    TableReader counts(services_.cache, tableOf(last.tables, kDrops));
+    std::map<std::string, SnapshotInfo> heads = headsBySource(destination_);
+    for (const auto& [first, comparison] : comparisonsOf(state)) {
+      const SnapshotInfo& head = comparison.head;
+      // Otherwise an earlier call has come past here, and a person may have released its alarm.
+      if (heads[head.source].id != head.id || heads[head.source].removed) continue;
+      Cursor rows = counts.scan(prefixRange(head.source + '/'));
+      Drops drops{.damaged = rows.row() == nullptr};
+      for (; rows.row() != nullptr; rows.next()) drops.add(decode<Drops>(rows.row()->value));
+      if (const auto why = judgeDrops(drops, comparison.later, parameters_.guards.alarm_percent))
+        raiseAlarm(destination_, head, *why);
+    }
   }
 
   void beginSeal(Stage& stage, State& state) const {

@@ -17,18 +17,29 @@ namespace sheaf {
 
 constexpr const char* kCopyKind = "copy";
 
+// How far a pull trusts its origin.
+struct CopyGuards {
+  bool vault = false;
+  uint64_t most_new_bytes = UINT64_MAX;  // of contents, before compression. With more it takes nothing.
+  uint32_t alarm_percent = 10;           // of a vault (alarm.h)
+};
+
 struct CopyParameters {
   // Of the origin.
   std::string location;
   std::string unused;  // where the runs of older releases, which `abort` reads, name its ledger
   std::string id;
   std::string source;  // empty for all
+  CopyGuards guards;
 };
 
 // Its run counts these, and "bytes_read" and "bytes_stored".
 constexpr std::string_view kSnapshotsCopied = "snapshots";
 constexpr std::string_view kPacksCopied = "packs";
 constexpr std::string_view kSegmentsCopied = "segments";
+// With CopyGuards::most_new_bytes: those that it has found, and 1 if they were too many.
+constexpr std::string_view kNewBytes = "bytes_new";
+constexpr std::string_view kTooMuchNew = "too_much_new";
 
 // Without its ledger.
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key);

@@ -14,6 +14,7 @@ enum : TableId {
   kManifests,                    // a snapshot's id -> its Snapshot for the destination
   kListed,                       // key -> size: the bundles that the destination lists at the seal
   kPlaces,                       // rows for the destination's next layer
+  kDrops,                        // a source, '/', a random name -> Drops
 };
 
 enum TaskKind : uint8_t {
@@ -28,7 +29,9 @@ enum TaskKind : uint8_t {
   kTranslate,
   kListPacks,
   kSealPacks,
-  kMendPacks
+  kMendPacks,
+  kMeasurePacks,
+  kCountDrops
 };
 
 // Counts the packs that a seal has copied again.
@@ -47,6 +50,14 @@ struct State {
   uint64_t mended = 0;                        // kPacksMended before it
   bool catalogs_anew = false;                 // the destination has lost a segment, so none of its own is relied on
 };
+
+// A head that a vault compares with what comes after it.
+struct Comparison {
+  SnapshotInfo head;
+  std::vector<std::string> later;  // ids
+};
+// By the head's place in a SnapshotSet.
+std::map<size_t, Comparison> comparisonsOf(const State& state);
 
 // A short name for a segment of the origin, which the keys of its copies start with.
 std::string originOf(const Segment& segment);

@@ -6,11 +6,13 @@
 #include "engine/partition.h"
 #include "repository/joined_bundle.h"
 #include "repository/pack_finder.h"
+#include "store/paced.h"
 #include "store/unserved.h"
 #include "table/buffered_sink.h"
 #include "table/lists.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/admission.h"
+#include "upkeep/copy/alarm.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
@@ -54,7 +56,9 @@ class CopyWorker final : public Worker {
  public:
   CopyWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services, ObjectSink& sink)
       : destination_(destination),
-        origin_(origin),
+        origin_location_(origin.access().location),
+        paced_(origin.store()),
+        origin_(paced_, *no_ledger_, origin.access().key),
         services_(services),
         sink_(sink),
         origin_cache_(origin_.store(), origin_.sealer(), kCatalogCacheBytes),
@@ -65,6 +69,7 @@ class CopyWorker final : public Worker {
         segments_(services.cache, tableOf(stage.tables, kSegments)),
         listed_(services.cache, tableOf(stage.tables, kListed)),
         shelves_(shelvesOf(decode<State>(stage.state).snapshots)),
+        comparisons_(comparisonsOf(decode<State>(stage.state))),
         all_read_(counter(stage.counters, kCatalogsUnread) == 0) {
     if (decode<State>(stage.state).phase != Phase::kSeal) return;
     const CheckRecord last_check = loadCheckRecord(destination_).value_or(CheckRecord{});
@@ -72,6 +77,8 @@ class CopyWorker final : public Worker {
   }
 
   size_t width() const override { return kUpkeepWidth; }
+
+  Throttle* throttle() override { return &paced_.throttle(); }
 
   void run(const Task& task, Step& step) override {
     try {
@@ -103,6 +110,13 @@ class CopyWorker final : public Worker {
         return planListed(decode<ListCopy>(task.state), step);
       case kCopyList:
         return copyList(decode<ListCopy>(task.state), step);
+      case kMeasurePacks:
+        return visitPacks(wanted_, task, step, [&](const PackUse& use) {
+          if (!isLacking(use)) return;
+          for (const auto& [block, extents] : use.extents) step.count(kNewBytes, sizeOf(extents));
+        });
+      case kCountDrops:
+        return noteDrops(task, step);
       case kPlanPacks:
         return spawnBundles(task, kCopyPacks, step, [&](const PackUse& use) { return isLacking(use); });
       case kCopyPacks:
@@ -242,7 +256,7 @@ class CopyWorker final : public Worker {
     fail(Fault::kFailed,
          "the copy has lost contents that its snapshots share with the new ones: {}. `copy` replaces none of those. If "
          "the origin can be trusted, run `sheaf -r {} check --repair --from {}`",
-         damage, destination_.access().location, origin_.access().location);
+         damage, destination_.access().location, origin_location_);
   }
 
   // All of it, since it is unknown what is in use. Nothing if the copy has no object of it.
@@ -299,8 +313,20 @@ class CopyWorker final : public Worker {
     step.put(kManifests, info.id, encode(snapshot));
   }
 
+  void noteDrops(const Task& task, Step& step) {
+    const auto range = decode<VersionRange>(task.state);
+    if (range.shares.empty()) return;
+    const size_t place = SnapshotSet(range.shares.front().snapshots).places().front();
+    const auto& [first, comparison] = *std::prev(comparisons_.upper_bound(place));
+    const Drops drops = countDrops(services_.cache, task, first, comparison.later.size(), step);
+    step.put(kDrops, comparison.head.source + '/' + randomName(), encode(drops));
+  }
+
   Repository& destination_;
-  Repository& origin_;
+  std::string origin_location_;
+  PacedStore paced_;
+  std::unique_ptr<Ledger> no_ledger_ = makeMemoryLedger();
+  Repository origin_;
   Services& services_;
   ObjectSink& sink_;
   SegmentCache origin_cache_;
@@ -311,11 +337,25 @@ class CopyWorker final : public Worker {
   TableReader segments_;
   TableReader listed_;
   std::vector<uint32_t> shelves_;
+  std::map<size_t, Comparison> comparisons_;
   bool all_read_;
   std::set<PackId> suspects_;
 };
 
 }  // namespace
+
+std::map<size_t, Comparison> comparisonsOf(const State& state) {
+  std::map<std::string, std::vector<std::string>> later;
+  for (const SnapshotInfo& info : state.snapshots) later[info.source].push_back(info.id);
+  std::map<size_t, Comparison> comparisons;
+  size_t place = 0;
+  for (const auto& [source, head] : state.bases) {
+    if (head.removed || !later.contains(source)) continue;
+    comparisons[place] = {head, later[source]};
+    place += 1 + later[source].size();
+  }
+  return comparisons;
+}
 
 std::string originOf(const Segment& segment) {
   const XXH128_hash_t hash = XXH3_128bits(segment.object.data(), segment.object.size());

@@ -25,6 +25,7 @@ using Decision = ForgetReport::Decision;
 // A source has had a sharp fall if it once had more than this many times its present files.
 constexpr uint64_t kSharpFall = 2;
 constexpr int64_t kDaysOfDoubt = 30;
+constexpr int64_t kDaysInVault = 7;
 constexpr size_t kForgottenAtOnce = 16;
 
 // An empty object "accepted/<source>/<sequence>-<writer>" says that the snapshots before that one no
@@ -163,6 +164,15 @@ void requireNotHeld(Repository& repository, const Listed& listed) {
        describeHolds(repository, listed), listed.id);
 }
 
+// So people have a week in which to notice that junk has taken a good snapshot's place.
+void keepRecentArrivals(std::vector<Decision>& decisions) {
+  const int64_t since = wallClock().seconds - kDaysInVault * (24h / 1s);
+  for (auto& [info, reasons] : decisions) {
+    if (reasons.empty() && info.arrival && info.arrival->pulled.seconds > since)
+      reasons.push_back(fmt::format("arrived within {} days", kDaysInVault));
+  }
+}
+
 void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
                     const std::vector<SnapshotInfo>& snapshots, const ForgetOptions& options, ForgetReport& report) {
   std::map<std::string, std::vector<SnapshotInfo>> by_source;
@@ -171,6 +181,12 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
   }
   if (by_source.empty() && !options.source.empty())
     fail(Fault::kNotFound, "there is no snapshot of {}", options.source);
+  const bool is_vault = isSet(repository.store(), kVaultSetting);
+  if (is_vault && options.policy.counts.at(static_cast<size_t>(Period::kEach)) > 0) {
+    fail(Fault::kUsage,
+         "a vault refuses --keep-last, since its origin decides how many snapshots come. Give rules that go by time, "
+         "such as --keep-daily");
+  }
   if (options.force) requireOneFall(repository.store(), by_source);
   for (const auto& [source, infos] : by_source) {
     const auto reasons = applyPolicy(options.policy, infos, wallClock(), twoRoundsAgo(repository, infos));
@@ -181,6 +197,7 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
       const Listed& listed = *std::ranges::find(listing, infos[i].id, &Listed::id);
       if (!listed.holds.empty()) decisions.back().reasons.push_back(describeHolds(repository, listed));
     }
+    if (is_vault) keepRecentArrivals(decisions);
     keepLastOfEachFilesystem(repository, decisions, report);
     keepLastSavedOfEachProject(repository, decisions);
     keepWhatIsInDoubt(repository, decisions, options.force, report);

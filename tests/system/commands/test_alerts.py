@@ -168,3 +168,19 @@ def test_a_tree_that_a_mount_has_come_to_hide_fires(repo, owned, expect, tmp_pat
     repo("check")
     assert 200_000 <= repo.json("snapshots")[-1]["skipped_bytes"] < 300_000
     expect(repo("metrics").stdout, "SheafMuchSkipped", "SheafOutOfReach")
+
+
+def test_a_vault_fires_for_its_alarm_and_when_it_is_behind_but_not_for_a_source_out_of_reach(repo, expect, tmp_path):
+    def pull(data, code):
+        repo.backup(write(tmp_path / "home/file", data).parent)
+        repo("copy", "--to", tmp_path / "vault", "--vault", code=code)
+        repo("-r", tmp_path / "vault", "check")
+        (tmp_path / "home").rename(tmp_path / "away")
+        metrics = repo("-r", tmp_path / "vault", "metrics").stdout
+        (tmp_path / "away").rename(tmp_path / "home")
+        return metrics
+    repo("-r", tmp_path / "vault", "init")
+    quiet = pull(b"plain", 0)
+    expect(quiet)
+    expect(quiet, "SheafCopyBehind", earlier="\n".join(line for line in quiet.splitlines() if "arrival" in line))
+    expect(pull(b"scrambled", 3), "SheafVaultAlarm")

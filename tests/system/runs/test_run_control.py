@@ -69,7 +69,7 @@ def test_limit_promises_no_cap_that_a_run_cannot_keep(repo, tmp_path):
     fill(tmp_path / "tree", 5)
     repo.backup(tmp_path / "tree")
     repo("check", *ONE, "--stop-at", "0s", code=4)
-    assert "only backups and restores" in repo("limit", "--max-rate", "1M", code=2).stderr
+    assert "only backups, restores and copies" in repo("limit", "--max-rate", "1M", code=2).stderr
 
 
 def test_a_rescan_waits_for_a_plain_run_that_is_at_work(repo, simfs_up):

@@ -1,0 +1,128 @@
+#include "upkeep/copy/alarm.h"
+
+#include <algorithm>
+
+#include "repository/holds.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+namespace {
+
+void addTo(Drops::Amount& sum, const Drops::Amount& more) {
+  sum.files += more.files;
+  sum.bytes += more.bytes;
+}
+
+// Takes rows in the order of their keys, and holds only the changed pieces of one file.
+class DropCounter {
+ public:
+  DropCounter(size_t head, size_t later)
+      : drops_{.dropped = std::vector<Drops::Amount>(later)}, first_later_(head + 1) {
+    head_.add(head);
+    for (size_t place = head; place <= head + later; ++place) all_.add(place);
+  }
+
+  void add(const Row& row, const SnapshotSet& snapshots) {
+    const ObjectKey key = parseObjectKey(row.key);
+    if (key.part != ObjectPart::kRecord && key.part != ObjectPart::kChunk) return;
+    if (std::exchange(file_, key.id) != key.id) endFile();
+    if (key.part == ObjectPart::kRecord) {
+      const ObjectRecord record = decodeRecord(row.value);
+      if (record.data == ObjectRecord::kChunked) attempts_[record.attempt].add(snapshots);
+      if (record.data == ObjectRecord::kWhole) addVersion(record.content, snapshots);
+      return;
+    }
+    // Only the chunks of the record's attempt are restored.
+    SnapshotSet restoring = snapshots;
+    restoring.keep(attempts_[key.first]);
+    addVersion(decode<Chunk>(row.value).content, restoring);
+  }
+
+  Drops finish() && {
+    endFile();
+    return std::move(drops_);
+  }
+
+ private:
+  void addVersion(const ContentRef& content, const SnapshotSet& snapshots) {
+    if (content.size == 0) return;
+    if (snapshots.holds(all_)) {
+      used_bytes_ += content.size;
+    } else {
+      changed_[content].add(snapshots);
+    }
+  }
+
+  void endFile() {
+    SnapshotSet lack_some;
+    for (const auto& [content, snapshots] : changed_) {
+      if (!snapshots.meets(head_)) continue;
+      used_bytes_ += content.size;
+      SnapshotSet lacking = all_;
+      lacking.remove(snapshots);
+      for (const size_t place : lacking.places()) drops_.dropped[place - first_later_].bytes += content.size;
+      lack_some.add(lacking);
+    }
+    for (const size_t place : lack_some.places()) ++drops_.dropped[place - first_later_].files;
+    if (used_bytes_ > 0) addTo(drops_.used, {1, std::exchange(used_bytes_, 0)});
+    changed_.clear();
+    attempts_.clear();
+  }
+
+  Drops drops_;
+  size_t first_later_;
+  SnapshotSet head_;
+  SnapshotSet all_;
+  // Of the file that it is on.
+  ObjectId file_;
+  uint64_t used_bytes_ = 0;
+  std::map<uint64_t, SnapshotSet> attempts_;
+  std::map<ContentRef, SnapshotSet> changed_;  // a new attempt has other keys for the chunks that it keeps
+};
+
+}  // namespace
+
+void Drops::add(const Drops& more) {
+  addTo(used, more.used);
+  dropped.resize(std::max(dropped.size(), more.dropped.size()));
+  for (size_t i = 0; i < more.dropped.size(); ++i) addTo(dropped[i], more.dropped[i]);
+  damaged |= more.damaged;
+}
+
+Drops countDrops(SegmentCache& cache, const Task& task, size_t first_place, size_t later, Step& step) {
+  DropCounter counter(first_place, later);
+  const auto add = [&](const Row& row, const SnapshotSet& snapshots) { counter.add(row, snapshots); };
+  if (damageIn([&] { scanVersionRows(cache, task, kIdBytes, step, add); })) return {.damaged = true};
+  return std::move(counter).finish();
+}
+
+std::optional<std::string> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent) {
+  const auto percentOf = [](uint64_t part, uint64_t whole) {
+    return part == 0 ? 0 : 100 * static_cast<double>(part) / static_cast<double>(whole);
+  };
+  for (size_t i = 0; i < drops.dropped.size(); ++i) {
+    const double files = percentOf(drops.dropped[i].files, drops.used.files);
+    const double bytes = percentOf(drops.dropped[i].bytes, drops.used.bytes);
+    if (std::max(files, bytes) <= percent) continue;
+    return fmt::format("{:.1f}% of its files and {:.1f}% of its bytes are changed or gone in snapshot {}", files, bytes,
+                       later.at(i));
+  }
+  if (drops.damaged) return "damage kept it from being compared with snapshot " + later.back();
+  return std::nullopt;
+}
+
+void raiseAlarm(Repository& vault, const SnapshotInfo& head, const std::string& why) {
+  for (const Hold& alarm : standingAlarms(vault, readListing(vault, head.source))) {
+    if (alarm.snapshot.id == head.id) return;
+  }
+  placeHold(vault, head, "alarm: " + why, /*is_alarm=*/true);
+}
+
+std::vector<Hold> standingAlarms(Repository& vault, const std::vector<Listed>& listing) {
+  std::vector<Hold> alarms;
+  for (const Listed& listed : listing)
+    std::ranges::copy_if(readHolds(vault, listed), std::back_inserter(alarms), &Hold::is_alarm);
+  return alarms;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,38 @@
+#pragma once
+
+// A vault's alarm. If a new snapshot has dropped much of what the source's head had, the head is held before that
+// snapshot is published, and until a person releases it. The count is made in the vault's own catalogs, and goes by
+// where the contents lie, since the origin can make up sizes, times and digests.
+
+#include "format/upkeep.h"
+#include "upkeep/versions.h"
+
+namespace sheaf {
+
+// What some rows of a head have, and what each new snapshot lacks of that.
+struct Drops {
+  struct Amount {
+    uint64_t files = 0;  // with contents. One that lacks any of them is dropped.
+    uint64_t bytes = 0;
+  };
+
+  Amount used;
+  std::vector<Amount> dropped;
+  bool damaged = false;  // some could not be read
+
+  void add(const Drops& more);
+};
+
+// Runs a task whose state is a VersionRange of one source. The head has the first place, and the `later` snapshots
+// those after it.
+Drops countDrops(SegmentCache& cache, const Task& task, size_t first_place, size_t later, Step& step);
+
+// Why the alarm goes off, if it does. `later` has the ids.
+std::optional<std::string> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent);
+
+// Bears repeating.
+void raiseAlarm(Repository& vault, const SnapshotInfo& head, const std::string& why);
+// Those that nobody has released.
+std::vector<Hold> standingAlarms(Repository& vault, const std::vector<Listed>& listing);
+
+}  // namespace sheaf

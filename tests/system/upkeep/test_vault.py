@@ -1,0 +1,110 @@
+"""A vault, through the commands. tests/upkeep/vault_test.cpp has the origin that forges."""
+
+import os
+import random
+import time
+
+import pytest
+
+from programs import Sheaf
+from servers import Minio
+from trees import write
+
+
+def fill(folder, files=20, size=3000, seed=0):
+    generator = random.Random(seed)
+    for number in range(files):
+        write(folder / str(number), generator.randbytes(size))
+    return folder
+
+
+def contents(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.fixture
+def origin(sheaf):
+    sheaf.env["SHEAF_NO_ENCRYPTION"] = "1"
+    sheaf("init", "--no-encryption")
+    return sheaf
+
+
+@pytest.fixture
+def vault(owned, tmp_path):
+    command = owned(Sheaf, tmp_path / "vault", {"SHEAF_NO_ENCRYPTION": "1"})
+    command("init", "--no-encryption")
+    return command
+
+
+def pull(origin, vault, *options, **expected):
+    return origin("copy", "--to", vault.location, "--walkers", 1, "--jobs", 1, "--json", *options, **expected)
+
+
+def test_a_scrambled_night_holds_the_one_before_until_a_person_releases_it(origin, vault, tmp_path):
+    home = fill(tmp_path / "home")
+    good, before = origin.backup(home)["snapshot"], contents(home)
+    pull(origin, vault, "--vault")
+    origin.backup(fill(home, seed=1))
+    for copied in (1, 0):
+        result = pull(origin, vault, code=3)
+        assert result.summary["snapshots"] == copied and f"hold --release {good}" in result.stderr
+        assert [line["snapshot"] for line in result.lines("alarm")] == [good]
+    assert "100.0% of its files" in vault("forget", good, code=1).stderr
+    vault("restore", good, tmp_path / "out")
+    assert contents(tmp_path / "out") == before
+    vault("hold", "--release", good)
+    origin.backup(fill(home, files=10, seed=2))
+    assert pull(origin, vault, "--alarm-over", "50%").summary["alarms"] == 0
+
+
+def test_a_vault_takes_no_holds_or_backups_and_writes_nothing_to_its_origin(origin, vault, tmp_path):
+    home = fill(tmp_path / "home")
+    for _ in range(3):
+        origin.backup(home)
+    origin("hold", "latest")
+    before = {path: path.stat().st_mtime_ns for path in origin.path.rglob("*")}
+    pull(origin, vault, "--vault")
+    assert {path: path.stat().st_mtime_ns for path in origin.path.rglob("*")} == before
+    assert vault.json("hold") == []
+    assert "refuses --keep-last" in vault("forget", "--keep-last", 1, code=2).stderr
+    assert vault.json("forget", "--keep-yearly", 1)[-1]["forgotten"] == 0
+    assert vault.json("verify", "latest")[-1]["pieces_compared"] == 0
+    assert "sheaf set vault off" in vault("backup", home, code=1).stderr
+    assert vault("set", "vault", "off").stdout == "vault is off\n"
+    vault.backup(home)
+
+
+@pytest.mark.parametrize("trouble", ["too much", "damage"])
+def test_one_refused_source_stops_no_other_and_leaves_no_run_open(origin, vault, tmp_path, trouble):
+    origin.backup(fill(tmp_path / "a", size=100_000), "--name", "a")
+    for bundle in origin.path.glob("packs/*/*") if trouble == "damage" else []:
+        bundle.unlink()
+    origin.backup(fill(tmp_path / "b"), "--name", "b")
+    result = pull(origin, vault, "--vault", "--max-new", "1M" if trouble == "too much" else "1G", code=1)
+    assert "nothing of a is copied" in result.stderr and result.summary["snapshots"] == 1
+    assert [line["source"] for line in vault.json("snapshots")] == ["b"]
+    assert vault.kept_bytes() < 200_000
+    vault("prune")
+    vault("check", "--read-data")
+
+
+def test_max_rate_holds_a_copy_back(origin, vault, tmp_path):
+    origin.backup(fill(tmp_path / "home", size=300_000))
+    started = time.monotonic()
+    assert pull(origin, vault, "--max-rate", "2M").summary["bytes_stored"] > 6_000_000
+    assert time.monotonic() - started > 2.5
+
+
+def test_each_side_has_s3_keys_of_its_own(owned, minio, tmp_path):
+    other = owned(Minio, extra={"MINIO_ROOT_USER": "vault", "MINIO_ROOT_PASSWORD": "vault-secret"})
+    keys = write(tmp_path / "keys", b"[vault]\naws_access_key_id = vault\naws_secret_access_key = vault-secret\n")
+    env = {"AWS_SHARED_CREDENTIALS_FILE": os.fspath(keys), "SHEAF_S3_LISTING_LAG": "0", "SHEAF_NO_ENCRYPTION": "1"}
+    origin, vault = (owned(Sheaf, server.location(), minio.env | env) for server in (minio, other))
+    origin("init", "--no-encryption", "--ledger", tmp_path / "ledger")
+    vault("init", "--no-encryption", "--ledger", tmp_path / "vault-ledger", "--profile", "vault")
+    origin.backup(fill(tmp_path / "home"))
+    assert "InvalidAccessKeyId" in pull(origin, vault, code=1).stderr
+    assert "has the profile valut" in pull(origin, vault, "--to-profile", "valut", code=2).stderr
+    pull(origin, vault, "--vault", "--to-profile", "vault")
+    vault("--profile", "vault", "restore", "latest", tmp_path / "out", "--walkers", 1, "--jobs", 1)
+    assert contents(tmp_path / "out") == contents(tmp_path / "home")
