@@ -5,6 +5,7 @@
 #include "base/fiber.h"
 #include "base/retry.h"
 #include "engine/partition.h"
+#include "format/lost.h"
 #include "table/lists.h"
 #include "table/segment_cache.h"
 
@@ -151,6 +152,10 @@ std::vector<VersionRange::Share> SharedSegments::shares() const {
 void VersionPlanner::add(size_t place, const Snapshot& snapshot, TableId table) {
   for (const Segment& segment : tableOf(snapshot.tables, table))
     by_source_[snapshot.info.source].holdersOf(segment).add(place);
+}
+
+void VersionPlanner::add(size_t place, const Snapshot& snapshot) {
+  for (const TableId table : {kObjectsTable, kLostObjectsTable}) add(place, snapshot, table);
 }
 
 std::vector<VersionRange> VersionPlanner::finish() const {

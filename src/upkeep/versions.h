@@ -69,7 +69,9 @@ class SharedSegments {
 // Collects snapshots, each with its place in the caller's list.
 class VersionPlanner {
  public:
-  void add(size_t place, const Snapshot& snapshot, TableId table = kObjectsTable);
+  void add(size_t place, const Snapshot& snapshot, TableId table);
+  // All of its rows that refer to contents.
+  void add(size_t place, const Snapshot& snapshot);
   // One for each source.
   std::vector<VersionRange> finish() const;
 
