@@ -10,6 +10,7 @@ import traceback
 from pathlib import Path
 
 import crowd
+import extremes
 import growth
 import large
 import latency
@@ -21,7 +22,7 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, peers)
+MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

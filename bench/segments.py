@@ -6,7 +6,7 @@ from pathlib import Path
 
 from dated_site import costs, dated_site
 from growth import LOG_ALONE, ROUNDS, WEEK, flatten, mean
-from harness import Bench, Figures, Measured, Site, simfs
+from harness import Bench, Figures, Measured, Site
 
 from programs import Line
 
@@ -61,19 +61,6 @@ def segments(bench: Bench) -> Figures:
     return flatten(scenes)
 
 
-def most_jobs(bench: Bench) -> Figures:
-    """The memory of 1,000 jobs of one walker: a full run of 10 million files, a night that changes 1%, and a prune."""
-    with bench.site(10_000_000, mds=8) as site:
-        width = ("--jobs", 1000, "--walkers", 1)
-        scenes = {"full": site.backup(*width, memory=True, judge=False)}
-        simfs("churn", site.source, "--files", bench.scaled(100_000))
-        scenes["night"] = site.backup(*width, mode="log", memory=True)
-        site.repo("forget", "--keep-last", 1)
-        scenes["prune"] = site.measure(site.source, "prune", "--json", *width, memory=True)
-        return {"leads": scenes["full"].summary["leads"],
-                **flatten({name: figures_of(measured) for name, measured in scenes.items()})}
-
-
 def catalog_requests(summary: Line) -> int:
     """Without the search for older packs, which follows the runs that are kept."""
     return sum(stage["reads"] + stage["writes"] + stage["listings"]
@@ -94,4 +81,4 @@ def layers(bench: Bench) -> Figures:
             **flatten({"first": nights[0], "last": nights[-1], "mean": mean(nights)})}
 
 
-BENCHMARKS = (lead, segments, most_jobs, layers)
+BENCHMARKS = (lead, segments, layers)
