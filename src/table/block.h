@@ -12,6 +12,8 @@ namespace sheaf {
 
 class BlockBuilder {
  public:
+  static constexpr size_t kFullBytes = 16 * kKiB;
+
   // Keys must ascend, also from one block to the next.
   void add(const Row& row);
   bool empty() const { return rows_ == 0; }

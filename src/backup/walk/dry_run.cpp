@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "backup/walk/forecast.h"
 #include "backup/walk/observe.h"
 #include "base/fiber.h"
 
@@ -15,7 +16,7 @@ constexpr size_t kDirectoriesAtOnce = 64;
 class DryWalk {
  public:
   DryWalk(Source& source, const BackupParameters& parameters, const std::function<void(ByteView, ByteView)>& left_out)
-      : source_(source), filter_(parameters), left_out_(left_out) {
+      : source_(source), filter_(parameters), left_out_(left_out), forecast_(source) {
     for (Bytes& name : filter_.ruleNames()) result_.rules.push_back({std::move(name)});
   }
 
@@ -34,6 +35,8 @@ class DryWalk {
         changed_.notifyAll();
       }
     });
+    result_.predicted_bytes = forecast_.storedBytes();
+    result_.sampled_bytes = forecast_.sampledBytes();
     return std::move(result_);
   }
 
@@ -83,6 +86,7 @@ class DryWalk {
     DryRun::Rule& sums = rule ? result_.rules[*rule] : result_.kept;
     ++(facts.type == FileType::kDirectory ? sums.directories : sums.files);
     sums.bytes += facts.capture.attributes.size;
+    if (!rule) forecast_.add({folder.node.handle.id, listed.name}, facts.capture);
     if (facts.type != FileType::kDirectory || !outcome.ok()) return;
     const Node node{facts.capture.handle, kFirstWalk, filter_.rules().descend(folder.node.rules, listed.name)};
     stack_.push_back({node, folder.prefix + listed.name + '/', rule});
@@ -92,6 +96,7 @@ class DryWalk {
   Source& source_;
   Filter filter_;
   const std::function<void(ByteView, ByteView)>& left_out_;
+  Forecast forecast_;
   std::vector<Folder> stack_;
   Signal changed_;
   DryRun result_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a full backup would take in and leave out. It reads no contents and writes nothing.
+// What a full backup would take in, leave out and store. It reads only a sample of the contents, and writes nothing.
 
 #include "backup/run/filter.h"
 
@@ -17,6 +17,8 @@ struct DryRun {
   // Each with all that lies below the directories that it left out.
   std::vector<Rule> rules;
   uint64_t errors = 0;
+  uint64_t predicted_bytes = 0;
+  uint64_t sampled_bytes = 0;
 };
 
 // `left_out` is told the path and the rule of each entry that a rule matches.

@@ -17,7 +17,6 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostLinks = 65536;
-constexpr size_t kFileDigestBytes = 16;
 constexpr ByteView kRootsXattrs = "trusted.";
 
 // `capture` is null if the directory's attributes could not be read.

@@ -60,6 +60,7 @@ Bytes pathInSource(const std::string& location, const std::string& typed) {
 
 Exit tryOut(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
+  parameters.recall = false;  // a sample is not worth a tape
   const std::unique_ptr<Source> source = openSourceOf(parameters);
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
   Exit exit = Exit::kIncomplete;
@@ -276,7 +277,8 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
         return std::regex_match(users, std::regex("cl[0-9]{1,9}(,cl[0-9]{1,9})*")) ? ""
                                                                                    : "give ids such as cl1 or cl1,cl4";
       });
-  app.add_flag("-n,--dry-run", options->dry_run, "Store nothing, and show what each rule would leave out");
+  app.add_flag("-n,--dry-run", options->dry_run,
+               "Store nothing: show what each rule leaves out, and predict the stored size");
   app.add_flag("--detailed-exit-code", options->detailed_exit,
                "Exit with 5, and not 3, if the snapshot is partial though nothing failed");
   app.add_option("--time", options->time, "Date the snapshot so, and not now")

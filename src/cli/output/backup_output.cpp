@@ -89,9 +89,16 @@ Exit printDryRun(const Session& session, Source& source, const BackupParameters&
     if (index < parameters.excludes.size() || rule.files + rule.directories > 0) printRule(session, "rule", rule);
   }
   Json more = trustJson(source.info().trust);
-  more.update({{"dry_run", true}, {"errors", result.errors}});
+  more.update({{"dry_run", true},
+               {"errors", result.errors},
+               {"predicted_bytes_stored", result.predicted_bytes},
+               {"bytes_read", result.sampled_bytes}});
   if (!session.json && !session.quiet) printTrust(source.info().trust);
   printRule(session, "summary", result.kept, more);
+  if (!session.json) {
+    fmt::print("would store about {}, by a sample of {}\n", formatBytes(result.predicted_bytes),
+               formatBytes(result.sampled_bytes));
+  }
   if (result.errors == 0) return Exit::kComplete;
   warn(fmt::format("{} entries could not be read", result.errors));
   return Exit::kPartial;
