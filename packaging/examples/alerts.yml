@@ -87,3 +87,11 @@ groups:
         expr: sheaf_vault_alarms > 0
         labels: {severity: critical}
         annotations: {summary: "Much of {{ $labels.source }} has changed or gone at once, as after ransomware: see sheaf hold"}
+      - alert: SheafInventoryOld
+        expr: time() - sheaf_last_inventory_timestamp_seconds > 7 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "sheaf lock has made no inventory for a week, so no lock is being renewed"}
+      - alert: SheafLocksRunOut
+        expr: sheaf_last_inventory_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "The locks of the last inventory have less than two days left: run sheaf lock"}

@@ -12,9 +12,27 @@
 #include "cli/output/output.h"
 #include "cli/output/progress.h"
 #include "exclude/exclude.h"
+#include "repository/config.h"
 #include "store/approach.h"
+#include "store/inventory.h"
 
 namespace sheaf {
+namespace {
+
+void chooseInventory(const std::string& location, const std::string& path) {
+  if (parseLocation(location).isPath()) fail(Fault::kUsage, "--inventory is for S3, and {} is a directory", location);
+  const Inventory inventory(path);
+  inventory.verify();
+  if (const Time until{inventory.heading().first_expiry}; until < wallClock())
+    warn(fmt::format("the inventory's locks began to run out at {}, so some of its versions may be gone",
+                     formatTime(until)));
+  approachTo(location).inventory = std::filesystem::absolute(path);
+  if (!readConfig(*openStore(location)))
+    fail(Fault::kNotFound, "{} lacks the versions that {} names: is that the inventory of another repository?",
+         location, path);
+}
+
+}  // namespace
 
 void chooseProfile(const std::string& location, const std::string& profile, std::string_view option) {
   if (profile.empty()) return;
@@ -60,8 +78,11 @@ const RepositoryAccess& Session::access() {
   requireLocation();
   if (!access_) {
     tried_unlocking_ = true;
+    if (!inventory.empty()) chooseInventory(location, inventory);
     access_ = unlock(location, [this] { return password(); });
     if (!ledger.empty()) access_->ledger = ledger;
+    // A ledger knows only the present.
+    if (!inventory.empty()) access_->ledger.clear();
   }
   return *access_;
 }

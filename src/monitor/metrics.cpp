@@ -11,6 +11,7 @@
 #include "repository/config.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/alarm.h"
+#include "upkeep/lock/inventories.h"
 
 namespace sheaf {
 namespace {
@@ -127,6 +128,11 @@ void describeAlarms(Gauges& gauges, const std::vector<SnapshotInfo>& heads, cons
                count);
 }
 
+void describeInventory(Gauges& gauges, const StoredInventory& inventory) {
+  gauges.set("last_inventory_timestamp_seconds", "When `sheaf lock` last made one", {}, inventory.made);
+  gauges.set("last_inventory_expiry_timestamp_seconds", "When its first lock ends", {}, inventory.heading.first_expiry);
+}
+
 void describeCheck(Gauges& gauges, const CheckRecord& check) {
   gauges.set("last_check_timestamp_seconds", "When the last check began", {}, check.started.seconds);
   gauges.set("last_check_problems", "The problems that it found", {}, check.problems);
@@ -224,6 +230,7 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
     is_vault = config->features.to_write.contains(kVaultSetting);
     const std::vector<Listed> listing = repository.listingUpTo(heads);
     for (const SnapshotInfo& info : repository.describe(listing)) sources[info.source].push_back(info);
+    if (const auto inventory = newestStoredInventory(repository.store())) describeInventory(gauges, *inventory);
     if (is_vault) describeAlarms(gauges, heads, standingAlarms(repository, listing));
     for (const auto& [source, location] : expected) {
       const auto lies_there = [&](const auto& saved) { return saved.second.back().location == location; };

@@ -8,6 +8,7 @@
 #include "base/warnings.h"
 #include "repository/config.h"
 #include "repository/sealed_object.h"
+#include "store/approach.h"
 #include "store/listing_lag.h"
 
 namespace sheaf {
@@ -119,6 +120,7 @@ std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
 
 void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std::string& run, const std::string& reason,
                 Bytes restore) {
+  if (isReadThroughInventory(repository.access().location)) return;
   Store& store = repository.store();
   const std::string key = holdKey(snapshot, holderOf(run));
   try {

@@ -4,6 +4,7 @@
 
 #include "base/retry.h"
 #include "repository/holds.h"
+#include "store/approach.h"
 #include "store/listing_lag.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
@@ -52,8 +53,11 @@ class Pull {
   std::optional<std::string> take(const std::string& source) {
     for (uint64_t& allowed = request_.guards.most_new_bytes;; holdDueSnapshots(source)) {
       const RepositoryAccess& from = origin_.access();
-      const CopyParameters parameters{
-          .location = from.location, .id = from.id, .source = source, .guards = request_.guards};
+      const CopyParameters parameters{.location = from.location,
+                                      .id = from.id,
+                                      .source = source,
+                                      .guards = request_.guards,
+                                      .inventory = approachTo(from.location).inventory};
       const OpenedRun opened = runner_.open({kCopyKind, kCopyKind, encode(parameters)});
       applyLimits(runner_.workspace(), opened, request_.limits);
       const RunReport earlier = std::exchange(report(), runner_.drive(opened.run));

@@ -8,7 +8,8 @@
 namespace sheaf {
 
 struct StoreApproach {
-  std::string profile;  // of AWS, in place of what the environment says
+  std::string profile;    // of AWS, in place of what the environment says
+  std::string inventory;  // the path of one through which it is read (store/inventory.h)
 };
 
 // By the canonical location.
@@ -17,5 +18,6 @@ StoreApproaches& storeApproaches();
 
 // For the stores that are opened there from now on.
 StoreApproach& approachTo(const std::string& location);
+bool isReadThroughInventory(const std::string& location);
 
 }  // namespace sheaf

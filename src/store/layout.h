@@ -54,6 +54,7 @@ inline constexpr ObjectKind kOpenRestores{.prefix = "restores/", .twinned = true
 inline constexpr ObjectKind kErasures{.prefix = "erasures/", .twinned = true};
 inline constexpr ObjectKind kUnprunedErasures{.prefix = "unpruned/", .twinned = true};
 inline constexpr ObjectKind kCopies{.prefix = "copies/"};
+inline constexpr ObjectKind kInventories{.prefix = "inventories/"};
 inline constexpr ObjectKind kMarkers{.prefix = "markers/"};
 inline constexpr ObjectKind kReserve{.prefix = "reserve"};
 inline constexpr ObjectKind kReserveFiles{.prefix = "reserve-files/"};
@@ -64,7 +65,7 @@ inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSna
                                  kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
                                  kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
                                  kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
-                                 kCopies,     kLargeBundles};
+                                 kCopies,     kLargeBundles, kInventories};
 
 }  // namespace stored
 

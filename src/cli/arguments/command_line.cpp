@@ -27,6 +27,8 @@ void addGlobalOptions(CLI::App& app, Session& session) {
       ->type_name("LOCATION");
   app.add_option("--profile", session.profile, "The repository's AWS profile, whatever keys the environment has")
       ->type_name("NAME");
+  app.add_option("--inventory", session.inventory, "Read the repository as this file of `sheaf lock` has it")
+      ->type_name("FILE");
   app.add_option("-c,--config", session.config_file, "A TOML file of options and sources")
       ->envname("SHEAF_CONFIG")
       ->type_name("FILE");
@@ -109,6 +111,16 @@ bool namesOtherRepository(const std::vector<Setting>& settings, const std::strin
   // A copy is needed most when its origin hangs.
   constexpr Duration kPatience = 2s;
   return answerWithin(kPatience, [place = parseLocation(own)] { return place.canonical(); }) != wanted;
+}
+
+void requireReader(const std::string& command) {
+  static const std::set<std::string_view> kReaders{"check",   "copy",    "diff",      "du",     "dump",
+                                                   "explain", "find",    "join",      "ls",     "mount",
+                                                   "restore", "skipped", "snapshots", "verify", "versions"};
+  if (kReaders.contains(command)) return;
+  fail(Fault::kUsage,
+       "--inventory is for reading, so `{}` does not take it. To go on from one, `copy` it to a new repository",
+       command);
 }
 
 // The settings of one table must go together as the options of one command line must.
@@ -286,6 +298,7 @@ const Action& CommandLine::configure(const Configuration& configuration, const C
       if (option->get_required() && option->count() == 0) throw CLI::RequiredError(option->get_name());
     }
   }
+  if (!session_.inventory.empty()) requireReader(command_->get_name());
   session_.options = valuesOf(*command_);
   return actions_.at(command_);
 }

@@ -71,6 +71,18 @@ uint64_t parseSize(const std::string& text) {
   return *size;
 }
 
+uint64_t parsePeriod(std::string_view option, const std::string& text) {
+  // `forget` has m for months.
+  const std::map<std::string_view, uint64_t> units{{"s", 1}, {"min", 60}, {"h", 3600}, {"d", 86400}, {"w", 604800}};
+  uint16_t number = 0;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  const auto unit = units.find(rest);
+  if (text == "0") return 0;
+  if (error == std::errc() && unit != units.end()) return number * unit->second;
+  fail(Fault::kUsage, "{} takes 0, or up to 65535 with s, min, h, d or w, as in 7d; not {}", option,
+       sheaf::quoted(text));
+}
+
 Time parsePastTime(const std::string& text) {
   constexpr uint64_t kDay = 86400;
   const auto age = parseQuantity(text, {{"s", 1}, {"h", 3600}, {"d", kDay}, {"w", 7 * kDay}, {"y", 365 * kDay}});

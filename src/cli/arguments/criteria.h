@@ -18,6 +18,8 @@ std::string groupName(uint32_t gid);
 
 // "512", "64K", "1.5GiB": units are powers of 1024.
 uint64_t parseSize(const std::string& text);
+// In seconds: 0, or a number with s, min, h, d or w.
+uint64_t parsePeriod(std::string_view option, const std::string& text);
 // A date, with or without a time of day, in local time unless it names a zone; or an age, such as "36h".
 Time parsePastTime(const std::string& text);
 

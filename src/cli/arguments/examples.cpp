@@ -42,6 +42,9 @@ sheaf limit --max-ops 2000
 sheaf limit --max-ops 0)"},
     {"explain", R"(# Is this backed up?
 sheaf explain /home/alice/thesis/thesis.tex)"},
+    {"lock", R"(# Every day. After an attack, an inventory from before it still restores.
+sheaf lock --for 30d --inventories /var/lib/sheaf
+sheaf --inventory /var/lib/sheaf/NAME.inventory restore latest /mnt/new)"},
     {"ls", R"(# List a directory as it was.
 sheaf ls latest alice -l)"},
     {"mount", R"(# Browse all snapshots.

@@ -1,4 +1,3 @@
-#include <charconv>
 #include <filesystem>
 #include <regex>
 
@@ -33,18 +32,6 @@ struct Options : BackupRequest {
   std::string time;
   std::string rescan_every = "7d";
 };
-
-uint64_t parsePeriod(const std::string& text) {
-  // `forget` has m for months.
-  const std::map<std::string_view, uint64_t> units{{"s", 1}, {"min", 60}, {"h", 3600}, {"d", 86400}, {"w", 604800}};
-  uint16_t number = 0;
-  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  const auto unit = units.find(rest);
-  if (text == "0") return 0;
-  if (error == std::errc() && unit != units.end()) return number * unit->second;
-  fail(Fault::kUsage, "--rescan-every takes 0, or up to 65535 with s, min, h, d or w, as in 7d; not {}",
-       sheaf::quoted(text));
-}
 
 // From the source's root, with no slash at either end.
 Bytes pathInSource(const std::string& location, const std::string& typed) {
@@ -153,7 +140,7 @@ void completeParameters(Session& session, Options& options) {
   if (!session.config_file.empty()) parameters.configuration["config"] = {session.configurationPlace()};
   parameters.typed_excludes = session.typed_options["exclude"];
   parameters.started = wallClock();
-  parameters.rescan_seconds = parsePeriod(options.rescan_every);
+  parameters.rescan_seconds = parsePeriod("--rescan-every", options.rescan_every);
   if (!options.time.empty()) parameters.date = parsePastTime(options.time);
   if (parameters.date > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
@@ -229,7 +216,7 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
   app.add_option("--rescan-every", options->rescan_every,
                  "Look at every entry this often, a share each run, whatever the log or the list says; 0 for never")
       ->type_name("AGE")
-      ->each(parsePeriod)
+      ->each([](const std::string& text) { parsePeriod("--rescan-every", text); })
       ->capture_default_str();
   CLI::Option* list = app.add_option("--changes", options->changes.file, "Look only at what this list of changes names")
                           ->type_name("FILE");

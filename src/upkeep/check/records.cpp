@@ -12,6 +12,7 @@
 #include "repository/keys.h"
 #include "repository/pack_layers.h"
 #include "repository/sealed_object.h"
+#include "store/approach.h"
 #include "store/listing_lag.h"
 #include "store/paths.h"
 #include "upkeep/copy/copy.h"
@@ -181,6 +182,7 @@ class RecordCheck {
   // Snapshots are whole without the ledger, so one that is lost, stale or out of reach is only a warning.
   // One on a bad medium is damage.
   void checkLedger() {
+    if (isReadThroughInventory(repository_.access().location)) return;
     try {
       repository_.ledger().list("");
       bool sound = checkLedgerFolder("heads/", "`sheaf rebuild-ledger` mends it");

@@ -9,6 +9,7 @@
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
 #include "repository/segments.h"
+#include "store/approach.h"
 #include "table/lists.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
@@ -309,6 +310,7 @@ class CopyProgram final : public Program {
 }  // namespace
 
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key) {
+  if (!parameters.inventory.empty()) approachTo(parameters.location).inventory = parameters.inventory;
   auto origin =
       std::make_unique<Repository>(RepositoryAccess{.location = parameters.location, .id = parameters.id, .key = key});
   origin->doWithoutLedger();

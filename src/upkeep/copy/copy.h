@@ -31,6 +31,7 @@ struct CopyParameters {
   std::string id;
   std::string source;  // empty for all
   CopyGuards guards;
+  std::string inventory;  // through which all machines must read the origin
 };
 
 // Its run counts these, and "bytes_read" and "bytes_stored".

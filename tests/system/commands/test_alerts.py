@@ -184,3 +184,10 @@ def test_a_vault_fires_for_its_alarm_and_when_it_is_behind_but_not_for_a_source_
     expect(quiet)
     expect(quiet, "SheafCopyBehind", earlier="\n".join(line for line in quiet.splitlines() if "arrival" in line))
     expect(pull(b"scrambled", 3), "SheafVaultAlarm")
+
+
+@pytest.mark.parametrize("age, left, alerts", [
+    (6, 3, []), (8, 20, ["SheafInventoryOld"]), (4, 1, ["SheafLocksRunOut"])])
+def test_an_old_inventory_fires_and_so_do_locks_that_run_out(expect, age, left, alerts):
+    expect(f"sheaf_up 1\nsheaf_last_inventory_timestamp_seconds {time.time() - age * 86400}\n"
+           f"sheaf_last_inventory_expiry_timestamp_seconds {time.time() + left * 86400}", *alerts)

@@ -1,0 +1,77 @@
+#include "upkeep/lock/lock.h"
+
+#include "cli/arguments/criteria.h"
+#include "cli/command.h"
+#include "cli/output/output.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int64_t kYearSeconds = 366 * 24h / 1s;
+
+struct Options {
+  std::string period;
+  std::string folder = "/var/lib/sheaf";
+  bool force = false;
+};
+
+void print(const Session& session, const LockReport& report) {
+  for (const StoredVersion& version : report.overwrites)
+    warn(fmt::format("{} has been {}, by version {}", version.key, version.removes ? "deleted" : "overwritten",
+                     sheaf::quoted(version.id)));
+  if (report.overwritten > 0) {
+    warn(
+        fmt::format("{} objects have changed since they were locked, which Sheaf never does. All of the last inventory "
+                    "stays locked. Restore with --inventory, from one that is older than the attack",
+                    report.overwritten));
+  }
+  const std::string until = formatTime({report.heading.first_expiry});
+  if (session.json) {
+    Json line = {{"type", "summary"},
+                 {"verdict", report.overwritten == 0 ? "complete" : "partial"},
+                 {"objects", report.heading.objects},
+                 {"bytes", report.bytes},
+                 {"locked", report.locked},
+                 {"gone", report.gone},
+                 {"overwritten", report.overwritten}};
+    if (!report.inventory.empty()) {
+      line.update({{"until", until}, {"sha256", report.sha256}});
+      setBytes(line, "inventory", report.inventory);
+    }
+    return printJson(line);
+  }
+  if (report.inventory.empty()) return fmt::print("There is no snapshot yet, so nothing was locked.\n");
+  fmt::print("{} objects with {} are locked until {} or later. {} locks were set or renewed.\n", report.heading.objects,
+             formatBytes(report.bytes), until, report.locked);
+  if (report.gone > 0)
+    fmt::print("{} objects have been deleted since the last inventory, and their locks will run out.\n", report.gone);
+  fmt::print("Inventory: {}\nSHA-256: {}\n", sheaf::quoted(report.inventory), report.sha256);
+}
+
+Exit lock(Session& session, const Options& options) {
+  const auto seconds = static_cast<int64_t>(parsePeriod("--for", options.period));
+  if (seconds == 0) fail(Fault::kUsage, "--for 0 would lock nothing");
+  if (seconds > kYearSeconds && !options.force)
+    fail(Fault::kUsage, "nobody can shorten a lock, so one of over a year takes --force");
+  const VersionedStore bucket = openVersionedStore(session.requireLocation());
+  const LockReport report = lockRepository(*bucket.store, *bucket.versions, {seconds, options.folder});
+  print(session, report);
+  return report.overwritten == 0 ? Exit::kComplete : Exit::kPartial;
+}
+
+const Command kCommand("lock", "Keep a bucket's objects from deletion, and list them in an inventory",
+                       [](CLI::App& app) -> Action {
+                         auto options = std::make_shared<Options>();
+                         app.add_option("--for", options->period,
+                                        "For at least so long from now, such as 30d, and at most a third longer")
+                             ->type_name("PERIOD")
+                             ->required();
+                         app.add_option("--inventories", options->folder, "The folder that keeps the inventories")
+                             ->type_name("DIR")
+                             ->capture_default_str();
+                         app.add_flag("--force", options->force, "Accept a period of over a year");
+                         return [options](Session& session) { return lock(session, *options); };
+                       });
+
+}  // namespace
+}  // namespace sheaf

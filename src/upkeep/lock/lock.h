@@ -1,0 +1,37 @@
+#pragma once
+
+// Lock makes a bucket keep a repository as it is now, whatever anybody does later. It needs no ledger and no password,
+// and is safe beside all other commands:
+//
+// 1. A version is locked by its id, and only then gets its line. So no inventory, and no draft of one, names a version
+//    that is not locked.
+// 2. An inventory has only the snapshots that were listed before all else. Their objects were stored before them.
+// 3. If a snapshot has gone meanwhile, or packs may have moved, the listing may lack something, and is made again.
+// 4. An object is written once. If one has other bytes than in the last inventory, it keeps that one's version.
+//    Deletions may then be the attacker's too, so all of the last inventory stays locked.
+// 5. Only the inventories on this machine are believed, since whoever can write to the bucket can add one there.
+
+#include "store/inventory.h"
+
+namespace sheaf {
+
+struct LockOptions {
+  int64_t seconds = 0;  // the least that each lock is to have left
+  std::string folder;   // of inventories; several repositories may share it
+};
+
+struct LockReport {
+  std::string inventory;  // its path; empty if the repository has no snapshot yet
+  std::string sha256;
+  InventoryHeading heading;
+  uint64_t bytes = 0;
+  uint64_t locked = 0;                    // versions that have got a lock, or a longer one
+  uint64_t gone = 0;                      // keys of the last inventory that have been deleted
+  uint64_t overwritten = 0;               // and those of rule 4
+  std::vector<StoredVersion> overwrites;  // the new versions of the first few
+};
+
+// Throws Error(kUnavailable) if rule 3 keeps it from ending.
+LockReport lockRepository(Store& store, BucketVersions& versions, const LockOptions& options);
+
+}  // namespace sheaf

@@ -1,0 +1,168 @@
+"""`lock` and its inventories, on MinIO. tests/upkeep/lock_test.cpp has it beside prunes, over months."""
+
+import datetime
+import hashlib
+import re
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from faulty_proxy import FaultyProxy
+from programs import Sheaf, run, wait_until
+from trees import write
+from upkeep.test_vault import contents, fill
+
+DAY = 86400
+ONE = ("--jobs", 1, "--walkers", 1)
+
+
+class Bucket:
+    """One with Object Lock, whose repository `sheaf` has saved the tree `home`."""
+
+    def __init__(self, owned, minio, folder, *init):
+        self.minio, self.folder, self.home = minio, folder / "inventories", fill(folder / "home")
+        self.ask("PUT", [""], "-H", "x-amz-bucket-object-lock-enabled: true", prefix="")
+        self.proxy = owned(FaultyProxy, minio.address, lambda number, method: None)
+        env = minio.env | {"SHEAF_S3_LISTING_LAG": "0", "SHEAF_NO_ENCRYPTION": "1"}
+        self.sheaf = owned(Sheaf, f"s3:{minio.url}/locked/repo", env)
+        self.sheaf("init", "--ledger", folder / "ledger", *init)
+        self.sheaf.backup(self.home, *ONE)
+        self.through_proxy = ("-r", f"s3:http://{self.proxy.address}/locked/repo")
+
+    def ask(self, method, targets, *options, prefix="/repo/"):
+        """The status and the body of each answer."""
+        result = run("curl", "-sS", "-X", method, "--aws-sigv4", "aws:amz:us-east-1:s3", "-w", "\n=%{http_code}=\n",
+                     "-u", f"{self.minio.USER}:{self.minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+                     *options, *(f"{self.minio.url}/locked{prefix}{target}" for target in targets))
+        return [(int(status), body) for body, status in re.findall(r"(.*?)\n=(\d+)=\n", result.stdout, re.S)]
+
+    def overwrite(self, keys):
+        assert {status for status, _ in self.ask("PUT", keys, "-d", "junk", "-H", "Content-Type: text/plain")} == {200}
+
+    def lock(self, *options, period="30d", **expected):
+        return self.sheaf("lock", "--for", period, "--inventories", self.folder, "--json", *options,
+                          env={"SHEAF_PASSWORD": None}, **expected)
+
+    def assert_locked(self, text):
+        """The server keeps each version for as long as its line says."""
+        rows = lines(text)
+        answers = self.ask("GET", [f"{row[0]}?retention=&versionId={row[1]}" for row in rows]) if rows else []
+        for row, (_, body) in zip(rows, answers, strict=True):
+            assert "COMPLIANCE" in body and seconds(re.search("Date>(.*?)<", body)[1]) >= seconds(row[4]), row
+
+
+def lines(text):
+    return [line.split() for line in text.splitlines()[1:]]
+
+
+def seconds(text):
+    return datetime.datetime.fromisoformat(text).timestamp()
+
+
+@pytest.fixture
+def bucket(owned, minio, tmp_path):
+    return Bucket(owned, minio, tmp_path, "--no-encryption")
+
+
+def test_the_inventory_restores_every_file_after_all_is_pruned_and_every_key_overwritten(owned, minio, tmp_path):
+    fill(tmp_path / "home/large", files=1, size=5 << 20)
+    bucket = Bucket(owned, minio, tmp_path)
+    sheaf = bucket.sheaf
+    sheaf.cheapen_key()
+    began = time.time()
+    summary = bucket.lock().summary
+    inventory = Path(summary["inventory"])
+    rows = lines(inventory.read_text())
+    assert hashlib.sha256(inventory.read_bytes()).hexdigest() == summary["sha256"]
+    assert began + 40 * DAY <= seconds(summary["until"]) <= time.time() + 40 * DAY + 1
+    assert bucket.ask("GET", [f"inventories/{inventory.name}"]) == [(200, inventory.read_text())]
+    assert "COMPLIANCE" in bucket.ask("GET", [f"inventories/{inventory.name}?retention="])[0][1]
+
+    sheaf("forget", "--source", bucket.home, "--all", "--prune")
+    assert sheaf.json("snapshots") == []
+    bucket.overwrite([row[0] for row in rows])
+    assert {status for status, _ in bucket.ask("DELETE", [f"{row[0]}?versionId={row[1]}" for row in rows])} == {400}
+    run("rm", "-r", tmp_path / "ledger")
+    sheaf("snapshots", code=1)
+
+    again = bucket.lock(period="60d", code=3).summary
+    assert again["overwritten"] == again["locked"] - (again["objects"] - len(rows)) == len(rows)
+    bucket.assert_locked(Path(again["inventory"]).read_text())
+    order = write(tmp_path / "order", b"large\n")
+    for number, options in enumerate([(), (*ONE, "--in-order", order)]):
+        sheaf("--inventory", inventory, "restore", "latest", tmp_path / f"out{number}", *options)
+        assert contents(tmp_path / f"out{number}") == contents(bucket.home)
+    sheaf("--inventory", inventory, "check", "--read-data")
+    sheaf.new_copy(tmp_path / "new", "--inventory", inventory, *ONE)
+    sheaf("-r", tmp_path / "new", "restore", "latest", tmp_path / "copied")
+    assert contents(tmp_path / "copied") == contents(bucket.home)
+
+
+def test_a_kill_at_any_request_leaves_no_line_for_a_version_that_is_not_locked(bucket):
+    """The proxy passes so many requests on, and then no more. Each attempt wants longer locks than the last has set."""
+    for passed in range(1000):
+        stopped, first = threading.Event(), next(bucket.proxy.numbers) + 1
+        bucket.proxy.spoil = lambda number, _: None if number < first + passed else stopped.set() or (503, "SlowDown")
+        period = f"{passed + 1}h"
+        command = bucket.sheaf.start("lock", "--for", period, "--inventories", bucket.folder, *bucket.through_proxy)
+        wait_until(lambda: stopped.is_set() or not command.running(), "the last request")
+        command.kill()
+        for path in bucket.folder.iterdir():
+            bucket.assert_locked(path.read_text())
+            path.unlink()
+        if command.process.returncode >= 0:
+            break
+    assert command.process.returncode == 0 and passed > 20
+
+
+def test_it_renews_only_what_is_due_and_takes_no_honest_change_for_an_attack(bucket, tmp_path):
+    first = bucket.lock().summary
+    assert first["locked"] == first["objects"] and bucket.lock(period="39d").summary["locked"] == 0
+    assert bucket.lock(period="41d").summary["locked"] == first["objects"]
+    bucket.sheaf.backup(fill(bucket.home, files=15, seed=1), *ONE)
+    for command in ("forget --keep-last 1 --prune --max-unused 0", "check", "hold latest", "set vault on"):
+        bucket.sheaf(*command.split())
+        last = bucket.lock().summary
+    assert last["locked"] == 2
+    bucket.sheaf("--inventory", last["inventory"], "check", "--read-data")
+    metrics = {line["name"]: line["value"] for line in bucket.sheaf.json("metrics")}
+    assert metrics["sheaf_last_inventory_expiry_timestamp_seconds"] == seconds(last["until"])
+    assert abs(metrics["sheaf_last_inventory_timestamp_seconds"] - time.time()) < 300
+
+    bucket.folder = tmp_path / "on another machine"
+    result = bucket.lock(period="1d")
+    assert "goes unnoticed" in result.stderr and result.summary["until"] == last["until"]
+
+
+def test_a_listing_of_several_pages_is_whole(bucket):
+    before = bucket.lock().summary["objects"]
+    keys = [f"accepted/{number % 90}" for number in range(1100)]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(bucket.overwrite, [keys[part::10] for part in range(10)]))
+    bucket.folder /= "new"
+    assert bucket.lock().summary["objects"] == before + 90
+
+
+def test_mistakes_are_named_and_lock_nothing(bucket, minio, repo, tmp_path):
+    assert "--force" in bucket.lock(period="400d", code=2).stderr
+    assert "as in 7d" in bucket.lock(period="30", code=2).stderr
+    assert "is a directory" in bucket.lock("-r", repo.location, code=2).stderr
+    bucket.sheaf("-r", minio.location(), "init", "--no-encryption", "--ledger", tmp_path / "other")
+    assert "no Object Lock" in bucket.lock("-r", minio.location(), code=1).stderr
+    bucket.proxy.spoil_path = lambda method, path: (403, "AccessDenied") if method == "PUT" else None
+    assert "cannot lock" in bucket.lock(*bucket.through_proxy, code=1).stderr
+    assert not list(bucket.folder.glob("*.inventory"))
+
+    inventory = Path(bucket.lock().summary["inventory"])
+    text = inventory.read_bytes()
+    assert "is for reading" in bucket.sheaf("--inventory", inventory, "prune", code=2).stderr
+    assert "another repository" in bucket.sheaf("--inventory", inventory, "-r", minio.location(), "snapshots",
+                                                code=1).stderr
+    for spoilt in (b"", b"junk", text[:-10], text[:text.rindex(b"\n", 0, -1)], text.replace(b"\nconfig", b"\nzz")):
+        file = write(tmp_path / "spoilt", spoilt)
+        assert "cannot use the inventory" in bucket.sheaf("--inventory", file, "snapshots", code=2).stderr
+    mailed = write(tmp_path / "mailed", b"\xef\xbb\xbf" + text.replace(b"\n", b"\r\n") + b"\r\n")
+    assert len(bucket.sheaf.json("--inventory", mailed, "snapshots")) == 1
