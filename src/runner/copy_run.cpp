@@ -4,6 +4,7 @@
 
 #include "base/retry.h"
 #include "repository/holds.h"
+#include "repository/sealed_object.h"
 #include "store/approach.h"
 #include "store/listing_lag.h"
 #include "upkeep/copy/admission.h"
@@ -12,6 +13,16 @@
 
 namespace sheaf {
 namespace {
+
+// Swapped arguments, or a timer that outlives a disaster, must not stop the backups. A copy takes no run's history.
+void requireNoOwnBackups(Repository& copy) {
+  for (const SnapshotInfo& head : copy.heads()) {
+    if (head.removed || head.arrival || listKeys(copy.store(), stored::kHistories.folder(head.id)).empty()) continue;
+    fail(Fault::kFailed,
+         "{0} has backups of its own, which a vault would stop. If that is meant, run `sheaf -r {0} set vault on`",
+         copy.access().location);
+  }
+}
 
 class Pull {
  public:
@@ -124,7 +135,10 @@ CopyOutcome runCopy(Repository& origin, Caller& destination, CopyRequest request
   if (beginWriting(copy, Use::kWrite).to_write.contains(kVaultSetting)) {
     request.guards.vault = true;
   } else if (request.guards.vault) {
+    requireNoOwnBackups(copy);
     changeSetting(copy, kVaultSetting, true);
+  } else if (request.guards.alarm_percent != CopyGuards().alarm_percent) {
+    fail(Fault::kUsage, "only a vault has an alarm, so --alarm-over needs --vault");
   }
   outwaitListingLag(origin.store(), "since a copy does not ask its origin's ledger");
   return Pull(origin, destination, request).run();

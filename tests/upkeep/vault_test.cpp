@@ -66,8 +66,8 @@ TEST(Vault, NeitherSmallStepsNorAFalseManifestNorAReplayHideADrop) {
     }
     origin.replay(0);
     vault.pull(origin);
-    ASSERT_THAT(vault.held(), ElementsAre(first));
-    EXPECT_THAT(standingAlarms(vault.repository, vault.repository.listing()).at(0).reason, HasSubstr("11.7% of its"));
+    ASSERT_EQ(vault.held(), std::multiset({first, vault.repository.snapshots().at(kFiles / 10).id}));
+    EXPECT_THAT(standingAlarms(vault.repository, vault.repository.listing()).at(0).reason, HasSubstr("11.7% of the"));
   });
 }
 
@@ -131,17 +131,21 @@ class Model {
  public:
   void notePull(Vault& vault, int day, bool honest) {
     const Contents head = newest_;
+    bool dropped = false;
     const std::string head_id = arrivals_.empty() ? "" : arrivals_.back().id;
     for (const SnapshotInfo& info : vault.repository.snapshots()) {
       if (info.source != "home" || std::ranges::count(arrivals_, info.id, &Arrival::id) > 0) continue;
+      const std::string before = arrivals_.empty() ? "" : arrivals_.back().id;
       arrivals_.push_back({info.id, day, honest});
       newest_ = vault.contentsOf(info);
       std::erase_if(newest_, [](const auto& file) { return file.second.size == 0; });
-      if (dropsMuch(head, newest_)) alarms.insert(head_id);
+      if (dropsMuch(head, newest_) && !std::exchange(dropped, true)) alarms.insert({head_id, before});
     }
-    // A pull that was killed may have held the head already.
+    // A pull that was killed may have placed its holds already.
     std::multiset<std::string> held = vault.held();
-    if (held.contains(head_id) && !whole) alarms.insert(head_id);
+    for (const std::string& id : {head_id, arrivals_.empty() ? "" : arrivals_.back().id}) {
+      if (held.contains(id) && !whole) alarms.insert(id);
+    }
     EXPECT_EQ(held, std::multiset(alarms.begin(), alarms.end()));
     EXPECT_TRUE(arrivals_.empty() || vault.repository.head("home")->sequence == arrivals_.size());
   }

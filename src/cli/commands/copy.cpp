@@ -3,7 +3,7 @@
 #include "base/location.h"
 #include "cli/arguments/criteria.h"
 #include "cli/output/costs_output.h"
-#include "cli/output/output.h"
+#include "cli/output/snapshot_output.h"
 #include "cli/upkeep_run.h"
 #include "runner/copy_run.h"
 
@@ -53,8 +53,7 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
 
 void tellOfAlarm(Session& session, const RepositoryAccess& vault, const Hold& alarm) {
   const SnapshotInfo& held = alarm.snapshot;
-  if (session.json)
-    printJson({{"type", "alarm"}, {"snapshot", held.id}, {"source", held.source}, {"reason", alarm.reason}});
+  if (session.json) printJson(alarmJson(alarm));
   warn(fmt::format("snapshot {0} of {1} is held by an {2}. If that was meant, run `sheaf -r {3} hold --release {0}`",
                    held.id, sheaf::quoted(held.source), alarm.reason, sheaf::quoted(vault.location)));
 }

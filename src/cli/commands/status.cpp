@@ -8,10 +8,13 @@
 #include "cli/output/pending_output.h"
 #include "cli/output/progress.h"
 #include "cli/output/project_output.h"
+#include "cli/output/snapshot_output.h"
 #include "engine/survey.h"
 #include "monitor/standing.h"
+#include "repository/config.h"
 #include "restore/restore.h"
 #include "runner/backup_run.h"
+#include "upkeep/copy/alarm.h"
 
 namespace sheaf {
 namespace {
@@ -193,12 +196,24 @@ void printStanding(const SourceStanding& standing, const std::optional<ProjectCo
   fmt::print("\n");
 }
 
+void printAlarms(Session& session, const std::string& source) {
+  for (const Hold& alarm : standingAlarms(session.repository(), session.repository().listing(source))) {
+    if (session.json) {
+      printJson(alarmJson(alarm));
+    } else {
+      fmt::print("  Snapshot {} is HELD by an {}.\n", alarm.snapshot.id, alarm.reason);
+    }
+  }
+}
+
 void printSources(Session& session, const RunChoice& choice, const std::vector<Status>& runs) {
+  const bool is_vault = isSet(session.repository().store(), kVaultSetting);
   for (const SourceStanding& standing : sourceStandings(session.repository(), session.configuredSourceNames())) {
     const std::string run_name = backupRunName(standing.name);
     const auto isItsRun = [&](const Status& status) { return status.run.name == run_name; };
     if (!choice.names({.name = run_name}) && std::ranges::none_of(runs, isItsRun)) continue;
     printStanding(standing, projectsOf(session.repository(), standing), session.json);
+    if (is_vault) printAlarms(session, standing.name);
     if (!standing.newest || standing.newest->pending == 0) continue;
     // Its source may have been removed since.
     tolerate(Fault::kNotFound, [&] {

@@ -60,4 +60,9 @@ std::string snapshotRow(const SnapshotInfo& info) {
       formatDuration(std::min<int64_t>(secondsTaken(info), INT32_MAX) * 1s), info.skipped, info.errors, info.source);
 }
 
+Json alarmJson(const Hold& alarm) {
+  return {
+      {"type", "alarm"}, {"snapshot", alarm.snapshot.id}, {"source", alarm.snapshot.source}, {"reason", alarm.reason}};
+}
+
 }  // namespace sheaf

@@ -3,7 +3,7 @@
 // How commands show a snapshot.
 
 #include "cli/output/output.h"
-#include "format/snapshot.h"
+#include "format/upkeep.h"
 
 namespace sheaf {
 
@@ -12,5 +12,6 @@ Json snapshotJson(const SnapshotInfo& info);
 std::string snapshotHeading();
 // A row under that heading.
 std::string snapshotRow(const SnapshotInfo& info);
+Json alarmJson(const Hold& alarm);
 
 }  // namespace sheaf

@@ -96,7 +96,7 @@ Drops countDrops(SegmentCache& cache, const Task& task, size_t first_place, size
   return std::move(counter).finish();
 }
 
-std::optional<std::string> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent) {
+std::optional<Alarm> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent) {
   const auto percentOf = [](uint64_t part, uint64_t whole) {
     return part == 0 ? 0 : 100 * static_cast<double>(part) / static_cast<double>(whole);
   };
@@ -104,10 +104,11 @@ std::optional<std::string> judgeDrops(const Drops& drops, const std::vector<std:
     const double files = percentOf(drops.dropped[i].files, drops.used.files);
     const double bytes = percentOf(drops.dropped[i].bytes, drops.used.bytes);
     if (std::max(files, bytes) <= percent) continue;
-    return fmt::format("{:.1f}% of its files and {:.1f}% of its bytes are changed or gone in snapshot {}", files, bytes,
-                       later.at(i));
+    return Alarm{later.at(i),
+                 fmt::format("{:.1f}% of the files and {:.1f}% of the bytes are changed or gone in snapshot {}", files,
+                             bytes, later.at(i))};
   }
-  if (drops.damaged) return "damage kept it from being compared with snapshot " + later.back();
+  if (drops.damaged) return Alarm{later.front(), "damage kept it from being compared with snapshot " + later.front()};
   return std::nullopt;
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
-// A vault's alarm. If a new snapshot has dropped much of what the source's head had, the head is held before that
-// snapshot is published, and until a person releases it. The count is made in the vault's own catalogs, and goes by
-// where the contents lie, since the origin can make up sizes, times and digests.
+// A vault's alarm. If a new snapshot has dropped much of what the source's head had, the head is held, and so is the
+// last snapshot before that one. Each is held before the next is published, and until a person releases it. The count
+// is made in the vault's own catalogs, and goes by where the contents lie, since the origin can make up sizes, times
+// and digests.
 
 #include "format/upkeep.h"
 #include "upkeep/versions.h"
@@ -27,8 +28,12 @@ struct Drops {
 // those after it.
 Drops countDrops(SegmentCache& cache, const Task& task, size_t first_place, size_t later, Step& step);
 
-// Why the alarm goes off, if it does. `later` has the ids.
-std::optional<std::string> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent);
+struct Alarm {
+  std::string snapshot;  // the first that has dropped too much
+  std::string why;
+};
+// `later` has the ids.
+std::optional<Alarm> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent);
 
 // Bears repeating.
 void raiseAlarm(Repository& vault, const SnapshotInfo& head, const std::string& why);

@@ -116,7 +116,7 @@ class CopyProgram final : public Program {
     auto state = decode<State>(last.state);
     TableReader manifests(services_.cache, tableOf(last.tables, kManifests));
     std::map<std::string, SnapshotInfo> last_published = state.bases;
-    if (parameters_.guards.vault) raiseAlarms(last, state);
+    const std::map<std::string, std::string> alarms = alarmsOf(last, state);
     const Time now = wallClock();
     for (const SnapshotInfo& original : state.snapshots) {
       SnapshotInfo& base = last_published[original.source];
@@ -126,6 +126,7 @@ class CopyProgram final : public Program {
       if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
+        if (alarms.contains(original.id) && !head.removed) raiseAlarm(destination_, head, alarms.at(original.id));
         auto snapshot = decode<Snapshot>(*manifest);
         snapshot.info = arrived(original, state.bases[original.source], now, parameters_.guards.vault);
         snapshot.info.sequence = head.sequence + 1;
@@ -189,19 +190,19 @@ class CopyProgram final : public Program {
     for (const VersionRange& range : planner.finish()) stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));
   }
 
-  void raiseAlarms(const Stage& last, const State& state) {
+  // By a new snapshot's id: why the one before it is held.
+  std::map<std::string, std::string> alarmsOf(const Stage& last, const State& state) {
+    std::map<std::string, std::string> alarms;
+    if (!parameters_.guards.vault) return alarms;
     TableReader counts(services_.cache, tableOf(last.tables, kDrops));
-    std::map<std::string, SnapshotInfo> heads = headsBySource(destination_);
     for (const auto& [first, comparison] : comparisonsOf(state)) {
-      const SnapshotInfo& head = comparison.head;
-      // Otherwise an earlier call has come past here, and a person may have released its alarm.
-      if (heads[head.source].id != head.id || heads[head.source].removed) continue;
-      Cursor rows = counts.scan(prefixRange(head.source + '/'));
+      Cursor rows = counts.scan(prefixRange(comparison.head.source + '/'));
       Drops drops{.damaged = rows.row() == nullptr};
       for (; rows.row() != nullptr; rows.next()) drops.add(decode<Drops>(rows.row()->value));
-      if (const auto why = judgeDrops(drops, comparison.later, parameters_.guards.alarm_percent))
-        raiseAlarm(destination_, head, *why);
+      if (const auto alarm = judgeDrops(drops, comparison.later, parameters_.guards.alarm_percent))
+        alarms[comparison.later.front()] = alarms[alarm->snapshot] = alarm->why;
     }
+    return alarms;
   }
 
   void beginSeal(Stage& stage, State& state) const {

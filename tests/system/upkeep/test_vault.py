@@ -49,7 +49,8 @@ def test_a_scrambled_night_holds_the_one_before_until_a_person_releases_it(origi
         result = pull(origin, vault, code=3)
         assert result.summary["snapshots"] == copied and f"hold --release {good}" in result.stderr
         assert [line["snapshot"] for line in result.lines("alarm")] == [good]
-    assert "100.0% of its files" in vault("forget", good, code=1).stderr
+    assert "100.0% of the files" in vault("forget", good, code=1).stderr
+    assert f"Snapshot {good} is HELD" in vault("status").stdout
     vault("restore", good, tmp_path / "out")
     assert contents(tmp_path / "out") == before
     vault("hold", "--release", good)
@@ -72,6 +73,17 @@ def test_a_vault_takes_no_holds_or_backups_and_writes_nothing_to_its_origin(orig
     assert "sheaf set vault off" in vault("backup", home, code=1).stderr
     assert vault("set", "vault", "off").stdout == "vault is off\n"
     vault.backup(home)
+    assert "has backups of its own" in pull(origin, vault, "--vault", code=1).stderr
+
+
+def test_the_first_pull_keeps_the_settings_and_slips_are_refused(origin, vault, tmp_path):
+    origin.backup(fill(tmp_path / "home"))
+    for setting in vault.json("set"):
+        vault("set", setting["name"], "on")
+    pull(origin, vault)
+    assert all(setting["on"] for setting in vault.json("set"))
+    assert "has backups of its own" in pull(vault, origin, "--vault", code=1).stderr
+    assert "needs --vault" in pull(vault, origin, "--alarm-over", 5, code=2).stderr
 
 
 @pytest.mark.parametrize("trouble", ["too much", "damage"])
