@@ -47,7 +47,8 @@ Exit forgetEach(Session& session, const std::vector<const ConfiguredSource*>& so
   return worst;
 }
 
-Exit backUpEach(Session& session, CommandLine& command_line, const std::vector<const ConfiguredSource*>& sources) {
+Exit backUpEach(Session& session, CommandLine& command_line, const std::vector<const ConfiguredSource*>& sources,
+                bool share_repository) {
   command_line.configure(session.configuration, sources.front());
   for (const std::string& file : session.typed_options["exclude-file"]) session.excludeFile(file);
   std::vector<SideSource> all;
@@ -56,7 +57,43 @@ Exit backUpEach(Session& session, CommandLine& command_line, const std::vector<c
     const std::string own = typed.empty() ? Configuration{source->settings}.value("backup", "stop-at") : typed.front();
     all.push_back({source->name, own.empty() ? session.configuration.value("backup", "stop-at") : own});
   }
-  return runSideBySide(session, std::move(all), /*needs_repository=*/!session.options.contains("dry-run"));
+  return runSideBySide(session, std::move(all),
+                       /*needs_repository=*/share_repository && !session.options.contains("dry-run"));
+}
+
+Exit runInRepository(Session& session, CommandLine& command_line, const Configuration& configuration) {
+  session.configuration = configuration;
+  const std::vector<const ConfiguredSource*> sources = command_line.slots(configuration);
+  if (sources.size() == 1) return command_line.configure(configuration, sources.front())(session);
+  return command_line.app().got_subcommand("forget")
+             ? forgetEach(session, sources)
+             : backUpEach(session, command_line, sources, /*share_repository=*/true);
+}
+
+// One repository's failure stops the work in no other.
+Exit runInEach(Session& whole, CommandLine& typed, const std::vector<Configuration>& parts) {
+  if (typed.app().got_subcommand("backup")) {
+    std::vector<const ConfiguredSource*> sources;
+    sources.reserve(whole.configuration.sources.size());
+    for (const ConfiguredSource& source : whole.configuration.sources) sources.push_back(&source);
+    return backUpEach(whole, typed, sources, /*share_repository=*/false);
+  }
+  Exit worst = Exit::kComplete;
+  for (const Configuration& part : parts) {
+    Json line{{"type", "in_repository"}};
+    setBytes(line, "location", part.value("", "repo"));
+    if (whole.json) printJson(line);
+    if (!whole.json && !whole.quiet)
+      writeOrLose(stdout, fmt::format("==== {}\n", sheaf::quoted(part.value("", "repo"))));
+    Session session;
+    CommandLine command_line(session);
+    worst = worseOf(worst, guarded(session, command_line.app(), [&] {
+                      command_line.parse(session.arguments = whole.arguments);
+                      return runInRepository(session, command_line, part);
+                    }));
+    if (session.stop_requested) return worseOf(worst, Exit::kIncomplete);
+  }
+  return worst;
 }
 
 Exit runCommand(const std::vector<std::string>& arguments) {
@@ -75,12 +112,9 @@ Exit runCommand(const std::vector<std::string>& arguments) {
     Exit exit = Exit::kFailed;
     runFibers([&] {
       const HangGuard guard;
-      const std::vector<const ConfiguredSource*> sources = command_line.slots(session.configuration);
-      if (sources.size() == 1) {
-        exit = command_line.configure(session.configuration, sources.front())(session);
-      } else {
-        exit = app.got_subcommand("forget") ? forgetEach(session, sources) : backUpEach(session, command_line, sources);
-      }
+      const std::vector<Configuration> parts = command_line.parts(session.configuration);
+      exit = parts.size() == 1 ? runInRepository(session, command_line, parts.front())
+                               : runInEach(session, command_line, parts);
     });
     return exit;
   });

@@ -168,10 +168,11 @@ Exit runAlone(Session& session, const Launch& launch) {
   CommandLine command_line(session);
   return guarded(session, command_line.app(), [&] {
     command_line.parse(launch.arguments);
-    const std::vector<const ConfiguredSource*> all = command_line.slots(launch.configuration);
+    const Configuration configuration = command_line.parts(launch.configuration).front();
+    const std::vector<const ConfiguredSource*> all = command_line.slots(configuration);
     const auto is_own = [&](const ConfiguredSource* each) { return each != nullptr && each->name == launch.source; };
     const auto own = std::ranges::find_if(all, is_own);
-    return command_line.configure(launch.configuration, own != all.end() ? *own : nullptr)(session);
+    return command_line.configure(configuration, own != all.end() ? *own : nullptr)(session);
   });
 }
 

@@ -9,8 +9,10 @@
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/arguments/help.h"
+#include "cli/arguments/repositories.h"
 #include "cli/arguments/shell_habits.h"
 #include "cli/arguments/source_name.h"
+#include "cli/output/output.h"
 
 namespace sheaf {
 namespace {
@@ -220,6 +222,37 @@ void CommandLine::parse(std::vector<std::string> arguments) {
 std::string CommandLine::given(const char* option) const {
   const CLI::Option* found = command_->get_option_no_throw(option);
   return found != nullptr && found->count() > 0 ? found->results().front() : "";
+}
+
+std::vector<Configuration> CommandLine::parts(const Configuration& configuration) const {
+  std::vector<Configuration> all = splitByRepository(configuration);
+  if (all.size() == 1) return all;
+  const std::string& command = command_->get_name();
+  const bool takes_source = command_->get_option_no_throw("SOURCE") != nullptr;
+  std::string source = session_.only_source;
+  for (const char* option : {"--source", takes_source ? "--name" : "--source", "SOURCE", "run"}) {
+    if (source.empty()) source = given(option);
+  }
+  if (const std::optional<Configuration> part = partWithSource(all, source)) return {*part};
+  if (!session_.location.empty()) {
+    const auto namesNone = [](const Configuration& part) { return part.value("", "repo").empty(); };
+    auto part = std::ranges::find_if(all, [&](const Configuration& each) {
+      return !namesNone(each) && !namesOtherRepository(each.settings, session_.location);
+    });
+    if (part == all.end()) part = std::ranges::find_if(all, namesNone);
+    if (part == all.end()) return {withoutOwnRepositories(configuration)};
+    if (command != "backup" || !source.empty()) return {*part};
+    fail(Fault::kUsage, "-r or SHEAF_REPOSITORY would leave out the sources of {} that have other repositories",
+         session_.config_file);
+  }
+  static const std::set<std::string_view> kForEach{"backup", "check",     "forget", "init",  "projects",
+                                                   "prune",  "snapshots", "status", "verify"};
+  const std::string snapshot = given(command == "forget" ? "snapshots" : "SNAPSHOT");
+  const bool is_for_one = !(source + given("--force") + given("--changes") + given("--accept-new-filesystem")).empty();
+  if (kForEach.contains(command) && !is_for_one && (snapshot.empty() || (command == "verify" && snapshot == "latest")))
+    return all;
+  fail(Fault::kUsage, "{} has several repositories: choose one with -r{}", session_.config_file,
+       command_->get_option_no_throw("--source") != nullptr ? ", or a source's name with --source" : "");
 }
 
 std::vector<const ConfiguredSource*> CommandLine::slots(const Configuration& configuration) {

@@ -5,8 +5,8 @@
 
 namespace sheaf {
 
-// All commands and options of `sheaf`, bound to one session. Call parse(), slots(), configure(), and then the action.
-// Each throws CLI::ParseError or Error(kUsage).
+// All commands and options of `sheaf`, bound to one session. Call parse(), parts(), slots(), configure(), and then the
+// action. Each throws CLI::ParseError or Error(kUsage).
 class CommandLine {
  public:
   explicit CommandLine(Session& session);
@@ -14,6 +14,8 @@ class CommandLine {
   CLI::App& app() { return app_; }
   // Reads the arguments and the environment. What is required may still be missing.
   void parse(std::vector<std::string> arguments);
+  // The plain configurations (cli/arguments/repositories.h) that the command must be run for.
+  std::vector<Configuration> parts(const Configuration& configuration) const;
   // The sources that the command must be run for. A null one is no source of the file's.
   // It applies the options of every command, and may open the repository, so call it on a fiber.
   std::vector<const ConfiguredSource*> slots(const Configuration& configuration);

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/arguments/help.h"
+#include "cli/arguments/repositories.h"
 #include "cli/arguments/shell_habits.h"
 #include "cli/arguments/source_name.h"
 
@@ -112,6 +113,7 @@ ConfiguredSource makeSource(const std::string& path, const toml::table& table) {
   ConfiguredSource source;
   for (const auto& [key, node] : table) {
     Setting setting = makeSetting(path, key.str().starts_with("keep-") ? "forget" : "backup", key, node);
+    if (describesRepository(setting.key)) setting.command.clear();
     if (setting.key == "name" || setting.key == "path") {
       (setting.key == "name" ? source.name : source.path) = asText(node, setting);
     } else {
