@@ -130,6 +130,23 @@ TEST(Lock, AShortListingDropsNothingFromTheInventory) {
   });
 }
 
+TEST(Lock, APruneAtAnyStepLeavesTheInventoryWhole) {
+  for (int step = 0, calls = 1; step < calls; ++step) {
+    simulate(1, [&] {
+      LockedSite site;
+      for (uint64_t file = 0; file < kFiles; file += 2) site.remove(file);
+      site.publish();
+      site.keepLast(1);
+      if (step % 2 == 0) site.lock();
+      calls = 0;
+      site.versions.before_call = [&] {
+        if (std::exchange(calls, calls + 2) / 2 == step / 2) site.prune(0);
+      };
+      EXPECT_NO_THROW(site.expectWhole(Inventory(site.lock().inventory))) << step;
+    });
+  }
+}
+
 TEST(Lock, ItGoesOnWhereItWasKilled) {
   simulate(1, [] {
     LockedSite site;
