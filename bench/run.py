@@ -9,6 +9,7 @@ import time
 import traceback
 from pathlib import Path
 
+import copies
 import crowd
 import extremes
 import growth
@@ -22,7 +23,7 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers)
+MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers, copies)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 
