@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "repository/contents.h"
 #include "repository/holds.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
 namespace {
+
+// Of each task's lookalikes so many are read, if they are more than one in so many of its files.
+constexpr size_t kLookalikesRead = 32;
+constexpr uint64_t kRareLookalikes = 200;
 
 void addTo(Drops::Amount& sum, const Drops::Amount& more) {
   sum.files += more.files;
@@ -29,7 +34,9 @@ class DropCounter {
     if (key.part == ObjectPart::kRecord) {
       const ObjectRecord record = decodeRecord(row.value);
       if (record.data == ObjectRecord::kChunked) attempts_[record.attempt].add(snapshots);
-      if (record.data == ObjectRecord::kWhole) addVersion(record.content, snapshots);
+      if (record.data != ObjectRecord::kWhole) return;
+      addVersion(record.content, snapshots);
+      if (record.digest.empty() && changed_.contains(record.content)) mtimes_[record.content] = record.attributes.mtime;
       return;
     }
     // Only the chunks of the record's attempt are restored.
@@ -38,8 +45,9 @@ class DropCounter {
     addVersion(decode<Chunk>(row.value).content, restoring);
   }
 
-  Drops finish() && {
+  Drops finish(Repository& vault) && {
     endFile();
+    if (lookalikes_seen_ * kRareLookalikes <= drops_.used.files || !isSampleEqual(vault)) drops_.add(lookalikes_);
     return std::move(drops_);
   }
 
@@ -60,6 +68,7 @@ class DropCounter {
       used_bytes_ += content.size;
       SnapshotSet lacking = all_;
       lacking.remove(snapshots);
+      if (mtimes_.contains(content)) takeLookalikes(content, lacking);
       for (const size_t place : lacking.places()) drops_.dropped[place - first_later_].bytes += content.size;
       lack_some.add(lacking);
     }
@@ -67,9 +76,38 @@ class DropCounter {
     if (used_bytes_ > 0) addTo(drops_.used, {1, std::exchange(used_bytes_, 0)});
     changed_.clear();
     attempts_.clear();
+    mtimes_.clear();
+  }
+
+  // A file that is too small for a digest is stored anew whenever it is read, as after a chmod.
+  void takeLookalikes(const ContentRef& old, SnapshotSet& lacking) {
+    for (const auto& [content, mtime] : mtimes_) {
+      if (content == old || content.size != old.size || mtime != mtimes_.at(old)) continue;
+      lacking.remove(changed_.at(content));
+      for (const size_t place : changed_.at(content).places())
+        addTo(lookalikes_.dropped[place - first_later_], {1, old.size});
+      const uint64_t slot = randomNumber() % ++lookalikes_seen_;
+      if (sample_.size() < kLookalikesRead) {
+        sample_.emplace_back(old, content);
+      } else if (slot < kLookalikesRead) {
+        sample_[slot] = {old, content};
+      }
+    }
+  }
+
+  bool isSampleEqual(Repository& vault) const {
+    ContentReader contents(vault.store(), vault.sealer());
+    bool equal = true;
+    const auto compare = [&](size_t i) {
+      if (contents.read(sample_[i].first) != contents.read(sample_[i].second)) equal = false;
+    };
+    return !damageIn([&] { parallelFor(sample_.size(), kUpkeepWidth, compare); }) && equal;
   }
 
   Drops drops_;
+  Drops lookalikes_ = drops_;
+  uint64_t lookalikes_seen_ = 0;
+  std::vector<std::pair<ContentRef, ContentRef>> sample_;
   size_t first_later_;
   SnapshotSet head_;
   SnapshotSet all_;
@@ -77,6 +115,7 @@ class DropCounter {
   ObjectId file_;
   uint64_t used_bytes_ = 0;
   std::map<uint64_t, SnapshotSet> attempts_;
+  std::map<ContentRef, Time> mtimes_;          // of its versions without a digest
   std::map<ContentRef, SnapshotSet> changed_;  // a new attempt has other keys for the chunks that it keeps
 };
 
@@ -89,11 +128,12 @@ void Drops::add(const Drops& more) {
   damaged |= more.damaged;
 }
 
-Drops countDrops(SegmentCache& cache, const Task& task, size_t first_place, size_t later, Step& step) {
+Drops countDrops(Repository& vault, SegmentCache& cache, const Task& task, size_t first_place, size_t later,
+                 Step& step) {
   DropCounter counter(first_place, later);
   const auto add = [&](const Row& row, const SnapshotSet& snapshots) { counter.add(row, snapshots); };
   if (damageIn([&] { scanVersionRows(cache, task, kIdBytes, step, add); })) return {.damaged = true};
-  return std::move(counter).finish();
+  return std::move(counter).finish(vault);
 }
 
 std::optional<Alarm> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent) {

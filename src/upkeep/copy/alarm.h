@@ -26,7 +26,8 @@ struct Drops {
 
 // Runs a task whose state is a VersionRange of one source. The head has the first place, and the `later` snapshots
 // those after it.
-Drops countDrops(SegmentCache& cache, const Task& task, size_t first_place, size_t later, Step& step);
+Drops countDrops(Repository& vault, SegmentCache& cache, const Task& task, size_t first_place, size_t later,
+                 Step& step);
 
 struct Alarm {
   std::string snapshot;  // the first that has dropped too much

@@ -318,7 +318,7 @@ class CopyWorker final : public Worker {
     if (range.shares.empty()) return;
     const size_t place = SnapshotSet(range.shares.front().snapshots).places().front();
     const auto& [first, comparison] = *std::prev(comparisons_.upper_bound(place));
-    const Drops drops = countDrops(services_.cache, task, first, comparison.later.size(), step);
+    const Drops drops = countDrops(destination_, services_.cache, task, first, comparison.later.size(), step);
     step.put(kDrops, comparison.head.source + '/' + randomName(), encode(drops));
   }
 

@@ -58,6 +58,14 @@ def test_a_scrambled_night_holds_the_one_before_until_a_person_releases_it(origi
     assert pull(origin, vault, "--alarm-over", "50%").summary["alarms"] == 0
 
 
+def test_tiny_files_that_are_stored_again_raise_the_alarm_only_if_their_bytes_differ(origin, vault, tmp_path):
+    for seed, code in [(0, 0), (0, 0), (1, 3)]:
+        for path in fill(tmp_path / "home", files=50, size=100, seed=seed).iterdir():
+            os.utime(path, (1, 1))
+        origin.backup(tmp_path / "home")
+        assert pull(origin, vault, "--vault", code=code).summary["packs"] > 0
+
+
 def test_a_vault_takes_no_holds_or_backups_and_writes_nothing_to_its_origin(origin, vault, tmp_path):
     home = fill(tmp_path / "home")
     for _ in range(3):
