@@ -16,7 +16,7 @@ from servers import Minio
 
 def synced(action: Callable[[], object]) -> float:
     os.sync()
-    return timed(lambda: (action(), os.sync()))
+    return timed(action) + timed(os.sync)
 
 
 def make_large(root: Path, size: int, part: int) -> None:
