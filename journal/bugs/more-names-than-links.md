@@ -20,3 +20,6 @@ To drop every missed name at once would be simpler. It would take a true link fr
 
 **A count chose among names that errors hid.** A file had three links, one was removed, and two of the directories gave EIO. The count of two was true, so the night dropped one of the two names that it could not see: in half of the cases the one that nobody had touched. And a file that could not be read kept its old count of one, so a new link looked like a move.
 Now names behind an error or a mount go only all together, once every link has been seen elsewhere, and a failed reading keeps no old count. So a file can have a name too many there, below a directory that is listed. A seeded test had demanded the opposite, no more names than links. It now demands that no true name goes, and none too many once all links are in view.
+
+**A night that lost its log.** The new check then found a fourth way, in one seed of 2,000. With a log the seal trusts every name that was seen, since the catch-up takes away those that were left. A night that closes without its records did so too, and the next night of that rescan kept the surplus. Such a file is now pending.
+The same search showed the oracle of nights asking for every link of a file without a log. A link that moves again behind the sweep is only listed, as `slipped`, and the oracle now knows that.

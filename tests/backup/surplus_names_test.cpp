@@ -97,6 +97,29 @@ TEST(SurplusNames, TheRescanHasPassedTheNameThatIsGoneAndEachNightIsCut) {
   }
 }
 
+TEST(SurplusNames, ANightLosesTheLogThatHasTheMove) {
+  onSite(1, {.persistent = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.make({kRoot, "one"}, FileType::kRegular);
+    filesystem.link(file, {kRoot, "two"});
+    const ObjectId deep = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 1), "deep"}, 1);
+    filesystem.failing = [&](ObjectId id) {
+      if (id == deep && filesystem.at({kRoot, "one"})) filesystem.rename({kRoot, "one"}, {deep, "moved"});
+      return false;
+    };
+    Night night(site, {.begin = UINT64_MAX - 1});
+    const SnapshotInfo info = night.run([&] {
+      if (night.row != "walk/damaged") return;
+      filesystem.dropReaders(0);
+      night.beginClosing();
+    });
+    const SnapshotRows rows(site.repository, info);
+    ASSERT_EQ(rows.backlinks.at(file).size(), 3);
+    const auto is_pending = [&](const Note& note) { return note.id == file && lackOf(note).isPending(); };
+    EXPECT_TRUE(std::ranges::any_of(rows.notes, is_pending));
+    EXPECT_TRUE(rows.contents.contains(file));
+  });
+}
+
 // With a log or without, and with each name in turn as the one that stays.
 void withThreeDirectories(const std::function<void(MemorySite&, const std::vector<ObjectId>&)>& body) {
   for (const int variant : {0, 1, 2, 3}) {

@@ -370,15 +370,16 @@ def test_a_rescan_that_goes_on_may_leave_a_pending_name_old_if_its_directory_lef
     assert scene.kinds(old, **GOES_ON | {"listed": {doubted: "unproved"}}) == kinds
 
 
-@pytest.mark.parametrize("had_both, old, kinds", [
-    (True, ["b/twin2"], set()), (True, [], {"doubled"}), (False, ["b/twin2"], {"doubled"})])
-def test_a_rescan_that_goes_on_may_leave_a_listed_file_the_names_that_it_had(scene, had_both, old, kinds):
+@pytest.mark.parametrize("had_both, old", [(True, ["b/twin2"]), (True, []), (False, ["b/twin2"])])
+def test_only_a_pending_file_may_have_a_name_too_many(scene, had_both, old):
     before = scene.look()
     scene.tree.rename(Place(scene.b, "twin2"), Place(scene.b, "twin3"))
     both = before | scene.look()
     scene.last = scene.judge(both if had_both else before, verdict="incomplete", time=MONDAY)
     scene.begin_tuesday()
-    assert scene.kinds(both, old=old, **GOES_ON | {"listed": {"": "unproved", "b/twin2": "vanished"}}) == kinds
+    assert scene.kinds(both, old=old, **GOES_ON | {"listed": {"": "unproved", "b/twin2": "vanished"}}) == {"doubled"}
+    pending = {"verdict": "incomplete", "listed": {"b/twin2": "pending"}}
+    assert scene.kinds(both, old=old, **GOES_ON | pending) == set()
 
 
 def test_a_rescan_that_goes_on_twice_is_judged_with_both_days(scene):

@@ -361,7 +361,13 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
     const ObjectRecord& record = rows.records.at(id);
     const bool skipped = record.old || record.data == ObjectRecord::kMissing;
-    if (!skipped && rows.backlinks.at(id).size() < lasting_.at(id).size()) return about(id, "lacks one of its links");
+    // Without a log nothing tells a link that has moved on from one that was removed, so its last name is listed.
+    const size_t slipped = std::ranges::count_if(rows.notes, [&, id = id](const Note& note) {
+      return !filesystem_.options.logged && note.reason == Note::kSlipped && had_.contains({note.place, id}) &&
+             !places.contains(note.place);
+    });
+    if (!skipped && rows.backlinks.at(id).size() + slipped < lasting_.at(id).size())
+      return about(id, "lacks one of its links");
     // A name of a skipped file may show the last copy of the file that it had before.
     const auto is_there = [&, id = id](const Place& place) {
       return rows.backlinks.at(id).contains(place) ||

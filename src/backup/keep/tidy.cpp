@@ -276,9 +276,9 @@ void Tidier::trimNames(ObjectId id, Step& step) {
     if (!unseen.contains(place)) places.push_back(std::move(place));
   }
   size_t keeps = id == catalog_.root ? 0 : 1;
-  // Such a count may be older than some of the names that were seen.
+  // Such a count may be older than some of the names that were seen. But only a whole log vouches for those.
   if (file && (record->attributes.links > 1 || record->old || record->data == ObjectRecord::kMissing))
-    keeps = std::max<size_t>({1, record->attributes.links, places.size()});
+    keeps = std::max<size_t>({1, record->attributes.links, state_.missesRecords() ? 0 : places.size()});
   const size_t seen = places.size();
   places.insert(places.end(), unseen.begin(), unseen.end());
   if (file && places.size() > keeps && isCutShort(walk_) && !hasMovedBefore(walk_, id, *record, seen))

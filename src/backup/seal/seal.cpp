@@ -278,7 +278,7 @@ void Sealing::audit(const Task& task, Step& step) {
   };
   const auto doubtful = [&](ObjectId id) {
     if (!state_.logged) return markContested(id, 0, step);
-    if (!judge_.unseen(id).empty()) dropSurplusNames(step, id);
+    if (state_.missesRecords() || !judge_.unseen(id).empty()) dropSurplusNames(step, id);
   };
   const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
   PackUses packs;
