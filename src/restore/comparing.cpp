@@ -1,10 +1,65 @@
 #include "restore/comparing.h"
 
 #include <algorithm>
+#include <set>
 
 #include "browse/file_reader.h"
+#include "store/offline.h"
 
 namespace sheaf::restoring {
+namespace {
+
+// The piece as `file` has it, if its digest shows that to be what was saved.
+std::optional<Contents> findIn(TargetObject& file, Sealer& sealer, const FilePiece& piece) {
+  std::vector<Span> spans = piece.chunk.spans;
+  if (spans.empty()) spans.push_back({piece.offset, piece.chunk.size});
+  Bytes bytes;
+  for (const Span& span : spans) bytes += file.read(span);
+  if (piece.chunk.digest.empty() || !matchesDigest(sealer, piece.chunk, bytes)) return std::nullopt;
+  return Contents{std::move(spans), std::move(bytes)};
+}
+
+// `range` is all that is yet to be compared.
+Bytes savedBytes(const SavedFile& saved, TargetObject& file, Span window, Span range) {
+  Bytes bytes(window.size, '\0');
+  forEachPiece(saved.snapshot, saved.id, saved.record, window, [&](const FilePiece& piece) {
+    std::vector<Store::Entry> lacking;
+    try {
+      overlay(readPiece(saved.contents, piece), window.offset, bytes);
+      return true;
+    } catch (const Offline& offline) {
+      lacking = offline.bundles();
+    }
+    if (const std::optional<Contents> same = findIn(file, saved.contents.sealer(), piece)) {
+      overlay(*same, window.offset, bytes);
+      return true;
+    }
+    requireOnline(saved, range);
+    throw Offline(std::move(lacking));
+  });
+  return bytes;
+}
+
+}  // namespace
+
+std::vector<Store::Entry> offlineBundlesOf(const SavedFile& saved, Span range) {
+  std::set<std::string> keys;
+  std::vector<Store::Entry> bundles;
+  PackId last;
+  forEachPiece(saved.snapshot, saved.id, saved.record, range, [&](const FilePiece& piece) {
+    const ContentRef& content = piece.chunk.content;
+    if (std::exchange(last, content.pack) == content.pack) return true;
+    const std::optional<Store::Entry> bundle = saved.contents.offlineHolderOf(content);
+    if (bundle && keys.insert(bundle->key).second) bundles.push_back(*bundle);
+    return true;
+  });
+  return bundles;
+}
+
+void requireOnline(const SavedFile& saved, Span range) {
+  std::vector<Store::Entry> bundles = offlineBundlesOf(saved, range);
+  if (!bundles.empty()) throw Offline(std::move(bundles));
+}
 
 Match compareContents(const SavedFile& saved, TargetObject& file, Span& range, uint64_t most_bytes) try {
   Match match = file.status().size == saved.record.attributes.size ? Match::kSame : Match::kTorn;
@@ -16,7 +71,7 @@ Match compareContents(const SavedFile& saved, TargetObject& file, Span& range, u
     const Span window{at, std::min<uint64_t>(kChunkBytes - at % kChunkBytes, end - at)};
     if (window.size == 0) continue;
     const Budget::Lease lease = saved.admit(window.size);
-    const Bytes expected = readRange(saved.snapshot, saved.contents, saved.id, saved.record, window);
+    const Bytes expected = savedBytes(saved, file, window, range);
     const Bytes found = file.read(window);
     if (found != expected) {
       if (!std::ranges::equal(found, expected, [](char is, char was) { return is == was || is == 0; })) {

@@ -4,7 +4,9 @@
 #include <algorithm>
 
 #include "browse/file_reader.h"
+#include "restore/awaiting.h"
 #include "restore/placement.h"
+#include "store/offline.h"
 
 namespace sheaf::restoring {
 namespace {
@@ -75,10 +77,16 @@ void changeStaged(Context& context, const PartTask& task, absl::FunctionRef<void
   file->close();
 }
 
-void writePiece(Context& context, const PartTask& task, const FilePiece& piece, Step& step) {
+void writePiece(Context& context, PartTask task, const FilePiece& piece, Step& step) try {
+  if (const auto bundle = context.contents.offlineHolderOf(piece.chunk.content)) throw Offline({*bundle});
   const Budget::Lease lease = context.admit(piece.chunk.content.size, step);
   const Contents contents = readPiece(context.contents, piece);
   changeStaged(context, task, [&](TargetObject& file) { file.write(contents, 0); });
+} catch (const Offline& offline) {
+  if (!context.moment.awaits) throw;
+  task.range = {piece.offset, std::min(piece.chunk.size, kChunkBytes)};
+  awaitBundles(step, offline.bundles(), makeTask(TaskKind::kFill, task, kPartWeight / 2),
+               chunkKey(task.id, task.attempt, piece.offset) + encode(task.file.id));
 }
 
 // The pieces without holes. It is for the task that hands a range out to those that write it.
@@ -96,7 +104,7 @@ void allotRange(Context& context, const PartTask& task) {
 // A name that is not selected gets no remark.
 void attemptOn(Context& context, Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
   const std::optional<RestoreRemark> trouble = catchTrouble(work.place, call);
-  if (!trouble || work.mode == FileWork::kAdopt) return;
+  if (!trouble || context.waitsOut(*trouble, step) || work.mode == FileWork::kAdopt) return;
   // An earlier run of this task may have left a part of it.
   if (context.isVeiled(work.directory))
     std::ignore = catchTrouble({}, [&] { context.staging.removeVeiled(work.directory.handle, work.name()); });
@@ -150,7 +158,7 @@ void discard(Context& context, const Handle& staging, const Bytes& temporary) {
 
 void spoilOnTrouble(Context& context, ObjectId id, Step& step, absl::FunctionRef<void()> work) {
   const std::optional<RestoreRemark> trouble = catchTrouble({}, work);
-  if (!trouble) return;
+  if (!trouble || context.waitsOut(*trouble, step)) return;
   stopIfQuotaSpoilsPath(context, *trouble, id);
   step.put(kSpoiled, idKey(id), encode(*trouble));
 }
@@ -238,8 +246,9 @@ void comparePart(Context& context, const PartTask& task, Step& step) {
     const Match match =
         file ? compareContents(context.saved(task.id, record, step), *file, rest.range, 4 * kContentBytesPerTask)
              : Match::kDifferent;
-    // Of several rows the greatest counts, which is the worst.
-    if (match != Match::kSame) step.put(kMismatched, idKey(task.id), encode(match));
+    // Of one stage's rows the greatest counts, which is the worst. An earlier round's must not be replaced.
+    if (match != Match::kSame && encode(match) > context.table(kMismatched).get(idKey(task.id)))
+      step.put(kMismatched, idKey(task.id), encode(match));
     if (match <= Match::kTorn && rest.range.size > 0) step.spawn(makeTask(TaskKind::kCompare, rest, kPartWeight));
   });
 }

@@ -385,6 +385,7 @@ bool Placement::makeInVeil(const Contents& whole) {
 }
 
 std::optional<StagedFile> Placement::make(IfTaken if_taken) {
+  if (isLarge()) requireOnline(context_.saved(work_.id, record_, step_), {0, saved_.size});
   Budget::Lease lease = context_.admit(record_.content.size, step_);
   Contents whole = isLarge() ? Contents{} : readWhole(context_.contents, record_);
   if (if_taken == IfTaken::kFail && mayMakeInVeil()) {

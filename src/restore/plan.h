@@ -33,6 +33,8 @@ enum ScratchTable : TableId {
   kEarlierPlaced,                   // those of the pass before
   kWaitingRoot,                     // as kClosed: the root, while it holds the record
   kVeiled,                          // id                    -> DirectoryTask of one that lies right in the veil
+  kAwaited,                         // stamp, bundle         -> Store::Entry of one that is offline
+  kWaiting,                         // as that, and a rank    -> Task
 };
 
 enum class TaskKind : uint8_t {
@@ -60,6 +62,8 @@ enum class TaskKind : uint8_t {
   kInspect,  // RangeTask
   kClearRecord,
   kUnveil,  // RangeTask
+  kTakeUp,  // KeyRange of kWaiting
+  kNothing,
 };
 
 // Without its record, the same command is a new restore, and would overwrite what users have done since. The root can
@@ -74,8 +78,10 @@ struct Progress {
   uint32_t wave = 0;
   uint32_t pass = 0;  // a second pass brings back what was removed during the first, and reads a wave back
   Counters before_wave;
-  uint32_t level = 0;      // of the selected paths
-  uint64_t inspector = 0;  // the lead that began the inspection
+  uint32_t level = 0;         // of the selected paths
+  uint64_t inspector = 0;     // the lead that began the inspection
+  bool shows_window = false;  // this stage is for that alone (restore/awaiting.h)
+  bool gives_up = false;      // its tasks are not to wait again
 };
 
 constexpr uint32_t kPasses = 2;

@@ -11,6 +11,7 @@
 #include "restore/comparing.h"
 #include "restore/entering.h"
 #include "restore/worker.h"
+#include "store/offline.h"
 
 namespace sheaf {
 namespace restoring {
@@ -34,12 +35,25 @@ struct Finding {
   ObjectId accepted;  // a file of the target that counts as the saved one
 };
 
+// A repository that is cold no longer may still have some.
+bool hasLargeBundles(Store& store) {
+  // A listing can be stopped only by an exception.
+  struct Found {};
+  try {
+    store.list(stored::kLargeBundles.folder(), [](const Store::Entry&) { throw Found(); });
+    return false;
+  } catch (const Found&) {
+    return true;
+  }
+}
+
 class Preview {
  public:
   Preview(Repository& repository, SnapshotReader& snapshot, const RestoreParameters& parameters, Target* target,
           const std::function<void(const PlannedAction&)>& visit)
       : snapshot_(snapshot),
         contents_(repository.store(), repository.sealer()),
+        has_large_bundles_(hasLargeBundles(repository.store())),
         parameters_(parameters),
         scope_(parameters.wishes, parameters.places, parameters.target.layouts,
                // One that has ended is compared as a whole.
@@ -119,8 +133,20 @@ class Preview {
       const bool replaces = parameters_.overwrite >= Overwrite::kIfChanged;
       finding.action.kind = replaces ? PlannedAction::kReplace : kindOfKept();
       finding.action.cause = "link";
+      // Either may be the one that is written anew.
+      addOffline(finding.action, id, snapshot_.requireRecord(id));
+      if (const auto other = copied_from_.find(finding.accepted); other != copied_from_.end())
+        addOffline(finding.action, other->second, snapshot_.requireRecord(other->second));
     }
     visit_(finding.action);
+  }
+
+  void addOffline(PlannedAction& action, ObjectId id, const ObjectRecord& record) {
+    if (!has_large_bundles_ || action.kind > PlannedAction::kBeside) return;
+    std::ignore = catchTrouble({}, [&] {
+      std::ranges::move(offlineBundlesOf({snapshot_, contents_, id, record}, {0, record.attributes.size}),
+                        std::back_inserter(action.offline));
+    });
   }
 
   Overwrite ruleFor(Overwrite rule, TargetObject& occupant, const Attributes& found) {
@@ -166,6 +192,7 @@ class Preview {
       finding.action.kind = PlannedAction::kFail;
     }
     if (trouble) finding = {{PlannedAction::kFail, finding.action.path, saved.type, saved.size, trouble->cause}};
+    addOffline(finding.action, listed.row.id, record);
     return finding;
   }
 
@@ -179,7 +206,12 @@ class Preview {
     if (decideOnFile(rule, saved, found, evidence) == Decision::kCompare) {
       Span all{0, saved.size};
       const auto admit = [](uint64_t /*bytes*/) { return Budget::Lease(); };
-      evidence.contents = compareContents({snapshot_, contents_, id, record, admit}, occupant, all);
+      try {
+        evidence.contents = compareContents({snapshot_, contents_, id, record, admit}, occupant, all);
+      } catch (const Offline& offline) {
+        evidence.contents = Match::kTorn;
+        finding.action.offline = offline.bundles();
+      }
     }
     const Decision decision = decideOnFile(rule, saved, found, evidence);
     if (decision == Decision::kAccept) {
@@ -223,6 +255,7 @@ class Preview {
 
   SnapshotReader& snapshot_;
   ContentReader contents_;
+  bool has_large_bundles_;
   const RestoreParameters& parameters_;
   Scope scope_;
   Target* target_;

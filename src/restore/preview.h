@@ -22,6 +22,7 @@ struct PlannedAction {
   FileType type = FileType::kUnknown;
   uint64_t size = 0;
   std::string cause;
+  std::vector<Store::Entry> offline;  // the bundles that it needs recalled
 };
 
 // `target` is null if it does not exist yet. With no `paths`, everything is selected.

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "restore/worker.h"
+#include "store/offline.h"
 #include "store/unserved.h"
 
 namespace sheaf {
@@ -80,6 +81,9 @@ std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<
       return RestoreRemark{RestoreRemark::kFailed, place, "its directory takes no more names"};
     return RestoreRemark{RestoreRemark::kFailed, place, std::generic_category().message(failure.error),
                          failure.error == EDQUOT};
+  } catch (const Offline& offline) {
+    return RestoreRemark{
+        .kind = RestoreRemark::kUnread, .place = place, .cause = offline.what(), .offline = offline.bundles()};
   } catch (const Error& error) {
     if (isUnserved(error)) return RestoreRemark{RestoreRemark::kUnread, place, error.what()};
     if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
@@ -97,6 +101,7 @@ void stopIfQuotaSpoilsPath(Context& context, const RestoreRemark& trouble, Objec
 
 bool attempt(Context& context, Step& step, const Place& place, absl::FunctionRef<void()> work) {
   const std::optional<RestoreRemark> trouble = catchTrouble(place, work);
+  if (trouble && context.waitsOut(*trouble, step)) return false;
   if (trouble) stopIfQuotaSpoilsPath(context, *trouble);
   if (trouble) remark(step, *trouble);
   return !trouble;

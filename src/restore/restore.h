@@ -49,6 +49,7 @@ struct RestoreParameters {
   std::optional<Time> began;
   Bytes overwrites;  // equal for commands that differ only in their rule and snapshot; empty if the rule is kNever
   Handle veil;       // zero if there is none; set by prepareTarget()
+  uint64_t recall_window = 0;  // in bytes; with none, it does not wait for what is offline
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {
@@ -118,7 +119,8 @@ struct RestoreRemark {
   Place place;  // zero for the root; with kNotFound, the name is the whole path
   std::string cause;
   bool over_quota = false;
-  bool changed_since = false;  // it is kept because it has changed since the restore began
+  bool changed_since = false;         // it is kept because it has changed since the restore began
+  std::vector<Store::Entry> offline;  // it is unread for lack of these bundles
 };
 
 // The counter of such remarks. No rule that the user has given excuses them.

@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "engine/merge.h"
 #include "repository/holds.h"
+#include "restore/awaiting.h"
 #include "restore/entering.h"
 #include "restore/resumption.h"
 #include "restore/worker.h"
@@ -286,13 +287,15 @@ class RestoreProgram final : public Program {
     history.work_is_gone = begun.root.handle.id == parameters_.root.handle.id && hasLostItsWork(begun, stage, target());
     const Resumed resumed = decideResumption({parameters_, /*any_source=*/true}, history);
     if (!resumed.takes_up_run) return {Resumption::kReplace};
+    // It has given up what it found offline.
+    if (parameters_.recall_window > 0 && begun.recall_window == 0 && !stage.last) return {Resumption::kReplace};
     return {Resumption::kResume, resumed.notices.empty() ? "" : resumed.notices.back()};
   }
 
   void advance(Stage& stage) override {
     Progress progress = progressOf(parameters_, stage);
     Planner planner{repository_, parameters_, services_.cache, stage, progress, name_};
-    StageDriver<Planner>(kStages, planner).advance();
+    if (!rounds_.plan(stage, progress)) StageDriver<Planner>(kStages, planner).advance();
     stage.state = stage.last ? encode(tableOf(stage.tables, kFinalRemarks)) : encode(progress);
   }
 
@@ -301,8 +304,9 @@ class RestoreProgram final : public Program {
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
     const Progress progress = progressOf(parameters_, stage);
     const bool veils = parameters_.veil.id && progress.pass == 0 && isBefore(progress.cursor, "unveil");
+    const bool awaits = parameters_.recall_window > 0 && !progress.gives_up;
     return restoring::makeWorker({repository_, snapshot(), target(), parameters_, services_.cache, stage.tables,
-                                  Moment{progress.wave, progress.pass, veils}, unwritten_notes_});
+                                  Moment{progress.wave, progress.pass, veils, awaits}, unwritten_notes_});
   }
 
   void conclude(const Stage& /*last*/) override {
@@ -337,6 +341,7 @@ class RestoreProgram final : public Program {
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<Target> target_;
   std::set<Bytes> unwritten_notes_;
+  Rounds rounds_{repository_.store(), services_, parameters_.recall_window};
   uint64_t name_ = randomNumber();  // tells this process from other leads
 };
 

@@ -1,8 +1,11 @@
 #include "restore/worker.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+
+#include "restore/awaiting.h"
 
 namespace sheaf::restoring {
 namespace {
@@ -15,6 +18,21 @@ class RestoreWorker final : public Worker {
   Throttle* throttle() override { return &context_.target.throttle(); }
 
   void run(const Task& task, Step& step) override {
+    const absl::Cleanup forget = [&] { context_.awaited.erase(&step); };
+    dispatch(task, step);
+    const auto awaited = context_.awaited.find(&step);
+    if (awaited == context_.awaited.end()) return;
+    // As if its walker had died.
+    step = Step(step.stamp());
+    awaitBundles(step, awaited->second, task, randomName());
+  }
+
+  void sync() override {
+    if (changed_target_) context_.target.sync();
+  }
+
+ private:
+  void dispatch(const Task& task, Step& step) {
     const auto kind = static_cast<TaskKind>(task.kind);
     changed_target_ |= !onlyReads(kind);
     const auto range = [&] { return decode<RangeTask>(task.state); };
@@ -40,6 +58,10 @@ class RestoreWorker final : public Worker {
         return fillPart(context_, decode<PartTask>(task.state), step);
       case TaskKind::kCompare:
         return comparePart(context_, decode<PartTask>(task.state), step);
+      case TaskKind::kTakeUp:
+        return takeUpWaiting(context_.table(kWaiting), decode<KeyRange>(task.state), step);
+      case TaskKind::kNothing:
+        return;
       case TaskKind::kPublish:
         return publishFiles(context_, range(), step);
       case TaskKind::kSeparate:
@@ -70,15 +92,10 @@ class RestoreWorker final : public Worker {
     fail(Fault::kFailed, "this restore was started by a newer release");
   }
 
-  void sync() override {
-    if (changed_target_) context_.target.sync();
-  }
-
- private:
   static bool onlyReads(TaskKind kind) {
-    constexpr TaskKind kReaders[] = {TaskKind::kSelectOne,  TaskKind::kSelect,   TaskKind::kSelectAll,
-                                     TaskKind::kPlan,       TaskKind::kSeparate, TaskKind::kCheck,
-                                     TaskKind::kCheckNames, TaskKind::kInspect};
+    constexpr TaskKind kReaders[] = {TaskKind::kSelectOne, TaskKind::kSelect, TaskKind::kSelectAll,  TaskKind::kPlan,
+                                     TaskKind::kSeparate,  TaskKind::kCheck,  TaskKind::kCheckNames, TaskKind::kInspect,
+                                     TaskKind::kTakeUp,    TaskKind::kNothing};
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 
@@ -114,6 +131,12 @@ ObjectRecord Context::wanted(ByteView encoded) const {
   ObjectRecord record = decodeRecord(encoded);
   record.attributes = scope.wanted(std::move(record.attributes));
   return record;
+}
+
+bool Context::waitsOut(const RestoreRemark& trouble, const Step& step) {
+  if (!moment.awaits || trouble.offline.empty()) return false;
+  std::ranges::copy(trouble.offline, std::back_inserter(awaited[&step]));
+  return true;
 }
 
 Overwrite Context::ruleFor(const TargetDirectory& directory, TargetObject& holder, const Attributes& found) {

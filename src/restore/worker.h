@@ -18,7 +18,8 @@ struct Moment {
 
   uint32_t wave = 0;
   uint32_t pass = 0;
-  bool veils = false;  // new directories of the root are in the veil
+  bool veils = false;   // new directories of the root are in the veil
+  bool awaits = false;  // a task that needs what is offline waits for it
 };
 
 struct WorkerSetting {
@@ -51,8 +52,11 @@ struct Context : WorkerSetting {
   Staging staging = stagingOf(target, parameters);
   Originals originals{parameters, staging, unwritten_notes};
   Scope scope{parameters.wishes, parameters.places, parameters.target.layouts, moment.wave};
+  std::map<const Step*, std::vector<Store::Entry>> awaited;  // by the tasks that are running
 
   TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
+  // Whether the trouble is one that the whole task will be run again for, after a recall.
+  bool waitsOut(const RestoreRemark& trouble, const Step& step);
   // A record as it is to be restored.
   ObjectRecord wanted(ByteView encoded) const;
   // All that is in it is this restore's own, and nobody sees it yet.

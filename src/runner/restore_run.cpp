@@ -27,10 +27,11 @@ void requireStagingAreas(const RestoreParameters& parameters) {
 }
 
 // Also a small restore, and one whose target has failed as a whole, can be resumed.
-RunReport drive(ScratchRun& scratch, Target& target) {
+RunReport drive(ScratchRun& scratch, Target& target, const std::function<void()>& beside) {
   RunReport report;
   try {
-    report = scratch.drive();
+    const auto work = [&] { report = scratch.drive(); };
+    beside ? race({work, beside}) : work();
   } catch (const Error& error) {
     report = {.failure = error.what(), .exit = isResumable(error.fault()) ? Exit::kIncomplete : Exit::kFailed};
   }
@@ -108,10 +109,12 @@ class RestoreRun {
  private:
   const std::string& name() const { return request_.parameters.staging.restore; }
 
+  bool recalls() const { return request_.parameters.recall_window > 0; }
+
   // Sets all that depends on the snapshot.
   void locate() {
     const std::shared_ptr<SnapshotReader> snapshot = request_.open_snapshot(parameters_.snapshot);
-    const bool needs_checkpoints = request_.limits.operations || request_.limits.bytes ||
+    const bool needs_checkpoints = request_.limits.operations || request_.limits.bytes || recalls() ||
                                    !parameters_.wishes.order.empty() || earlier_.state == EarlierRun::kOpen;
     small_ = request_.locate(*snapshot, parameters_) && !needs_checkpoints;
     parameters_.places =
@@ -205,7 +208,11 @@ class RestoreRun {
       releaseForRun(repository_, earlier_.parameters->holder, earlier_.parameters->snapshot.source);
     removeEarlierStaging(*target_, parameters_);
     RunReport report;
-    const auto work = [&] { report = drive(scratch, *target_); };
+    const Run run = scratch.run();
+    if (parameters_.recall_window > 0 && scratch.resumed()) noteWhetherRecalling(scratch.workspace(), run, recalls());
+    std::function<void()> recall;
+    if (recalls()) recall = [&] { keepRecalling(repository_.store(), scratch.workspace(), run, request_.recall); };
+    const auto work = [&] { report = drive(scratch, *target_, recall); };
     scratch.isInMemory() ? holdBriefly(repository_, parameters_.snapshot, "a small restore", work) : work();
     return report;
   }

@@ -3,6 +3,7 @@
 // Opening a restore's run or taking it up, and driving it to its verdict.
 
 #include "restore/preview.h"
+#include "restore/recall.h"
 #include "runner/restore_ending.h"
 
 namespace sheaf {
@@ -13,6 +14,7 @@ struct RestoreRequest {
   bool any_source = false;       // see AskedRestore
   RunnerOptions runner;
   LimitOptions limits;
+  RecallOptions recall;  // if the parameters have a window
   std::function<std::shared_ptr<SnapshotReader>(const SnapshotInfo&)> open_snapshot;
   // Finds the chosen paths in the snapshot of these parameters, and sets `selective` and what a single file changes.
   // Returns whether they are a small restore. Throws Error(kNotFound) if the snapshot lacks them.

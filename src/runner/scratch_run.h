@@ -17,6 +17,7 @@ class ScratchRun {
   SegmentCache& cache() { return *cache_; }
   // Opens the run or takes it up (see openOrResume()), and returns the parameters that it has.
   const Bytes& open(RunRequest request);
+  const Run& run() const { return opened_.run; }
   bool isInMemory() const { return !runner_; }
   bool resumed() const { return opened_.resumed; }
   void limit(const LimitOptions& given);

@@ -211,6 +211,10 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
   };
   request.runner = options.runner;
   request.limits = options.limits;
+  request.recall = options.recall;
+  uint64_t& window = request.recall.window_bytes;
+  if (options.recalls && window == 0) window = defaultRecallWindow(session.repository().store());
+  if (options.recalls) parameters.recall_window = window;
   return request;
 }
 

@@ -22,6 +22,9 @@ struct RestoreOptions {
   std::string overwrite;
   std::string suffix;
   bool dry_run = false;
+  bool list_objects = false;
+  bool recalls = false;
+  RecallOptions recall;
   bool any_servers = false;
   bool no_layouts = false;
   RunnerOptions runner;

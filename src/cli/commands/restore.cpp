@@ -1,3 +1,4 @@
+#include "cli/arguments/criteria.h"
 #include "cli/arguments/restore_request.h"
 #include "cli/arguments/runner_options.h"
 #include "cli/output/restore_output.h"
@@ -23,9 +24,9 @@ void warnOfRoom(uint64_t free_bytes, const SnapshotInfo& snapshot) {
                    formatBytes(free_bytes), formatBytes(snapshot.bytes)));
 }
 
-Exit showPlan(Session& session, const RestoreRequest& request) {
+Exit showPlan(Session& session, const RestoreRequest& request, PlanPrinter::Lines lines) {
   RestoreParameters parameters;
-  PlanPrinter printer(session, parameters);
+  PlanPrinter printer(session, parameters, lines);
   planRestore(
       session, request, [&](const RestoreParameters& resumed) { parameters = resumed; },
       [&](const PlannedAction& action) { printer.print(action); });
@@ -36,11 +37,33 @@ Exit showPlan(Session& session, const RestoreRequest& request) {
 
 Exit restore(Session& session, const RestoreOptions& options) {
   const RestoreRequest request = makeRestoreRequest(session, options);
-  if (options.dry_run) return showPlan(session, request);
+  if (options.list_objects) return showPlan(session, request, PlanPrinter::kObjects);
+  if (options.dry_run) return showPlan(session, request, PlanPrinter::kActions);
   const std::optional<RestoreOutcome> outcome = runRestore(session, request, {remarkPrinter(session), warnOfRoom});
   if (!outcome) return Exit::kIncomplete;
   warnIfLacking(outcome->parameters);
   return printOutcome(session, *outcome);
+}
+
+void addRecallOptions(CLI::App& app, RestoreOptions& options) {
+  static const std::map<std::string, RecallTier> kTiers{
+      {"bulk", RecallTier::kBulk}, {"standard", RecallTier::kStandard}, {"expedited", RecallTier::kExpedited}};
+  RecallOptions& recall = options.recall;
+  app.add_flag("--list-objects", options.list_objects, "Only name the bundles that must be recalled from tape");
+  app.add_flag("--recall", options.recalls, "Recall those, and wait for them");
+  app.add_option("--recall-window", recall.window_bytes,
+                 "Most bytes recalled and not yet read (default: 50T, or half of a directory's free space)")
+      ->type_name("SIZE")
+      ->transform([](const std::string& text) {
+        if (parseSize(text) == 0) fail(Fault::kUsage, "--recall-window may not be 0");
+        return std::to_string(parseSize(text));
+      });
+  app.add_option_function<std::string>(
+         "--recall-tier", [&recall](const std::string& name) { recall.tier = kTiers.at(name); },
+         "How soon S3 is to bring them back (default: standard)")
+      ->check(CLI::IsMember(kTiers));
+  app.add_option("--recall-command", recall.command, "Recall by this shell command, which reads a name from each line")
+      ->type_name("COMMAND");
 }
 
 const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](CLI::App& app) -> Action {
@@ -78,6 +101,7 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
   app.add_flag("--any-servers", options->any_servers, "Let the target choose the data servers of each file's stripes");
   app.add_flag("--no-layouts", options->no_layouts,
                "Restore no layouts and project ids, as for a target that has none");
+  addRecallOptions(app, *options);
   addScratchOptions(app, options->runner);
   addLimitOptions(app, options->limits);
   return [options](Session& session) { return restore(session, *options); };

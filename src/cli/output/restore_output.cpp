@@ -58,7 +58,10 @@ void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters
                       : "--overwrite covers only what was there when the restore first began. To replace those changes "
                         "too, give another list, or no --in-order");
   }
-  if (remark.kind == RestoreRemark::kUnread) {
+  if (!remark.offline.empty()) {
+    advice.insert(
+        "the same command with --recall brings what is offline, and with --dry-run it tells how much that is");
+  } else if (remark.kind == RestoreRemark::kUnread) {
     advice.insert(
         "nothing is known to be damaged of what the store could not serve: give the command again once it can");
   }
@@ -178,10 +181,22 @@ void printReceipt(const Session& session, const Receipt& receipt) {
                           countsText(receipt.counters), receipt.snapshot, shownPath(receipt.target)));
 }
 
+void PlanPrinter::addOffline(const Store::Entry& bundle) {
+  if (!offline_.insert(bundle.key).second) return;
+  offline_bytes_ += bundle.size;
+  if (lines_ != kObjects) return;
+  const std::string name = session_.repository().store().outsideName(bundle.key);
+  if (!session_.json) return out_.print(name);
+  Json line{{"type", "object"}, {"size", bundle.size}};
+  setBytes(line, "name", name);
+  out_.print(line);
+}
+
 void PlanPrinter::print(const PlannedAction& action) {
+  for (const Store::Entry& bundle : action.offline) addOffline(bundle);
   ++counts_.at(action.kind);
   if (action.kind <= PlannedAction::kBeside) bytes_ += action.size;
-  if (action.kind == PlannedAction::kNothing) return;
+  if (action.kind == PlannedAction::kNothing || lines_ != kActions) return;
   const Bytes path = joinPath(parameters_.wishes.top, action.path);
   if (session_.json) {
     Json line{{"type", "action"}, {"action", kActionNames.at(action.kind)}};
@@ -202,9 +217,13 @@ void PlanPrinter::finish() {
     line[kActionNames.at(kind)] = counts_.at(kind);
     if (counts_.at(kind) > 0) parts.push_back(fmt::format("{}: {}", kActionNames.at(kind), counts_.at(kind)));
   }
+  line.update({{"recall_objects", offline_.size()}, {"recall_bytes", offline_bytes_}});
   if (session_.json) {
     out_.print(line);
-  } else if (!session_.quiet) {
+  } else if (!session_.quiet && lines_ == kActions) {
+    if (!offline_.empty())
+      out_.print(fmt::format("{} bundles with {} are offline, and need --recall", offline_.size(),
+                             formatBytes(offline_bytes_)));
     out_.print(fmt::format("dry run of snapshot {}, with {} to write. {}", parameters_.snapshot.id, formatBytes(bytes_),
                            fmt::join(parts, ", ")));
   }

@@ -2,6 +2,8 @@
 
 // What a restore prints.
 
+#include <set>
+
 #include "cli/output/browsing.h"
 #include "restore/preview.h"
 #include "restore/receipts.h"
@@ -18,17 +20,24 @@ void printReceipt(const Session& session, const Receipt& receipt);
 // The lines of a dry run.
 class PlanPrinter {
  public:
-  PlanPrinter(const Session& session, const RestoreParameters& parameters)
-      : session_(session), parameters_(parameters) {}
+  enum Lines : uint8_t { kActions, kObjects };
+
+  PlanPrinter(Session& session, const RestoreParameters& parameters, Lines lines)
+      : session_(session), parameters_(parameters), lines_(lines) {}
   void print(const PlannedAction& action);
   void finish();
 
  private:
-  const Session& session_;
+  void addOffline(const Store::Entry& bundle);
+
+  Session& session_;
   const RestoreParameters& parameters_;
+  Lines lines_;
   LinePrinter out_;
   std::array<uint64_t, PlannedAction::kKinds> counts_{};
   uint64_t bytes_ = 0;
+  std::set<std::string> offline_;
+  uint64_t offline_bytes_ = 0;
 };
 
 }  // namespace sheaf
