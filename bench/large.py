@@ -62,6 +62,14 @@ class SheafTool(Tool):
         return [*self.sheaf, "restore", "latest", target]
 
 
+class ColdSheaf(SheafTool):
+    """With a cold repository whose bundles stay online."""
+
+    def init(self) -> None:
+        super().init()
+        run(*self.sheaf, "set", "cold", "on", env=self.env)
+
+
 class Restic(Tool):
     def restic(self) -> list[object]:
         return ["restic", "-q", "-r", self.store, "-o", f"local.connections={CORES}", "-o", f"s3.connections={CORES}"]
@@ -81,11 +89,12 @@ def tools(bench: Bench, *peers: str) -> dict[str, Callable[[Path, str, dict[str,
     known: dict[str, Callable[[Path, str, dict[str, str]], Tool]] = {
         "old": functools.partial(SheafTool, [(bench.against or BIN) / "sheaf"]),
         "sheaf": functools.partial(SheafTool, [BIN / "sheaf"]),
+        "cold": functools.partial(ColdSheaf, [BIN / "sheaf"]),
         "rhel8": functools.partial(SheafTool, [BIN / "as_rhel8", BIN / "sheaf"]),
         "bare": Tool, "restic": Restic}
     usual = [*(["old"] if bench.against else []), "sheaf", *peers]
     chosen = os.environ.get("SHEAF_TOOLS", " ".join(usual)).split()
-    return {name: known[name] for name in chosen if name in (*usual, "rhel8")}
+    return {name: known[name] for name in chosen if name in (*usual, "rhel8", "cold")}
 
 
 def make_file(path: Path, size: int, halves: bool) -> None:

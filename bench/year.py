@@ -3,6 +3,7 @@
 
 Turn about with its last nights, a twin of the site plays its own first nights after the full backup, with as many
 changes. So the two are compared under the same load of the machine. It needs Debian's faketime.
+With --cold, each night's large bundles go to an imitated tape, and nothing but a last restore may read them.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from typing import Any, Callable
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
 from programs import Sheaf, Simfs, run, simfs  # noqa: E402
+from tapes import Hsm  # noqa: E402
 
 POLICY = ("--keep-daily", 30, "--keep-monthly", 12)
 COMPARED_NIGHTS = 7
@@ -51,6 +53,7 @@ class Year:
         self.source = Simfs(folder / "source", "--files", options.files, "--sizes", options.sizes)
         self.twin = Simfs(folder / "twin", "--files", options.files, "--sizes", options.sizes)
         self.kills = 0
+        self.tape = Hsm(self.repo.path, folder / "tapes")
 
     def back_up(self, repo: Sheaf, night: int, mode: str = "log") -> Figures:
         day = datetime.date.today() - datetime.timedelta(days=self.options.nights - night + 1)
@@ -58,6 +61,7 @@ class Year:
         source = self.source if repo is self.repo else self.twin
         cost = timed(lambda: summary.update(repo.backup(source, "--time", day, *self.width)))
         assert summary["mode"] == mode, summary
+        self.tape.archive()
         counts = {name: summary[name] for name in ("files_read", "bytes_read", "bytes_stored", "source_operations")}
         return {"night": night, **cost, **counts}
 
@@ -129,12 +133,40 @@ class Year:
     def stored_bytes(self) -> int:
         return sum(path.stat().st_size for path in self.repo.path.rglob("*") if path.is_file())
 
+    def restore_from_tape(self) -> Figures:
+        """It leaves all bundles online."""
+        assert not self.tape.touched()
+        sizes = {str(path): path.stat().st_size for path in self.repo.path.glob("large/*/*")}
+        warm_share = 1 - sum(sizes.values()) / self.stored_bytes()
+        target = Simfs(self.folder / "from-tape", "--preset", "empty")
+        try:
+            listed = self.repo("restore", "latest", target, "--list-objects").stdout.splitlines()
+            restore = self.repo.start("restore", "latest", target, "--recall", *self.tape.options, *self.width)
+            while restore.running():
+                for name in self.tape.offline.intersection(self.tape.asked()):
+                    self.tape.deliver(name)
+                time.sleep(0.1)
+            restored = restore.wait().summary["bytes"]
+            assert sorted(self.tape.asked()) == sorted(listed)
+            for name in self.tape.offline.intersection(sizes):
+                self.tape.deliver(name)
+            simfs("judge", self.source, "--restored", target, env=self.repo.env)
+        finally:
+            target.stop()
+        return {"warm_share": warm_share, "cold_bundles": len(sizes), "cold_bytes": sum(sizes.values()),
+                "recalled_bundles": len(listed), "recalled_bytes": sum(sizes[name] for name in listed),
+                "restored_bytes": restored}
+
     def play(self) -> Figures:
         self.repo("init")
+        if self.options.cold:
+            self.repo("set", "cold", "on")
         self.back_up(self.repo, 1, "full")
         stored_per_byte = self.stored_bytes() / self.live_bytes(["latest"])
         growth = self.play_nights()
         last_prune = timed(lambda: self.repo("forget", *POLICY, "--prune", *self.width))
+        if self.options.cold:
+            show("tape", self.restore_from_tape())
         check = timed(lambda: self.repo("check", "--read-data", *self.width))
         kept = [line["id"] for line in self.repo.json("snapshots")]
         for snapshot in kept:
@@ -165,6 +197,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in (("nights", 365), ("files", 100000), ("seed", 1), ("jobs", 2), ("walkers", 2)):
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--cold", action="store_true")
     parser.add_argument("--sizes", default="small")
     parser.add_argument("--kill-within", type=float, default=0.7, help="seconds")
     parser.add_argument("--scratch", help="where the servers and the repository go")

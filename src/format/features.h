@@ -28,7 +28,8 @@ constexpr const char* kPackLayersFeature = "pack-layers";
 
 // What `sheaf set` turns on and off. While one is on, it is needed to write.
 constexpr const char* kVaultSetting = "vault";
-constexpr std::array kSettings{kVaultSetting};
+constexpr const char* kColdSetting = "cold";
+constexpr std::array kSettings{kVaultSetting, kColdSetting};
 
 // All others that this release knows. It gives them to each repository that it writes to.
 Features ownFeatures();

@@ -20,7 +20,7 @@ constexpr size_t kBundleKeyBytes = 46;
 // A key that nobody else will use.
 std::string newBundleKey(const std::string& run, const ObjectKind& kind = stored::kPacks);
 bool isBundleKey(std::string_view key);
-// The kind of bundle that a backup or a copy puts the pack in.
+// The kind of bundle that a copy puts the pack in.
 const ObjectKind& bundleKindFor(const PackId& pack, bool is_cold);
 // What follows the packs of a bundle that has `size` so far. One under "large/" gets random bytes if it is small, since
 // S3 would not archive it, and its blocks would not tell whether an HSM has.

@@ -21,8 +21,8 @@ constexpr Duration kCommandLimit = 14 * 24h;
 
 class Recaller {
  public:
-  Recaller(Store& store, Workspace& workspace, const Run& run, const RecallOptions& options)
-      : store_(store), workspace_(workspace), run_(run), options_(options) {}
+  Recaller(Store& store, Workspace& workspace, const std::string& name, const RecallOptions& options)
+      : store_(store), workspace_(workspace), name_(name), options_(options) {}
 
   void poll() {
     if (!followRun() && now() < next_look_) return;
@@ -33,16 +33,16 @@ class Recaller {
  private:
   // Whether it has reached another stage. One that has gone meanwhile is followed by the next.
   bool followRun() try {
-    const std::optional<Run> run = findRun(workspace_, run_.name);
-    if (!run || run->id != run_.id || run->state != Run::kOpen) {
+    const std::optional<Run> run = findRun(workspace_, name_);
+    if (!run || run->state != Run::kOpen) {
       window_.clear();
       return false;
     }
-    if (run->stamp == stamp_) return false;
+    if (run->stage_object == stage_object_) return false;
     window_.clear();
     SegmentCache cache(workspace_.store, workspace_.sealer);
     window_ = restoring::recallWindow(cache, loadStage(workspace_, *run), options_.window_bytes);
-    stamp_ = run->stamp;
+    stage_object_ = run->stage_object;
     return true;
   } catch (const Error& error) {
     const Fault fault = error.fault();
@@ -86,9 +86,9 @@ class Recaller {
 
   Store& store_;
   Workspace& workspace_;
-  const Run& run_;
+  const std::string& name_;
   const RecallOptions& options_;
-  uint64_t stamp_ = 0;
+  std::string stage_object_;
   std::vector<AwaitedBundle> window_;
   std::map<Bytes, Instant> asked_;  // by their rows
   Instant next_look_;
@@ -102,8 +102,8 @@ uint64_t defaultRecallWindow(Store& store) {
   return std::clamp<uint64_t>(store.freeBytes().value_or(UINT64_MAX) / 2, 1, kLargestDefaultWindow);
 }
 
-void keepRecalling(Store& store, Workspace& workspace, const Run& run, const RecallOptions& options) {
-  for (Recaller recaller(store, workspace, run, options);; sleepFor(kRunPoll)) recaller.poll();
+void keepRecalling(Store& store, Workspace& workspace, const std::string& name, const RecallOptions& options) {
+  for (Recaller recaller(store, workspace, name, options);; sleepFor(kRunPoll)) recaller.poll();
 }
 
 void noteWhetherRecalling(Workspace& workspace, const Run& run, bool recalls) {

@@ -16,8 +16,9 @@ struct RecallOptions {
 
 uint64_t defaultRecallWindow(Store& store);
 
-// Asks for each bundle that enters the window of an open restore. It ends only by an exception.
-[[noreturn]] void keepRecalling(Store& store, Workspace& workspace, const Run& run, const RecallOptions& options);
+// Asks for each bundle that enters the window of the restore of that name. It ends only by an exception.
+[[noreturn]] void keepRecalling(Store& store, Workspace& workspace, const std::string& name,
+                                const RecallOptions& options);
 
 // Tells a run that began with a recall whether its present command recalls.
 void noteWhetherRecalling(Workspace& workspace, const Run& run, bool recalls);

@@ -208,10 +208,10 @@ class RestoreRun {
       releaseForRun(repository_, earlier_.parameters->holder, earlier_.parameters->snapshot.source);
     removeEarlierStaging(*target_, parameters_);
     RunReport report;
-    const Run run = scratch.run();
-    if (parameters_.recall_window > 0 && scratch.resumed()) noteWhetherRecalling(scratch.workspace(), run, recalls());
+    if (parameters_.recall_window > 0 && scratch.resumed())
+      noteWhetherRecalling(scratch.workspace(), scratch.run(), recalls());
     std::function<void()> recall;
-    if (recalls()) recall = [&] { keepRecalling(repository_.store(), scratch.workspace(), run, request_.recall); };
+    if (recalls()) recall = [&] { keepRecalling(repository_.store(), scratch.workspace(), name(), request_.recall); };
     const auto work = [&] { report = drive(scratch, *target_, recall); };
     scratch.isInMemory() ? holdBriefly(repository_, parameters_.snapshot, "a small restore", work) : work();
     return report;

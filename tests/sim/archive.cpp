@@ -2,6 +2,8 @@
 
 #include "repository/config.h"
 #include "repository/holds.h"
+#include "restore/preview.h"
+#include "restore/recall.h"
 #include "upkeep/check/check.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/copy.h"
@@ -35,6 +37,34 @@ void Archive::upgrade() {
   if (readConfig(cluster_.truth.store()).value().format != kRepositoryFormat)
     fail(Fault::kFailed, "the repository has not been upgraded");
   ++world_.seen["upgrade"];
+}
+
+void Archive::makeCold() {
+  for (Repository* repository : {&cluster_.truth, &cluster_.mirror.truth}) {
+    Config config{.features = ownFeatures()};
+    config.features.to_write.insert(kColdSetting);
+    createConfig(repository->store(), config);
+  }
+}
+
+void Archive::allowRecalls(const RestoreParameters& parameters, Target& target) {
+  std::set<std::string> listed;
+  cluster_.command([&](Repository& repository, Workspace&) {
+    SegmentCache cache(repository.store(), repository.sealer());
+    SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
+    previewRestore(repository, snapshot, parameters, &target, {}, [&](const PlannedAction& action) {
+      for (const Store::Entry& bundle : action.offline) listed.insert(bundle.key);
+    });
+  });
+  cluster_.store.tape().allowRecalls(std::move(listed), parameters.recall_window);
+}
+
+void Archive::recall(const RestoreParameters& parameters) {
+  RecallOptions options{.window_bytes = parameters.recall_window};
+  if (cluster_.store.tape().expires) options.patience = 5s;
+  cluster_.command([&](Repository& repository, Workspace& workspace) {
+    keepRecalling(repository.store(), workspace, kRestoreKind, options);
+  });
 }
 
 void Archive::note(const SnapshotInfo& info) { rows_.emplace(info.id, SnapshotRows(cluster_.truth, info)); }
@@ -85,7 +115,7 @@ void Archive::verify(const SnapshotInfo& info) {
   forEachFailure(cache, run.result, [](ByteView path, ByteView why) { fail(Fault::kFailed, "{}: {}", path, why); });
   const uint64_t files =
       std::ranges::count_if(rowsOf(info).contents, [](const auto& each) { return !each.second.bytes.empty(); });
-  if (counter(run.counters, kPiecesRead) < files)
+  if (counter(run.counters, kPiecesRead) + counter(run.counters, kPiecesOffline) < files)
     fail(Fault::kFailed, "a whole drill has read {} pieces of {} files", counter(run.counters, kPiecesRead), files);
   ++world_.seen["drill"];
 }

@@ -3,6 +3,7 @@
 // What a site does with its snapshots besides the nights: the upgrade, a copy, drills and checks. Each call runs to its
 // end under whatever faults there are, and throws if a promise is broken.
 
+#include "restore/restore.h"
 #include "sim/simulation.h"
 #include "support/oracle.h"
 
@@ -15,6 +16,13 @@ class Archive {
   // The repository starts as one that release 0.2.0 has left, with its own sources and an open run.
   void inherit();
   void upgrade();
+
+  // The repository and its copy.
+  void makeCold();
+  // Lets the store recall what a dry run of that restore lists.
+  void allowRecalls(const RestoreParameters& parameters, Target& target);
+  // As the command of that restore does, until it is cancelled.
+  void recall(const RestoreParameters& parameters);
 
   // From now on the snapshot must stay as it is, here and in the copy.
   void note(const SnapshotInfo& info);

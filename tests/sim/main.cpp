@@ -34,6 +34,7 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"takeover", takeoverWorkload},
                                                     {"stalling-lead", stallingLeadWorkload},
                                                     {"outage", outageWorkload},
+                                                    {"tape", tapeWorkload},
                                                     {"nights", nightsWorkload}};
 
 // Shared by the worker processes.

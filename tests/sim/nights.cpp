@@ -24,10 +24,10 @@ namespace {
 constexpr uint64_t kMostChangesPerRun = 60;
 constexpr const char* kName = "site";
 
-MemoryFilesystem::Options drawFilesystem(World& world) {
+MemoryFilesystem::Options drawFilesystem(World& world, bool is_cold) {
   return {.skew = world.pick(std::array{0.0, 5.0, 1000.0}),
           .names = world.between(4, 10),
-          .large_share = world.chance(0.15) ? 0.1 : 0,
+          .large_share = is_cold || world.chance(0.15) ? 0.1 : 0,
           .cookies = world.pick(std::array{Cookies::kComputed, Cookies::kComputed, Cookies::kSaved, Cookies::kStream}),
           .page_entries = world.between(1, 3),
           .width = world.pick(std::array{1U, 4U, 16U})};
@@ -40,11 +40,12 @@ std::vector<Bytes> drawExcludes(World& world) {
 
 class Site {
  public:
-  explicit Site(Simulation& simulation)
+  Site(Simulation& simulation, bool is_cold)
       : world_(simulation.world),
         cluster_(simulation.cluster),
         nemesis_(simulation.nemesis),
-        filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_)),
+        is_cold_(is_cold),
+        filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_, is_cold)),
         excludes_(drawExcludes(world_)),
         archive_(simulation) {
     for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(kGrowingMix);
@@ -61,17 +62,24 @@ class Site {
 
   void live() {
     if (world_.chance(0.4)) drawShape();
-    if (world_.chance(0.1)) {
+    if (is_cold_) {
+      archive_.makeCold();
+      cluster_.store.tape().may_be_read = false;
+    } else if (world_.chance(0.1)) {
       archive_.inherit();
       nemesis_.harass([this] { archive_.upgrade(); });
     }
     for (uint64_t nights = world_.between(1, 5); nights > 0; --nights) {
       harass([this] { backUp(); });
+      // A copy is pulled before its origin's bundles go.
+      (copies_ ? cluster_.mirror : cluster_).store.tape().archive(0.7);
       for (uint64_t left = world_.below(20); left > 0; --left) change();
       if (world_.chance(0.2)) changeExcludes();
       if (world_.chance(0.05)) drawShape();
     }
-    if (!snapshots_.empty() && world_.chance(0.4)) {
+    if (!snapshots_.empty() && (is_cold_ || world_.chance(0.4))) {
+      copies_ &= !is_cold_;
+      cluster_.store.tape().archive(0.9);
       const SnapshotInfo snapshot = world_.pick(snapshots_);
       holdForRun(cluster_.truth, snapshot, kRestoreKind, "");
       restores_ = true;
@@ -101,6 +109,8 @@ class Site {
     for (const Listed& listed : cluster_.truth.listing()) {
       if (listed.source == kName && !listed.holds.empty()) forgetting.once_held.insert(listed.sequence);
     }
+    // A paused walker may read long after its run.
+    cluster_.store.tape().may_be_read |= restores_ || drilled || !due.empty();
     nemesis_.harass([&] {
       Group group;
       group.spawn(work);
@@ -325,6 +335,13 @@ class Site {
       users.ruin();
     }
     prepareTarget(cluster_.truth, target_, parameters);
+    Group recalls;
+    if (is_cold_) {
+      parameters.recall_window = (200 * kKiB) << world_.below(6);
+      cluster_.store.tape().expires = world_.chance(0.4);
+      archive_.allowRecalls(parameters, target_);
+      recalls.spawn([&] { archive_.recall(parameters); });
+    }
     target_.before_call = [this] { visit(world_, kSource); };
     Group at_work;
     if (world_.chance(0.5)) at_work.spawn([&] { users.work(); });
@@ -345,6 +362,7 @@ class Site {
   World& world_;
   Cluster& cluster_;
   Nemesis& nemesis_;
+  const bool is_cold_;
   MemoryFilesystem filesystem_;
   std::vector<std::unique_ptr<Source>> sources_;
   MemoryTarget target_;
@@ -366,6 +384,8 @@ class Site {
 
 }  // namespace
 
-void nightsWorkload(Simulation& simulation) { Site(simulation).live(); }
+void nightsWorkload(Simulation& simulation) { Site(simulation, /*is_cold=*/false).live(); }
+
+void tapeWorkload(Simulation& simulation) { Site(simulation, /*is_cold=*/true).live(); }
 
 }  // namespace sheaf::sim

@@ -92,15 +92,32 @@ void SimStore::losePower() {
 }
 
 Bytes SimStore::get(const std::string& key) {
-  return request(world_, kStore, [this, key] { return contents_->get(key); });
+  return request(world_, kStore, [this, key] {
+    tape_.read(key);
+    return contents_->get(key);
+  });
 }
 
 Bytes SimStore::getRange(const std::string& key, uint64_t offset, uint64_t size) {
-  return request(world_, kStore, [=, this] { return contents_->getRange(key, offset, size); });
+  return request(world_, kStore, [=, this] {
+    tape_.read(key);
+    return contents_->getRange(key, offset, size);
+  });
 }
 
 uint64_t SimStore::size(const std::string& key) {
   return request(world_, kStore, [this, key] { return contents_->size(key); });
+}
+
+bool SimStore::isOffline(const std::string& key) {
+  return request(world_, kStore, [this, key] { return contents_->size(key) > 0 && tape_.isOffline(key); });
+}
+
+void SimStore::recall(const std::string& key, RecallTier /*tier*/) {
+  request(world_, kStore, [this, key] {
+    tape_.recall(key);
+    return true;
+  });
 }
 
 void SimStore::list(const std::string& folder, const std::function<void(const Entry&)>& visit) {

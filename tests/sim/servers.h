@@ -4,6 +4,7 @@
 // whether or not its sender lives to hear of it, and one that has timed out may do so much later.
 
 #include "ledger/ledger.h"
+#include "sim/tape.h"
 #include "sim/world.h"
 #include "store/store.h"
 
@@ -20,6 +21,8 @@ class SimStore final : public Store {
   Bytes get(const std::string& key) override;
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override;
   uint64_t size(const std::string& key) override;
+  bool isOffline(const std::string& key) override;
+  void recall(const std::string& key, RecallTier tier) override;
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override;
   void remove(const std::vector<std::string>& keys) override;
   size_t requestCostBytes() const override { return contents_->requestCostBytes(); }
@@ -29,12 +32,14 @@ class SimStore final : public Store {
   void fillDisk(Duration duration) { full_until_ = std::max(full_until_, now() + duration); }
   // What it holds, for checks: no faults, and no waiting.
   Store& contents() { return *contents_; }
+  Tape& tape() { return tape_; }
 
  private:
   void write(const std::string& key, const Bytes& bytes);
 
   World& world_;
   std::unique_ptr<Store> contents_ = makeMemoryStore();
+  Tape tape_{world_, *contents_};
   std::set<std::string> unsynced_;
   std::map<std::string, size_t> written_;  // hashes, to check that a key is written once
   uint64_t power_cuts_ = 0;

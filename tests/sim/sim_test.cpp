@@ -94,6 +94,13 @@ TEST(Simulator, ALookupThatIsCutShortMakesNoBlindPlace) {
   for (const uint64_t seed : {9411074, 9700234, 9701165}) EXPECT_EQ(simulate(nightsWorkload, seed).failure, "") << seed;
 }
 
+TEST(Simulator, OnlyARestoreRecallsAndWithinItsWindow) {
+  const auto seen = sweep(tapeWorkload, "tape", 40);
+  for (const char* event :
+       {"recall", "recall after expiry", "repeated request", "objects pruned", "first copy", "drill"})
+    EXPECT_TRUE(seen.contains(event)) << event;
+}
+
 TEST(Simulator, ASeedReplaysExactly) {
   for (const Workload workload : {tallyWorkload, nightsWorkload}) {
     for (uint64_t seed = 0; seed < 5; ++seed) {

@@ -38,6 +38,8 @@ void lostLedgerWorkload(Simulation& simulation);
 void outageWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
+// The same with many large files, in a cold repository and a cold copy. It ends in a restore from tape.
+void tapeWorkload(Simulation& simulation);
 
 struct Trial {
   std::string failure;  // empty if it passed

@@ -64,7 +64,9 @@ sheaf restore 3fa9 /mnt/new --in-order urgent.txt
 # Everything that differs, in place.
 sheaf restore latest /home --source home --overwrite if-changed)"},
     {"set", R"(# After a disaster: let backups go on into what was the vault.
-sheaf set vault off)"},
+sheaf set vault off
+# Keep large files in bundles that the store may move to tape.
+sheaf set cold on)"},
     {"snapshots", R"(# The snapshots of one source.
 sheaf snapshots --source home)"},
     {"status", R"(# Is anything running, and when will it end?

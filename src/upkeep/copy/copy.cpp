@@ -6,6 +6,7 @@
 #include "base/warnings.h"
 #include "engine/merge.h"
 #include "engine/partition.h"
+#include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
 #include "repository/segments.h"
@@ -72,6 +73,7 @@ class CopyProgram final : public Program {
   }
 
   void advance(Stage& stage) override {
+    if (stage.state.empty()) stage.is_cold = isSet(destination_.store(), kColdSetting);
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
     if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops}, kMostScratchDepth)) return;
     storePlaces(destination_, services_.cache, stage, kPlaces);
@@ -212,8 +214,9 @@ class CopyProgram final : public Program {
     state.sealer = self_;
     state.mended = counter(stage.counters, kPacksMended);
     stage.tables.erase(kListed);
-    if (hasRows(stage.tables, kWanted))
-      stage.tasks.push_back(makeTask(kListPacks, FolderPart{stored::kPacks.folder()}, kPackWeight));
+    if (!hasRows(stage.tables, kWanted)) return;
+    for (const ObjectKind& kind : {stored::kPacks, stored::kLargeBundles})
+      stage.tasks.push_back(makeTask(kListPacks, FolderPart{kind.folder()}, kPackWeight));
   }
 
   void endSeal(Stage& stage, State& state) {

@@ -70,7 +70,8 @@ class CopyWorker final : public Worker {
         listed_(services.cache, tableOf(stage.tables, kListed)),
         shelves_(shelvesOf(decode<State>(stage.state).snapshots)),
         comparisons_(comparisonsOf(decode<State>(stage.state))),
-        all_read_(counter(stage.counters, kCatalogsUnread) == 0) {
+        all_read_(counter(stage.counters, kCatalogsUnread) == 0),
+        is_cold_(stage.is_cold) {
     if (decode<State>(stage.state).phase != Phase::kSeal) return;
     const CheckRecord last_check = loadCheckRecord(destination_).value_or(CheckRecord{});
     suspects_.insert(last_check.damaged_packs.begin(), last_check.damaged_packs.end());
@@ -222,11 +223,12 @@ class CopyWorker final : public Worker {
   // One task for each bundle that those packs will fill which `is_due` accepts. A bundle has the packs of one run,
   // as the origin's has: those tend to die together, and a full disk can free only what is wholly dead.
   void spawnBundles(const Task& task, TaskKind kind, Step& step, const std::function<bool(const PackUse&)>& is_due) {
-    std::map<std::pair<uint32_t, uint64_t>, std::map<PackId, uint64_t>> by_shelf_and_run;
+    std::map<std::tuple<uint32_t, uint64_t, std::string_view>, std::map<PackId, uint64_t>> by_shelf_and_run;
     visitPacks(wanted_, task, step, [&](const PackUse& use) {
       if (!is_due(use)) return;
       for (const auto& [block, extents] : use.extents)
-        by_shelf_and_run[{use.shelf, use.pack.run}][use.pack] += sizeOf(extents);
+        by_shelf_and_run[{use.shelf, use.pack.run, bundleKindFor(use.pack, is_cold_).prefix}][use.pack] +=
+            sizeOf(extents);
     });
     for (const auto& [group, sizes] : by_shelf_and_run) {
       std::vector<PackId> packs;
@@ -235,7 +237,7 @@ class CopyWorker final : public Worker {
         packs.push_back(pack);
         bytes += size;
         if (bytes < JoinedBundle::kWantedBytes && pack != sizes.rbegin()->first) continue;
-        step.spawn(makeTask(kind, std::pair(group.first, std::exchange(packs, {})), kPackWeight));
+        step.spawn(makeTask(kind, std::pair(std::get<0>(group), std::exchange(packs, {})), kPackWeight));
         bytes = 0;
       }
     }
@@ -279,9 +281,10 @@ class CopyWorker final : public Worker {
     return !damageIn([&] { requireSlots(headerOfWhole(copies_, listed_, use.pack), use); });
   }
 
-  // The listing may have missed it, or an earlier seal mended it.
+  // The listing may have missed it, or an earlier seal mended it. Of one on tape, only a check can tell.
   bool needsMending(const PackUse& use) {
-    const auto damage = damageIn([&] { readCompacted(destination_, copies_, use); });
+    const auto damage =
+        damageIn([&] { tolerate(Fault::kArchived, [&] { readCompacted(destination_, copies_, use); }); });
     if (damage && admit(use) == PackAdmission::kPresent) failForOwnDamage(*damage);
     return damage.has_value();
   }
@@ -289,7 +292,7 @@ class CopyWorker final : public Worker {
   // An object that is there already may be an earlier attempt's, which a prune is about to delete.
   void copyPacks(const Task& task, Step& step) {
     const auto [shelf, packs] = decode<std::pair<uint32_t, std::vector<PackId>>>(task.state);
-    JoinedBundle bundle(destination_.store(), destination_.sealer(), shelf);
+    JoinedBundle bundle(destination_.store(), destination_.sealer(), shelf, bundleKindFor(packs.front(), is_cold_));
     const uint64_t generation = generationOfPull();
     for (const PackId& pack : packs) {
       step.noteProgress();
@@ -339,6 +342,7 @@ class CopyWorker final : public Worker {
   std::vector<uint32_t> shelves_;
   std::map<size_t, Comparison> comparisons_;
   bool all_read_;
+  bool is_cold_;
   std::set<PackId> suspects_;
 };
 
