@@ -108,6 +108,8 @@ struct Capture {
   Duration stale_for{};
   // Of a directory: no name comes or goes there without a new ctime.
   bool dates_names = false;
+  // It can get another name and keep its ctime, as when XFS exchanges two.
+  bool moves_undated = false;
   // The change log may leave its next change out, so a run that follows the log has the next one look again.
   bool watched = false;
 };

@@ -67,7 +67,8 @@ bool livesUntouched(Walk& walk, const NameRow& held) {
   if (ctime.nanoseconds == 0 && ctime.seconds == startOf(*walk.state.base).seconds) return false;
   Capture now;
   const CaptureRequest request{.known_version = record.version, .status_only = true};
-  return walk.source.capture({held.id}, held.type, request, now).ok() && now.attributes.ctime == ctime;
+  return walk.source.capture({held.id}, held.type, request, now).ok() && now.attributes.ctime == ctime &&
+         !now.moves_undated;
 }
 
 // Whether one of the names that no lookup finds cannot have been taken away.

@@ -177,6 +177,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
     capture.newly_covers = tree.crossings().newlyCovers(found.trail.path, found.status, *request.known_mounts);
   capture.handle = found.handle;
   capture.version = versionOf(found.status);
+  capture.moves_undated = found.parts->traits().handles == Traits::kXfs;
   Attributes& attributes = capture.attributes;
   copyStatus(found.status, attributes);
   capture.not_in_view = found.parts == nullptr && tree.leftOut().hasFilledSubvolume(found.trail.path);

@@ -1,5 +1,6 @@
 """A listing that ends early with no error shows no deletion."""
 
+import ctypes
 import os
 import time
 
@@ -12,6 +13,7 @@ from trees import write
 
 pytestmark = needs_root
 FILES = 2000
+RENAME_EXCHANGE = 2
 
 
 def make_wide(directory):
@@ -143,3 +145,15 @@ def test_a_name_that_was_only_kept_shows_no_damage(repo, owned, moved):
     repo.backup(tree, *FEW, env=fault, code=3)
     assert moved.encode() in repo.paths()
     assert repo.backup(tree, *FEW)["verdict"] == "complete" and moved.encode() not in repo.paths()
+
+
+@pytest.mark.parametrize("kind", ["ext4", "xfs"])
+def test_a_name_that_was_exchanged_and_then_removed_is_no_damage(repo, owned, kind):
+    tree = owned(Local, kind).path / "tree"
+    one, other = write(tree / "a/one", b"one"), write(tree / "b/other", b"other")
+    wait_until(lambda: time.time() > other.stat().st_ctime + 0.1, "a tick of the clock")
+    repo.backup(tree, *FEW)
+    assert ctypes.CDLL(None).renameat2(0, bytes(one), 0, bytes(other), RENAME_EXCHANGE) == 0
+    one.unlink()
+    assert repo.backup(tree, *FEW)["verdict"] == "complete"
+    assert repo.paths() == [b"a", b"b", b"b/other"]
