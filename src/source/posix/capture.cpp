@@ -177,7 +177,6 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
     capture.newly_covers = tree.crossings().newlyCovers(found.trail.path, found.status, *request.known_mounts);
   capture.handle = found.handle;
   capture.version = versionOf(found.status);
-  capture.moves_undated = found.parts->traits().handles == Traits::kXfs;
   Attributes& attributes = capture.attributes;
   copyStatus(found.status, attributes);
   capture.not_in_view = found.parts == nullptr && tree.leftOut().hasFilledSubvolume(found.trail.path);
@@ -187,6 +186,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   if (parts.traits().handles == Traits::kBtrfs && !capture.by_path && (found.status.stx_mask & STATX_BTIME) != 0)
     capture.born = std::min(timeOf(found.status.stx_btime), attributes.ctime);
   capture.stale_for = parts.traits().stale_for;
+  capture.moves_undated = parts.traits().handles == Traits::kXfs;
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
   const bool shows_nobody = attributes.uid == kNobody || attributes.gid == kNobody;
   if (shows_nobody && tree.doubtsNobody() && !parts.traits().local) capture.lacks = EOVERFLOW;
