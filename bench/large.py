@@ -163,6 +163,8 @@ def disk_to_disk(bench: Bench, source: Path) -> Figures:
             set_cached(source, False)
             figures |= tool.measure(f"{name}_backup", tool.backup(source), size_of(source))
             cached = percent_cached(source)
+            if bundles := files_in(store / "large"):
+                figures[f"{name}_bundles"] = len(bundles)
             set_cached(store, False)
             figures |= tool.measure(f"{name}_restore", tool.restore(source, target), size_of(source))
             figures[f"{name}_%cached"] = max(cached, percent_cached(store, target))

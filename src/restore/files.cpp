@@ -259,8 +259,9 @@ void publishFiles(Context& context, const RangeTask& task, Step& step) {
     const auto large = decode<LargeFile>(rows[i].value);
     const FileWork& work = large.work;
     if (const auto spoiled = context.table(inputOf(kSpoiled)).get(rows[i].key)) {
-      const auto trouble = decode<RestoreRemark>(*spoiled);
-      if (work.mode != FileWork::kAdopt) remark(step, {trouble.kind, work.place, trouble.cause, trouble.over_quota});
+      auto trouble = decode<RestoreRemark>(*spoiled);
+      trouble.place = work.place;
+      if (work.mode != FileWork::kAdopt) remark(step, trouble);
       if (large.staging.id) discard(context, large.staging, large.temporary);
       return;
     }

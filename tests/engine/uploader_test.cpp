@@ -115,6 +115,35 @@ bool sendPacks(FarStore& store) {
   return arrived;
 }
 
+// Each bundle has a rest that is too small for a part, and their packs together exceed the uploader's memory.
+TEST(Uploader, GivesEachWalkerABundleForTapeAndHoldsNoneUp) {
+  runFibers(*makeVirtualDriver(1), [&] {
+    constexpr uint64_t kWalkers = 40;
+    const std::unique_ptr<Store> memory = makeMemoryStore();
+    FarStore store(*memory, 1e10);
+    Surroundings surroundings;
+    Reachability reachability(surroundings);
+    Uploader uploader(store, reachability, kWalkers);
+    Sealer sealer{{Bytes(32, 'k')}};
+    std::multiset<size_t> hashes;
+    for (uint64_t walker = 0; walker <= kWalkers; ++walker) {
+      PackBuilder builder(sealer, {1, walker, walker < kWalkers ? 1U << 31 : 0});
+      const Bytes block(5 * kMiB, static_cast<char>(walker));
+      builder.addSealed({.stored_size = static_cast<uint32_t>(block.size())}, block);
+      Buffer pack = builder.finish();
+      if (holdsChunks(builder.pack())) hashes.insert(std::hash<ByteView>()(pack));
+      uploader.addPack({packKey(builder.pack()), std::move(pack)}, "0000000000000001", /*is_cold=*/true);
+    }
+    EXPECT_TRUE(uploader.wantsMoreForTape());
+    uploader.closeBundles(sealer, 1);
+    ASSERT_TRUE(uploader.awaitDurable(uploader.mark()));
+    std::multiset<size_t> stored;
+    store.list("large/",
+               [&](const Store::Entry& bundle) { stored.insert(std::hash<ByteView>()(store.get(bundle.key))); });
+    EXPECT_EQ(stored, hashes);
+  });
+}
+
 TEST(Uploader, SendsMorePartsAtOnceOnlyWhileThatRaisesTheRate) {
   for (const auto& [link_rate, least, most] : {std::tuple(1e10, 24U, 24U), std::tuple(1e8, 3U, 9U)}) {
     runFibers(*makeVirtualDriver(1), [&] {

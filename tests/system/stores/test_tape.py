@@ -87,7 +87,9 @@ def test_nothing_is_recalled_unasked(cold):
     plan = cold("restore", "latest", cold.out, "--dry-run", "--json").summary
     assert plan["recall_objects"] == len(listed(cold)) and 3 * LARGE < plan["recall_bytes"] < 4 * LARGE
 
-    remarks = cold("restore", "latest", cold.out, *cold.tape.options, "--json", code=3).lines("remark")
+    partial = cold("restore", "latest", cold.out, *cold.tape.options, "--json", code=3)
+    remarks = partial.lines("remark")
+    assert "the same command with --recall" in partial.stderr
     assert sorted((line["path"], line["kind"]) for line in remarks) == [(name, "unread") for name in "abc"]
     assert os.listdir(cold.out) == ["small"]
     assert not cold.tape.asked() and (isinstance(cold.tape, S3Tape) or not cold.tape.touched())
@@ -155,6 +157,20 @@ def test_s3_may_be_busy_refuse_days_or_deny_the_recall(cold):
     answers += [(400, "InvalidArgument"), (503, "GlacierExpeditedRetrievalNotAvailable")]
     serve(cold, start(cold, "--recall-window", 1, "--recall-tier", "expedited"))
     assert_identical(cold.tree, cold.out)
+
+
+@pytest.mark.parametrize("cold", ["s3"], indirect=True)
+def test_parts_are_whole_blocks_also_in_a_bundle_that_prune_writes(cold):
+    for number in range(20):
+        write(cold.tree / str(number), os.urandom(1_100_001))
+    cold.backup(cold.tree, *SMALL)
+    (cold.tree / "0").unlink()
+    cold.backup(cold.tree, *SMALL)
+    cold.proxy.requests.clear()
+    cold("forget", "--keep-last", 1, "--prune", "--max-unused", 0)
+    cold("check", "--read-data")
+    parts = [int(headers["content-length"]) for _, path, headers in cold.proxy.requests if ".bundle?partNumber" in path]
+    assert len(parts) > 1 and not any(size % 4096 for size in parts[:-1])
 
 
 def test_a_further_name_gets_the_contents_if_the_first_is_taken(cold):
