@@ -27,6 +27,19 @@ Bytes rowOf(uint64_t stamp, const std::string& bundle) {
   return row + bundle;
 }
 
+std::vector<AwaitedBundle> firstAwaited(SegmentCache& scratch, const Stage& stage, uint64_t bytes) {
+  std::vector<AwaitedBundle> window;
+  TableReader awaited(scratch, tableOf(stage.tables, kAwaited));
+  for (Cursor rows = awaited.scan({}); rows.row() != nullptr && window.size() < kMostInWindow; rows.next()) {
+    auto object = decode<Store::Entry>(rows.row()->value);
+    if (object.size > bytes && !window.empty()) break;
+    bytes -= std::min(bytes, object.size);
+    window.push_back({Bytes(rows.row()->key), std::move(object)});
+    yieldIfBusy();
+  }
+  return window;
+}
+
 }  // namespace
 
 void awaitBundles(Step& step, const std::vector<Store::Entry>& bundles, const Task& task, ByteView rank) {
@@ -42,44 +55,39 @@ void takeUpWaiting(TableReader& waiting, const KeyRange& range, Step& step) {
   step.erase(kAwaited, ByteView(range.from).substr(0, kRowBytes));
 }
 
-std::vector<AwaitedBundle> recallWindow(SegmentCache& scratch, const Stage& stage, uint64_t bytes) {
-  std::vector<AwaitedBundle> window;
-  TableReader awaited(scratch, tableOf(stage.tables, kAwaited));
-  for (Cursor rows = awaited.scan({}); rows.row() != nullptr && window.size() < kMostInWindow; rows.next()) {
-    auto object = decode<Store::Entry>(rows.row()->value);
-    if (object.size > bytes && !window.empty()) break;
-    bytes -= std::min(bytes, object.size);
-    window.push_back({Bytes(rows.row()->key), std::move(object)});
-    yieldIfBusy();
-  }
-  return window;
+std::optional<std::vector<AwaitedBundle>> recallWindow(SegmentCache& scratch, const Stage& stage, uint64_t bytes) {
+  if (!stage.state.empty() && decode<Progress>(stage.state).round == Round::kMerging) return std::nullopt;
+  return firstAwaited(scratch, stage, bytes);
 }
 
 std::string noRecallKey(const std::string& run) { return stored::kRunStates.folder(run) + "no-recall"; }
 
 bool Rounds::plan(Stage& stage, Progress& progress) {
-  progress.gives_up = false;
+  const Round last = std::exchange(progress.round, Round::kNone);
   if (!hasRows(stage.tables, kAwaited)) return false;
   stage.name = "recalling";
-  if (planMerges(stage, {kAwaited, kWaiting}, kMostDepth)) return true;
-  const std::vector<AwaitedBundle> window = recallWindow(services_.cache, stage, window_bytes_);
+  if (planMerges(stage, {kAwaited, kWaiting}, kMostDepth)) {
+    progress.round = Round::kMerging;
+    return true;
+  }
+  const std::vector<AwaitedBundle> window = firstAwaited(services_.cache, stage, window_bytes_);
   if (window.empty()) {
     stage.tables.erase(kAwaited);
     stage.tables.erase(kWaiting);
     return false;
   }
   // The command learns of the window from a stage that has been committed.
-  progress.shows_window = !progress.shows_window;
-  if (progress.shows_window) {
+  if (last != Round::kShowingWindow) {
+    progress.round = Round::kShowingWindow;
     stage.tasks.push_back(makeTask(TaskKind::kNothing, Bytes()));
     return true;
   }
   std::vector<Bytes> rows;
   for (const Instant began = now(); rows.empty();) {
     sleepFor(next_look_ - now());
-    progress.gives_up = isGivenUp();
-    if (progress.gives_up) {
-      for (AwaitedBundle& bundle : recallWindow(services_.cache, stage, UINT64_MAX))
+    progress.round = isGivenUp() ? Round::kGivingUp : Round::kTakingUp;
+    if (progress.round == Round::kGivingUp) {
+      for (AwaitedBundle& bundle : firstAwaited(services_.cache, stage, UINT64_MAX))
         rows.push_back(std::move(bundle.row));
     } else {
       rows = arrivedOf(window);

@@ -20,8 +20,9 @@ struct AwaitedBundle {
   Store::Entry object;
 };
 
-// The first of those that the stage waits for: one, and as many more as fit in `bytes`.
-std::vector<AwaitedBundle> recallWindow(SegmentCache& scratch, const Stage& stage, uint64_t bytes);
+// The first of those that a committed stage waits for: one, and as many more as fit in `bytes`. Nothing while a merge
+// has some of their rows.
+std::optional<std::vector<AwaitedBundle>> recallWindow(SegmentCache& scratch, const Stage& stage, uint64_t bytes);
 
 // In the run's workspace, while its command has no --recall. The waiting tasks then run with what is online.
 std::string noRecallKey(const std::string& run);

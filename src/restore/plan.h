@@ -72,16 +72,18 @@ inline bool keepsRecordToTheEnd(const RestoreParameters& parameters, uint32_t wa
   return parameters.overwrite != Overwrite::kNever && wave == parameters.wishes.order.size();
 }
 
+// What a stage does for the tasks that wait for tape (restore/awaiting.h).
+enum class Round : uint8_t { kNone, kMerging, kShowingWindow, kTakingUp, kGivingUp };
+
 // What the lead keeps between stages.
 struct Progress {
   StageCursor cursor;
   uint32_t wave = 0;
   uint32_t pass = 0;  // a second pass brings back what was removed during the first, and reads a wave back
   Counters before_wave;
-  uint32_t level = 0;         // of the selected paths
-  uint64_t inspector = 0;     // the lead that began the inspection
-  bool shows_window = false;  // this stage is for that alone (restore/awaiting.h)
-  bool gives_up = false;      // its tasks are not to wait again
+  uint32_t level = 0;      // of the selected paths
+  uint64_t inspector = 0;  // the lead that began the inspection
+  Round round = Round::kNone;
 };
 
 constexpr uint32_t kPasses = 2;

@@ -25,25 +25,22 @@ class Recaller {
       : store_(store), workspace_(workspace), name_(name), options_(options) {}
 
   void poll() {
-    if (!followRun() && now() < next_look_) return;
+    if (!followRun() || now() < next_look_) return;
     askForWindow();
     next_look_ = now() + std::min(kLongestRest, options_.patience);
   }
 
  private:
-  // Whether it has reached another stage. One that has gone meanwhile is followed by the next.
+  // Whether the window is that of its present stage. One that has gone meanwhile is followed by the next.
   bool followRun() try {
     const std::optional<Run> run = findRun(workspace_, name_);
-    if (!run || run->state != Run::kOpen) {
-      window_.clear();
-      return false;
-    }
-    if (run->stage_object == stage_object_) return false;
-    window_.clear();
+    if (!run || run->state != Run::kOpen) return false;
+    if (run->stage_object == stage_object_) return window_.has_value();
     SegmentCache cache(workspace_.store, workspace_.sealer);
     window_ = restoring::recallWindow(cache, loadStage(workspace_, *run), options_.window_bytes);
     stage_object_ = run->stage_object;
-    return true;
+    next_look_ = now();
+    return window_.has_value();
   } catch (const Error& error) {
     const Fault fault = error.fault();
     if (fault != Fault::kUnavailable && fault != Fault::kNotFound && fault != Fault::kDamaged) throw;
@@ -54,7 +51,7 @@ class Recaller {
     std::map<Bytes, Instant> standing;
     std::set<std::string_view> named;
     std::vector<const AwaitedBundle*> due;
-    for (const AwaitedBundle& bundle : window_) {
+    for (const AwaitedBundle& bundle : window_.value()) {
       const auto asked = asked_.find(bundle.row);
       const bool stands = asked != asked_.end() && now() < asked->second + options_.patience;
       if (stands) standing.insert(*asked);
@@ -89,7 +86,7 @@ class Recaller {
   const std::string& name_;
   const RecallOptions& options_;
   std::string stage_object_;
-  std::vector<AwaitedBundle> window_;
+  std::optional<std::vector<AwaitedBundle>> window_;
   std::map<Bytes, Instant> asked_;  // by their rows
   Instant next_look_;
   bool has_warned_ = false;

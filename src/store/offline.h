@@ -16,8 +16,7 @@ class Offline : public Error {
  private:
   static std::string describe(const std::vector<Store::Entry>& bundles) {
     const std::string others = bundles.size() > 1 ? fmt::format("and {} more are", bundles.size() - 1) : "is";
-    return fmt::format("{} {} offline, and must be recalled, which only `sheaf restore --recall` does",
-                       bundles.at(0).key, others);
+    return fmt::format("{} {} offline; see --recall and --list-objects of `sheaf restore`", bundles.at(0).key, others);
   }
 
   std::vector<Store::Entry> bundles_;
