@@ -34,8 +34,7 @@ bool isWorthAnotherLook(ByteView result, Duration left) {
   // The next list leads on from here. A second run on a view of no known age would use up the hints for the next view.
   if (state.list.followed || (state.list.of_view && !state.closing.source.made)) return false;
   // The passes can take as long as the walk.
-  return state.result.verdict != Verdict::kComplete || look.found_changes ||
-         std::chrono::milliseconds(2 * look.spent_ms) < left;
+  return state.result.verdict != Verdict::kComplete || std::chrono::milliseconds(2 * look.spent_ms) < left;
 }
 
 }  // namespace sheaf

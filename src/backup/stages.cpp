@@ -20,9 +20,11 @@
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
+#include "backup/night/turns.h"
 #include "backup/open.h"
 #include "backup/projects/rows.h"
 #include "backup/relist/passes.h"
+#include "backup/relist/project_proofs.h"
 #include "backup/relist/proof.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/blind_places.h"
@@ -120,15 +122,18 @@ const Row kStages[] = {
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/mark all",       .shown = "walk", .due = marksAllUnseen, .reads = {kCatalog}, .plan = planMarkingAll},
+  {.id = "walk/order",          .shown = "walk", .due = takesTurnsInOrder, .plan = planTurnOrder},
   {.id = "walk/find owed",      .shown = "walk", .due = goesOn, .reads = {kCatalog}, .plan = planFindingOwed,
                                 .jumps = {{hasListInLook, "list/carry"}}},
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planTree, .chores = kRounds},
+  {.id = "walk/tree/turns",     .shown = "walk", .due = hasTurnsDue, .reads = {kCatalog, kWaitingTable},
+                                .plan = planTurns, .chores = kRounds, .repeats = true},
   {.id = "walk/flatten",        .shown = "walk", .due = lacksBase, .plan = flattenCatalog, .repeats = true},
   {.id = "walk/damaged",        .shown = "walk", .due = fromLog, .plan = planStoreAgain, .chores = kReading,
-                                .finish = endLooking,
+                                .finish = endTurns,
                                 .jumps = {{walkWasCutShort, "open/after a gap"}, {fromLog, "walk/mend"}}},
-  {.id = "walk/later",          .shown = "walk", .chores = kPostponedWork,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}}},
+  {.id = "walk/later",          .shown = "walk", .chores = kPostponedWork, .finish = endOwedWork,
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {hasTurnsLeft, "walk/tree/turns"}}},
   {.id = "walk/mend",           .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
   {.id = "walk/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
@@ -248,12 +253,29 @@ const Row kStages[] = {
   {.id = "relist/check ways",   .shown = "list again", .due = owesWays, .reads = {kWaysTable},
                                 .plan = planCheckingWays, .repeats = true, .finish = endCheckingWays},
   {.id = "relist/judge",        .shown = "list again", .due = mayRaiseAlarm, .reads = {kCatalog, kLossesTable},
-                                .plan = planJudging, .finish = endJudging, .jumps = {{passesAreOver, "relist/strays"}}},
+                                .plan = planJudging, .finish = endJudging,
+                                .jumps = {{passesAreOver, "relist/last ways"}}},
   {.id = "relist/rest",         .shown = "list again", .due = owesRest,
                                 .reads = {kVisitsTable, kRestlessTable, kRestedTable}, .plan = planRest},
   {.id = "relist/pass",         .shown = "list again", .reads = {kCatalog, kVisitsTable, kLossesTable, kRestedTable},
                                 .plan = planPass, .chores = kReadingAndTidying,
                                 .jumps = {{nullptr, "relist/owed files"}}},
+  {.id = "relist/last ways",    .shown = "list again", .due = owesLastWays, .reads = {kCatalog, kVisitsTable},
+                                .plan = planFindingLastWays},
+  {.id = "relist/check last ways", .shown = "list again", .due = checksLastWays, .reads = {kWaysTable},
+                                .plan = planCheckingWays, .repeats = true},
+  {.id = "relist/projects",     .shown = "list again", .due = mayPinProjects,
+                                .reads = {kCatalog, kRestlessTable, kPinnedProjectsTable}, .plan = planGroupingRestless},
+  {.id = "relist/projects/pin", .shown = "list again", .due = has<kRestlessProjectsTable>,
+                                .reads = {kVisitsTable, kRestedTable}, .drains = {kRestlessProjectsTable},
+                                .plan = planPinningProjects, .finish = endPinningProjects},
+  {.id = "relist/projects/sweep", .shown = "list again", .due = hasInstant,
+                                .reads = {kLossesTable, kInstantTable, kRestlessProjectsTable, kPinnedProjectsTable},
+                                .plan = planSweepingProjects, .chores = kReadingAndTidying,
+                                .finish = endSweepingProjects},
+  {.id = "relist/projects/check", .shown = "list again", .due = hasInstant,
+                                .reads = {kCatalog, kVisitsTable, kLossesTable, kSweptTable}, .plan = planCheck,
+                                .finish = endCheckingProjects, .jumps = {{mayPinProjects, "relist/projects"}}},
   {.id = "relist/strays",       .shown = "list again", .due = mayHaveStrays, .reads = {kCatalog},
                                 .plan = planFindingStrays},
   {.id = "relist/take strays",  .shown = "list again", .due = has<kStraysTable>, .reads = {kCatalog, kVisitsTable},

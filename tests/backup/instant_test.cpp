@@ -20,10 +20,11 @@ TEST_P(Mounts, OnlyADirectoryThatNoPassFoundStillIsListed) {
     const SnapshotRows rows(site.repository, site.backUp().info);
     std::map<ObjectId, Note::Reason> listed;
     for (const Note& note : rows.notes) listed.emplace(note.id, note.reason);
-    std::map<ObjectId, Note::Reason> expected{{kRoot, Note::kUnproved}, {rows.at({"3"}), Note::kStillChanging}};
+    // The last is a project, whose own pin finds it still.
+    std::map<ObjectId, Note::Reason> expected{{kRoot, Note::kUnproved}};
     // With no ids, all below a changed directory is listed anew.
     if (GetParam() == Ids::kByPath) {
-      for (const char* name : {"1", "2"}) expected.emplace(rows.at({name}), Note::kStillChanging);
+      for (const char* name : {"1", "2", "3"}) expected.emplace(rows.at({name}), Note::kStillChanging);
     }
     EXPECT_EQ(listed, expected);
   });

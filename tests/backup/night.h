@@ -12,6 +12,7 @@ class Night final : public Program {
     uint64_t hurry = UINT64_MAX;
     bool loses_source = false;  // as `abort --keep`, from the first stage after `begin`
     bool copies_logs = false;   // beside its walk, as a lead does
+    Duration call_time = 1s;    // that the test lets pass between calls, by which the run knows half of its night
   };
 
   Night(MemorySite& site, const Plan& plan) : site_(site), plan_(plan) {}
@@ -23,6 +24,8 @@ class Night final : public Program {
     BackupParameters parameters = site_.parameters;
     parameters.started = wallClock();
     parameters.has_deadline = plan_.begin != UINT64_MAX;
+    if (parameters.has_deadline)
+      parameters.stops_at = Time{parameters.started.seconds + static_cast<int64_t>(plan_.begin) * plan_.call_time / 1s};
     with_source_ = makeBackup(site_.repository, *source, parameters, services);
     parameters.without_source = true;
     without_source_ = openBackup(site_.repository, encode(parameters), services);

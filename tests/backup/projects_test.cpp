@@ -69,7 +69,7 @@ class Season {
     SnapshotInfo info;
     if (is_short) {
       const uint64_t calls = 20 + draw(300);
-      info = Night(site_, {calls, calls + draw(200), draw(12) == 0}).run(between_calls);
+      info = Night(site_, {calls, calls + draw(200), draw(12) == 0, false, 100ms}).run(between_calls);
     } else {
       site_.repeat_share = draw(3) == 0 ? 0.1 : 0;
       filesystem_.before_call = [&](std::string_view) { between_calls(); };
@@ -215,6 +215,51 @@ TEST(Projects, WhatAnErrorHidFromALookIsSeenOnceTheErrorIsNotListed) {
       const SnapshotInfo info = Night(site, {1000, 1000}).run([] {});
       if (info.errors > 0) return;
       EXPECT_EQ(SnapshotRows(site.repository, info).at({"closed", "below", "new"}), hidden) << calls;
+    });
+  }
+}
+
+// One changes in every pass, and another never rests, so the whole tree has no pause.
+TEST(Projects, OneThatPausesIsProvedByAPinOfItsOwn) {
+  onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const ObjectId steady = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "steady"}, 2), "out"}, 2);
+    const ObjectId frantic = makeFiles(filesystem, {kRoot, "frantic"}, 2);
+    const ObjectId quiet = makeFiles(filesystem, {kRoot, "quiet"}, 0);
+    for (int number = 0; number < 60; ++number) makeFiles(filesystem, {quiet, std::to_string(number)}, 0);
+    sleepFor(1h);
+    ProjectOracle oracle(filesystem, {});
+    sleepFor(1h);
+    int calls = 0;
+    const SnapshotInfo info = Night(site, {}).run([&] {
+      sleepFor(10ms);
+      filesystem.chgrp(frantic);
+      if (++calls % 40 != 0) return;
+      filesystem.make({steady, fmt::format("new{}", calls)}, FileType::kRegular);
+      oracle.look();
+    });
+    EXPECT_EQ(info.verdict, Verdict::kPartial);
+    EXPECT_EQ(stateOf(rowOf(site, info, "steady")), ProjectState::kProved);
+    EXPECT_EQ(stateOf(rowOf(site, info, "quiet")), ProjectState::kProved);
+    EXPECT_EQ(stateOf(rowOf(site, info, "frantic")), ProjectState::kSaved);
+    EXPECT_EQ(oracle.check(SnapshotRows(site.repository, info), readProjects(site.repository, info)), "");
+  });
+}
+
+TEST(Projects, ByPathAQuietOneIsProvedUnlessADirectoryAboveItChanges) {
+  for (const bool root_changes : {false, true}) {
+    onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Trust::Ids::kByPath);
+      const ObjectId busy = makeFiles(filesystem, {kRoot, "busy"}, 2);
+      makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "quiet"}, 2), "below"}, 2);
+      sleepFor(1h);
+      Night night(site, {});
+      const SnapshotInfo info = night.run([&] {
+        sleepFor(10ms);
+        filesystem.chgrp(root_changes && night.row == "relist/check last ways" ? kRoot : busy);
+      });
+      EXPECT_EQ(stateOf(rowOf(site, info, "busy")), ProjectState::kSaved);
+      EXPECT_EQ(stateOf(rowOf(site, info, "quiet")), root_changes ? ProjectState::kSaved : ProjectState::kProved);
     });
   }
 }

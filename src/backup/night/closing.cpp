@@ -4,6 +4,7 @@
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
+#include "backup/night/turns.h"
 #include "backup/run/orphans.h"
 
 namespace sheaf {
@@ -140,6 +141,7 @@ void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTa
 
 void addClosingTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kMarkTree, walk, markTree);
+  addTurnTasks(kinds, walk);
   addLookTasks(kinds, walk);
   kinds.add(BackupTask::kAskForKept, walk, runAskingForKept);
   kinds.add(BackupTask::kFirst, walk, runFirst);

@@ -27,7 +27,7 @@ void askFor(Walk& walk, PathFinder& finder, const Place& place, Step& step) {
 }  // namespace
 
 bool dropsKeptNames(Planner& run) {
-  return run.has(kLastKeptNamesTable) && !leftNamesPending(run.stage.counters, run.state);
+  return run.has(kLastKeptNamesTable) && !run.has(kWaitingTable) && !leftNamesPending(run.stage.counters, run.state);
 }
 
 void planAskingForKept(Planner& run) { run.partition(inputOf(kLastKeptNamesTable), asking(run.width)); }

@@ -7,36 +7,27 @@
 #include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/predecessors.h"
+#include "backup/walk/waiting.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
 
 namespace sheaf {
 namespace {
 
-// A long look that finds no change is not soon repeated: what is owed gets this many times as long.
-constexpr int64_t kShareOfStillTree = 8;
 // The lead checks them by itself.
 constexpr size_t kMostNamesGivenBack = 1 << 18;
-
-struct DirectoryTask {
-  ObjectId id;
-  Node::Takes takes = Node::kAll;
-  Urgency urgency;
-};
 
 Partitioning lookingOn(size_t width) { return {BackupTask::kLookOn, 1024, kIdBytes, shareOf(width, 8)}; }
 Partitioning owingDamaged(size_t width) { return {BackupTask::kOweDamaged, 4096, kIdBytes, shareOf(width, 8)}; }
 Partitioning findingOwed(size_t width) { return {BackupTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
 Partitioning findingSlipped(size_t width) { return {BackupTask::kFindSlipped, 4096, 0, shareOf(width, 8)}; }
 
-int64_t millisecondsBetween(Time from, Time to) {
-  return (to.seconds - from.seconds) * 1000 + (int64_t{to.nanoseconds} - int64_t{from.nanoseconds}) / 1'000'000;
-}
-
 void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   const std::optional<Previous> previous = walk.previous(task.id);
   const std::optional<Bytes> path = walk.catalog.path(task.id);
-  if (!previous || !path) return;
+  if (!previous) return;
+  // One above it has lost its name in an earlier batch, and may get that back.
+  if (!path) return leaveListing(walk, {.handle = {task.id}, .takes = task.takes}, step);
   PathFinder finder(walk, PathFinder::kRemembering);
   const bool found = finder.goTo(*path).name.empty() && finder.directory().handle.id == task.id;
   Node node = found ? finder.directory() : Node{{task.id}};
@@ -63,16 +54,14 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
 }
 
-void spawnDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
-  step.spawn(makeTask(BackupTask::kTakeDirectory, task, walk.weighRequests(kBatchConcurrency)));
-}
-
 void lookOn(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& table = walk.table(kLastUnlookedTable);
   if (spawnPartitions(table, range, lookingOn(walk.source.info().width), step)) return;
   for (Cursor rows = table.scan(range); rows.row();) {
     const ObjectId id = keyId(rows.row()->key);
-    spawnDirectory(walk, {id, rows.row()->key.size() == kIdBytes ? Node::kAll : Node::kUnlooked}, step);
+    const Node::Takes takes = rows.row()->key.size() == kIdBytes ? Node::kAll : Node::kUnlooked;
+    const Urgency urgency = urgencyOf(walk, id);
+    urgency.any() ? spawnDirectory(walk, {id, takes, urgency}, step) : waitForTurn(walk, id, takes, step);
     const Bytes end = prefixRange(idKey(id)).to;
     if (end.empty()) break;
     rows.seek(end);
@@ -155,7 +144,16 @@ bool hasFollowedChanges(const Planner& run) {
   return false;
 }
 
+bool isUndated(const Planner& run) {
+  const SourceInfo& source = run.state.closing.source;
+  return source.made ? isOfUnknownAge(run.context.parameters.view, source) : source.trust.frozen();
+}
+
 }  // namespace
+
+int64_t millisecondsBetween(Time from, Time to) {
+  return (to.seconds - from.seconds) * 1000 + (int64_t{to.nanoseconds} - int64_t{from.nanoseconds}) / 1'000'000;
+}
 
 bool isDisturbed(const Planner& run) {
   return run.state.closing.look.disturbed || counter(run.stage.counters, kDisturbedLookCounter) > 0;
@@ -165,6 +163,7 @@ void resumeLook(Planner& run) {
   ClosingState& closing = run.state.closing;
   closing.goes_on = true;
   closing.look = run.handover().look;
+  if (!isUndated(run)) closing.tonight = closing.source.made.value_or(run.context.parameters.started);
 }
 
 void beginLook(Planner& run) {
@@ -175,23 +174,14 @@ void beginLook(Planner& run) {
   const uint32_t gaps = state.closing.look.gaps + state.closing.look.marked;
   state.closing.look = {
       .began = began, .date = parameters.date.value_or(began), .stamp = state.base_stamp, .gaps = gaps};
-  const std::optional<Time>& made = state.closing.source.made;
-  state.closing.look.undated =
-      made ? !parameters.view.path.empty() && *made == parameters.view.made : state.closing.source.trust.frozen();
+  state.closing.look.undated = isUndated(run);
+  state.closing.look.owed_before = state.base ? state.base->pending : 0;
   run.stage.tables.erase(kUnlookedTable);
 }
 
 bool goesOn(Planner& run) { return run.state.closing.goes_on; }
 
 void planLookingOn(Planner& run) { run.partition(kLastUnlookedTable, lookingOn(run.width)); }
-
-void endLooking(Planner& run) {
-  ClosingState& closing = run.state.closing;
-  closing.look_ended = run.context.services.clock();
-  closing.look.spent_ms += millisecondsBetween(run.state.walk_began, closing.look_ended);
-  // To a first backup all is new, which tells nothing of whether the tree is still.
-  closing.look.found_changes |= run.state.base && counter(run.stage.counters, kLookChangedCounter) > 0;
-}
 
 void planFindingOwed(Planner& run) {
   const Tables& last = run.context.base(run.state).tables;
@@ -265,15 +255,16 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   look.lost_reader |= closing.lost_log;
   look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
   const bool looked_at_all = !run.has(kUnlookedTable);
-  look.was_cut |= !looked_at_all;
-  if (looked_at_all) look.worked_ms += millisecondsBetween(closing.look_ended, run.context.services.clock());
-  const int64_t share = look.was_cut && !look.found_changes ? kShareOfStillTree : 1;
-  // One more night is likely to make it complete, where a new look would take several.
-  const bool nearly_done = closing.goes_on && look.was_cut && 2 * info.pending <= run.state.base->pending;
+  look.worked_ms += millisecondsBetween(closing.counted_until, run.context.services.clock());
+  // The turns took more than their half, in a huge directory or before they came to what is owed.
+  const bool is_in_debt = 2 * look.worked_ms < look.spent_ms;
+  // One step of what is owed may need more than half of a night, since its path must be found first.
+  const bool has_stalled = run.has(kLastUnlookedTable) && look.owed_before > 0 && info.pending >= look.owed_before;
   // What has never been saved goes before any rescan, for as long as the nights find more of it.
   const SnapshotInfo base = run.state.base.value_or(SnapshotInfo{});
   const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;
-  look.open = isClosing(run) && (!looked_at_all || explores || nearly_done || look.worked_ms < share * look.spent_ms);
+  look.open = isClosing(run) && (!looked_at_all || explores || is_in_debt || has_stalled);
+  next.first_round &= look.open;
   next.rescan_cut_short |= closing.goes_on || !looked_at_all;
 }
 
@@ -286,8 +277,8 @@ void carryKeptCounts(Planner& run, const Look& next) {
   addTables(run.stage.tables, {{kKeptTable, earlier}});
 }
 
-void spawnOwedDirectory(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
-  spawnDirectory(walk, {id, Node::kOwed, urgency}, step);
+void spawnDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
+  step.spawn(makeTask(BackupTask::kTakeDirectory, task, walk.weighRequests(kBatchConcurrency)));
 }
 
 }  // namespace sheaf

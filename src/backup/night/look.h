@@ -7,8 +7,7 @@
 //
 // There, kUnlookedTable keeps the place, and later nights find it again by path. They know nothing of what has changed
 // behind them, so the look's last snapshot is of the time when it began. It is proved only if no directory had changed
-// between that time and its listing. Once all that was saved has been looked at, what is owed gets as much time again,
-// and then a new look begins.
+// between that time and its listing. Once each project has had its turn (backup/night/turns.h), a new look begins.
 
 #include "backup/run/planner.h"
 #include "backup/walk/walk.h"
@@ -27,7 +26,6 @@ bool isDisturbed(const Planner& run);
 // For the table of stages.
 bool goesOn(Planner& run);
 void planLookingOn(Planner& run);
-void endLooking(Planner& run);
 void planFindingOwed(Planner& run);
 bool mayHavePassedUnseen(Planner& run);
 void endWalking(Planner& run);
@@ -45,7 +43,14 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next);
 // The whole look counts as one night for what is kept unproved (backup/keep/kept.h).
 void carryKeptCounts(Planner& run, const Look& next);
 
-// Has the directory listed for what it is owed.
-void spawnOwedDirectory(Walk& walk, ObjectId id, const Urgency& urgency, Step& step);
+// Finds a directory by its path in the catalog, and has it listed.
+struct DirectoryTask {
+  ObjectId id;
+  Node::Takes takes = Node::kAll;
+  Urgency urgency;
+};
+void spawnDirectory(Walk& walk, const DirectoryTask& task, Step& step);
+
+int64_t millisecondsBetween(Time from, Time to);
 
 }  // namespace sheaf

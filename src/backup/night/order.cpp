@@ -1,6 +1,9 @@
 #include "backup/night/order.h"
 
+#include <numeric>
+
 #include "backup/night/look.h"
+#include "backup/walk/waiting.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -30,7 +33,7 @@ void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
   if (!previous) return;
   const Attributes& last = previous->record.attributes;
   if (walk.state.closing.goes_on && last.type == FileType::kDirectory)
-    return spawnOwedDirectory(walk, id, urgency, step);
+    return spawnDirectory(walk, {id, Node::kOwed, urgency}, step);
   // Tonight's look has read it.
   const bool saved = !previous->record.old && previous->record.data != ObjectRecord::kMissing;
   if (walk.state.closing.goes_on && saved && !previous->damaged) return;
@@ -63,6 +66,7 @@ void take(Walk& walk, TableId table, ObjectId id, ByteView row, const Urgency& u
     return spawnFile(walk, file, step);
   }
   std::optional<ListTask> listing = decode<Owed>(row).listing;
+  if (!listing && waitBehindTurn(walk, id, step)) return;
   if (!listing) return takeOwed(walk, id, urgency, step);
   listing->directory.urgency = urgency;
   spawnListing(walk, *listing, step);
@@ -90,10 +94,18 @@ void beginOrder(Planner& run) {
   closing.first = run.context.parameters.first;
   closing.first_taken = closing.first.empty();
   closing.turns = 0;
+  closing.had_batch = false;
+  if (const std::optional<Time>& end = run.context.parameters.stops_at)
+    closing.midnight = Time{std::midpoint(end->seconds + 1, wallClock().seconds)};
   if (!run.context.parameters.has_deadline && pending.empty() && closing.first.empty()) return;
   // In a first walk all directories are new.
   closing.postponing =
       run.state.base || !closing.first.empty() ? ClosingState::kListingsToo : ClosingState::kLargeFiles;
+}
+
+Urgency urgencyOf(Walk& walk, ObjectId id) {
+  const std::optional<Place> place = walk.state.closing.first.empty() ? std::nullopt : walk.catalog.placeOf(id);
+  return place ? urgencyAt(walk, *place) : Urgency{};
 }
 
 bool isUrgent(Walk& walk, const Place& place) { return urgencyAt(walk, place).any(); }
@@ -113,8 +125,7 @@ void planFirst(Planner& run) {
 
 void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
   forEachRow(walk, BackupTask::kFirst, task, step, [&](ObjectId id, ByteView row) {
-    const std::optional<Place> place = walk.catalog.placeOf(id);
-    const Urgency urgency = place ? urgencyAt(walk, *place) : Urgency{};
+    const Urgency urgency = urgencyOf(walk, id);
     if (!urgency.any()) return;
     step.erase(task.table, idKey(id));
     take(walk, task.table, id, row, urgency, step);

@@ -14,6 +14,7 @@ void beginOrder(Planner& run);
 
 // Whether --first names that place, or something above or below it.
 bool isUrgent(Walk& walk, const Place& place);
+Urgency urgencyOf(Walk& walk, ObjectId id);
 
 // Whether the run is at a row whose chores are those below.
 bool takesPostponedWork(const BackupState& state);
@@ -32,7 +33,7 @@ void planNewDirectories(Planner& run);
 void planOwed(Planner& run);
 void runPostponed(Walk& walk, const PostponedRange& task, Step& step);
 
-// turns.cpp
+// large_files.cpp
 FileTask postponedFile(ByteView row);
 struct Turn {
   KeyRange range;

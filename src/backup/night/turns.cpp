@@ -1,99 +1,108 @@
-// Large files take turns. Those of one owner in one top directory are a group, and in each turn every group gets the
-// same number of bytes, for its smallest files. That number grows from turn to turn, so there are few of them.
+#include "backup/night/turns.h"
 
-#include <xxhash.h>
-
-#include "backup/night/order.h"
-#include "backup/walk/write.h"
+#include "backup/night/closing.h"
+#include "backup/night/look.h"
+#include "backup/walk/postpone.h"
+#include "backup/walk/waiting.h"
+#include "engine/partition.h"
+#include "format/projects.h"
 
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kFirstTurnBytes = 64 * kMiB;
-constexpr uint32_t kBitsPerTurn = 3;
-constexpr uint32_t kMostTurns = 8;
-// A file counts as a quarter of its size for each day that it has waited, so that busy days cannot starve it.
-constexpr int64_t kSecondsPerBit = 12 * 3600;
-constexpr size_t kGroupBytes = 8;
-constexpr uint64_t kRowsPerTask = 1024;
-constexpr size_t kLookupsAtOnce = 32;
+// Each batch is a stage, which waits for its slowest task.
+constexpr uint64_t kBatchesInALook = 16;
 
-Partitioning queueing(size_t width) { return {BackupTask::kQueue, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning taking(size_t width) { return {BackupTask::kTakeTurns, 1024, 0, shareOf(width, 8)}; }
 
-uint64_t groupOf(Walk& walk, const LargeFile& large) {
-  const std::optional<Place> place = walk.catalog.placeOf(large.file.node.handle.id);
-  const Bytes path = place ? walk.catalog.path(place->parent).value_or("") : Bytes();
-  const ByteView top = ByteView(path).substr(0, path.find('/'));
-  return XXH3_64bits_withSeed(top.data(), top.size(), large.attributes.uid);
+void writeOrder(Walk& walk, const Table& projects, Step& step) {
+  const uint64_t entries = 1 + walk.state.base->files + walk.state.base->directories;
+  TableReader table(walk.cache, projects);
+  for (Cursor rows = table.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
+    const auto row = decode<ProjectRow>(rows.row()->value);
+    if (row.id == walk.catalog.root) continue;
+    const double share = static_cast<double>(1 + row.files + row.directories) / static_cast<double>(entries);
+    const TurnRank rank{static_cast<uint64_t>(std::max<int64_t>(row.saved.value_or(Time{}).seconds, 0)), row.id,
+                        static_cast<uint64_t>(share * TurnRank::kWhole)};
+    step.put(kTurnOrderTable, idKey(row.id), rank.key());
+  }
 }
 
-uint64_t weightOf(Walk& walk, const LargeFile& large) {
-  const std::optional<Bytes> row = walk.table(kLastPendingTable).get(idKey(large.file.node.handle.id));
-  const int64_t waited = row && !large.outdated ? walk.state.walk_began.seconds - decode<Pending>(*row).since : 0;
-  return large.attributes.size >> std::clamp<int64_t>(waited / kSecondsPerBit, 0, 63);
+void takeTurns(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& table = walk.table(kWaitingTable);
+  if (spawnPartitions(table, range, taking(walk.source.info().width), step)) return;
+  for (Cursor rows = table.scan(range); rows.row(); rows.next()) {
+    const auto waiting = decode<Waiting>(rows.row()->value);
+    step.erase(kWaitingTable, rows.row()->key);
+    if (waiting.listing) {
+      spawnListing(walk, *waiting.listing, step);
+    } else if (waiting.takes == Node::kOwed) {
+      oweListing(waiting.id, std::nullopt, step);
+    } else {
+      spawnDirectory(walk, {waiting.id, waiting.takes}, step);
+    }
+  }
 }
 
-uint64_t bytesOfTurn(uint32_t turn) {
-  return turn > kMostTurns ? UINT64_MAX : kFirstTurnBytes << (kBitsPerTurn * (turn - 1));
+// Since the turns or the owed work last ended.
+int64_t takeMilliseconds(Planner& run) {
+  const Time now = run.context.services.clock();
+  return millisecondsBetween(std::max(run.state.walk_began, std::exchange(run.state.closing.counted_until, now)), now);
 }
 
 }  // namespace
 
-FileTask postponedFile(ByteView row) { return decode<LargeFile>(row).file; }
-
-void stopPostponing(Planner& run) { run.state.closing.postponing = ClosingState::kNothing; }
-
-void planQueueing(Planner& run) { run.partition(inputOf(kLargeFilesTable), queueing(run.width)); }
-
-void runQueueing(Walk& walk, const KeyRange& range, Step& step) {
-  TableReader& table = walk.table(inputOf(kLargeFilesTable));
-  if (spawnPartitions(table, range, queueing(walk.source.info().width), step)) return;
-  std::vector<Bytes> values;
-  for (Cursor rows = table.scan(range); rows.row(); rows.next()) values.emplace_back(rows.row()->value);
-  parallelFor(values.size(), kLookupsAtOnce, [&](size_t i) {
-    const auto large = decode<LargeFile>(values[i]);
-    Bytes key;
-    Encoder(key).fixed64(groupOf(walk, large));
-    Encoder(key).fixed64(weightOf(walk, large));
-    step.put(kTurnsTable, key + idKey(large.file.node.handle.id), values[i]);
-  });
+bool takesTurnsInOrder(Planner& run) {
+  if (!keepsPlace(run.state) || !run.state.base) return false;
+  return goesOn(run) ? run.has(kLastUnlookedTable) : run.state.base->newest_time.has_value();
 }
 
-void planTurn(Planner& run) {
-  ++run.state.closing.turns;
-  run.partition(inputOf(kTurnsTable), {.kind = BackupTask::kTurn,
-                                       .rows = kRowsPerTask,
-                                       .group_bytes = kGroupBytes,
-                                       .weight = shareOf(run.width, 8),
-                                       .state = [](const KeyRange& range) { return encode(Turn{range}); }});
+void planTurnOrder(Planner& run) {
+  run.stage.tasks.push_back(
+      makeTask(BackupTask::kOrderTurns, tableOf(run.context.base(run.state).tables, kProjectsTable)));
 }
 
-void runTurn(Walk& walk, const Turn& turn, Step& step) {
-  const uint64_t allowed = bytesOfTurn(walk.state.closing.turns);
-  uint64_t spent = turn.spent;
-  Bytes group = turn.range.from.substr(0, kGroupBytes);
-  Cursor rows = walk.table(inputOf(kTurnsTable)).scan(turn.range);
-  for (uint64_t count = 0; rows.row(); rows.next(), ++count) {
-    const ByteView key = rows.row()->key;
-    if (key.substr(0, kGroupBytes) != group) spent = 0;
-    group = key.substr(0, kGroupBytes);
-    if (count == kRowsPerTask) {
-      const Turn rest{{Bytes(key), turn.range.to}, spent};
-      return step.spawn(makeTask(BackupTask::kTurn, rest, shareOf(walk.source.info().width, 8)));
-    }
-    const uint64_t weight = Decoder(key.substr(kGroupBytes)).fixed64();
-    const auto large = decode<LargeFile>(rows.row()->value);
-    if (!walk.source.allows(ClosingSource::Calls::kAll)) {
-      // One that tonight has not met has its note still.
-      if (!large.file.unlocated) skipObject(walk, large.file, kPostponed, large.attributes, step);
-    } else if (weight <= allowed - spent) {
-      // Waiting lets a file in sooner, but its group pays for all of its bytes.
-      if (allowed != UINT64_MAX) spent += std::min(large.attributes.size, allowed - spent);
-      spawnFile(walk, large.file, step);
-    } else {
-      step.put(kTurnsTable, key, rows.row()->value);
-    }
+bool hasTurnsLeft(Planner& run) {
+  return TableReader(run.cache, tableOf(run.stage.tables, kWaitingTable)).scan({}).row() != nullptr;
+}
+
+bool hasTurnsDue(Planner& run) {
+  const ClosingState& closing = run.state.closing;
+  const bool is_early = closing.midnight && wallClock() < *closing.midnight;
+  return (is_early || !closing.had_batch || isClosing(run)) && hasTurnsLeft(run);
+}
+
+void planTurns(Planner& run) {
+  run.state.closing.had_batch = true;
+  run.state.closing.postponing = ClosingState::kListingsToo;
+  KeyRange batch;
+  TableReader table(run.cache, tableOf(run.stage.tables, kWaitingTable));
+  uint64_t share = 0;
+  for (Cursor rows = table.scan({}); rows.row() && !isClosing(run) && share < TurnRank::kWhole / kBatchesInALook;
+       rows.seek(batch.to)) {
+    share += TurnRank::shareIn(rows.row()->key);
+    batch.to = prefixRange(rows.row()->key.substr(0, TurnRank::kBytes)).to;
   }
+  run.stage.tasks.push_back(makeTask(BackupTask::kTakeTurns, batch, taking(run.width).weight));
+}
+
+void endTurns(Planner& run) {
+  run.state.closing.look.spent_ms += takeMilliseconds(run);
+  if (!hasTurnsLeft(run)) run.stage.tables.erase(kWaitingTable);
+}
+
+void endOwedWork(Planner& run) {
+  ClosingState& closing = run.state.closing;
+  closing.look.worked_ms += takeMilliseconds(run);
+  // From now on each batch is followed by what it has found to do, so that its projects are saved tonight.
+  closing.midnight.reset();
+  closing.had_batch = false;
+  closing.turns = 0;
+}
+
+void addTurnTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(BackupTask::kOrderTurns, walk, writeOrder);
+  kinds.add(BackupTask::kTakeTurns, walk, takeTurns);
 }
 
 }  // namespace sheaf

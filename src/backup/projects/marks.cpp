@@ -2,6 +2,7 @@
 
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
+#include "backup/relist/proof.h"
 #include "backup/run/stirs.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/plan.h"
@@ -27,15 +28,12 @@ Partitioning marking(const MarkTask& task, size_t width) {
           .state = state};
 }
 
-bool goesByPath(const Planner& run) {
-  return run.context.source.info().trust.ids == Trust::Ids::kByPath || counter(run.stage.counters, kByPathCounter) > 0;
-}
-
 // A pass that finds all directories of one project still is a proof for that one, whatever the others do.
-// By path it would also take the ways to them.
+// By path it also takes the ways to them.
 bool provesByPass(const Planner& run) {
   const RelistState& relist = run.state.relist;
-  return !run.state.logged && relist.pass > 1 && !relist.proved && !goesByPath(run);
+  const bool has_ways = !goesByPath(run) || (relist.checked_ways && !droppedTasks(run));
+  return !run.state.logged && relist.pass > 1 && !relist.proved && has_ways;
 }
 
 void postToHolders(Walk& walk, ObjectId id, const std::optional<ObjectRecord>& record, const Marks& marks,
@@ -58,7 +56,11 @@ void postRestless(Walk& walk, const MarkTask& task, Postings& postings) {
 
 Marks marksOfRow(TableId table, ByteView key) {
   if (table == kUnseenTable) return {.pending = 1};
-  if (table == kStirsTable) return {.restless = static_cast<Stir>(key[kIdBytes]) != Stir::kSinceLook, .disturbed = 1};
+  if (table == kStirsTable) {
+    const auto how = static_cast<Stir>(key[kIdBytes]);
+    if (how == Stir::kEarlier) return {.earlier = 1};
+    return how == Stir::kSinceLook ? Marks{.disturbed = 1} : Marks{.restless = 1, .disturbed = 1, .moved = 1};
+  }
   const auto loss = static_cast<LossRow>(key[kIdBytes]);
   return {.restless = loss == LossRow::kOwedListing || loss == LossRow::kOwedFile};
 }
@@ -120,6 +122,7 @@ NightClaim claimOf(Planner& run, Time tonight) {
   }
   const bool is_one_view = run.context.source.info().trust.frozen() && !state.closing.goes_on;
   claim.by_instant = is_one_view || state.relist.proved || provesByPass(run);
+  claim.by_pin = state.relist.project_tries > 0 && !droppedTasks(run);
   claim.by_stillness = keepsPlace(state) && !look.followed_log && !(goesByPath(run) && isDisturbed(run));
   return claim;
 }
@@ -130,7 +133,7 @@ Marks marksOf(Walk& walk, const Note& note) {
   if (note.id == walk.catalog.root && lack.extent == Lack::kAnywhere) return {};
   if (lack.is_lost) return {.kept = 1};
   if (lack.isPending())
-    return isAtKeptName(walk, note) ? Marks{.kept = 1, .restless = 1, .disturbed = 1} : Marks{.pending = 1};
+    return isAtKeptName(walk, note) ? Marks{.kept = 1, .restless = 1, .disturbed = 1, .moved = 1} : Marks{.pending = 1};
   // A pass is a proof whatever came before it. A look is not (backup/night/look.cpp).
   if (lack.why == Lack::kUnproved || note.reason == Note::kSlipped) return {.disturbed = 1};
   // It was sought under one name. Only passes that have their time try the others, which may have stood still.

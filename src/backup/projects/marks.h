@@ -13,7 +13,8 @@ struct NightClaim {
   std::optional<Time> saved;  // unless something in it is pending
   Time tonight;               // that of a project which a look has only come to tonight
   bool by_instant = false;    // it is then proved unless it is restless,
-  bool by_stillness = false;  // or unless it is disturbed
+  bool by_stillness = false;  // or unless it is disturbed,
+  bool by_pin = false;        // or if it has had an instant of its own, and no directory has moved
 };
 
 // `tonight` is the time of the snapshot's own night.

@@ -1,6 +1,7 @@
 #include "backup/projects/rows.h"
 
 #include "backup/projects/tops.h"
+#include "backup/relist/project_proofs.h"
 #include "backup/run/project_patterns.h"
 #include "backup/walk/look_entries.h"
 #include "engine/merge.h"
@@ -102,6 +103,10 @@ class RowWriter {
     return hasRow(walk_, kLastPendingTable, key) && walk_.base().names.scan(prefixRange(key)).row() == nullptr;
   }
 
+  bool wasPinned(ObjectId project) {
+    return claim_.by_pin && walk_.table(kPinnedProjectsTable).get(idKey(project)) == encode(Pinning::kPinned);
+  }
+
   void write(const ProjectTop& top, const DirectorySums& below) {
     const auto last = last_rows_.find(top.id);
     const bool is_new = last == last_rows_.end();
@@ -116,18 +121,18 @@ class RowWriter {
     // Earlier nights of the look have left their marks on the row that it then belonged to.
     const bool was_disturbed =
         walk_.state.closing.goes_on && (is_new ? walk_.base().record(top.id).has_value() : row.disturbed);
-    row.disturbed = was_disturbed || marks.disturbed > 0;
+    const bool begins_turn = beginsTurn(top, is_new);
+    row.disturbed = marks.disturbed > 0 || (!begins_turn && (was_disturbed || marks.earlier > 0));
     const uint64_t errors = std::max<uint64_t>(marks.errors, top.is_unlisted);
     const bool advances =
         claim_.saved && marks.pending + top.above.errors == 0 && !top.is_unlisted && !top.is_kept && !top.was_not_found;
     // What could not be read stays a lack until it has been tried again.
     row.errors = advances ? errors : std::max(row.errors, errors);
     row.lacks_history = (is_new ? history_is_lost_ : row.lacks_history) && !(advances && errors == 0);
-    row.proved = advances && ((claim_.by_instant && marks.restless == 0) || (claim_.by_stillness && !row.disturbed));
+    const bool had_instant = (claim_.by_instant && marks.restless == 0) || (marks.moved == 0 && wasPinned(top.id));
+    row.proved = advances && (had_instant || (claim_.by_stillness && !row.disturbed));
     if (!walk_.state.closing.goes_on) row.turn_began.reset();
-    if (beginsTurn(top, is_new)) row.turn_began = claim_.tonight;
-    // What has moved meanwhile may still have the names that the look's earlier nights gave it.
-    if (row.disturbed) row.turn_began.reset();
+    if (begins_turn) row.turn_began = claim_.tonight;
     if (advances)
       row.saved = walk_.state.closing.goes_on ? std::max({row.saved, claim_.saved, row.turn_began}) : claim_.saved;
     if (row.proved && row.errors == 0) {

@@ -30,13 +30,13 @@ Sums Sums::operator-(const Sums& less) const {
 }
 
 Marks Marks::operator+(const Marks& more) const {
-  return {pending + more.pending, errors + more.errors, kept + more.kept, restless + more.restless,
-          disturbed + more.disturbed};
+  return {pending + more.pending,     errors + more.errors,   kept + more.kept,  restless + more.restless,
+          disturbed + more.disturbed, earlier + more.earlier, moved + more.moved};
 }
 
 Marks Marks::operator-(const Marks& less) const {
-  return {pending - less.pending, errors - less.errors, kept - less.kept, restless - less.restless,
-          disturbed - less.disturbed};
+  return {pending - less.pending,     errors - less.errors,   kept - less.kept,  restless - less.restless,
+          disturbed - less.disturbed, earlier - less.earlier, moved - less.moved};
 }
 
 // There is one for each directory, and few have marks.

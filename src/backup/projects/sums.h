@@ -33,6 +33,8 @@ struct Marks {
   // Against a proof by an instant, and against one by the stillness of a look.
   uint64_t restless = 0;
   uint64_t disturbed = 0;
+  uint64_t earlier = 0;  // against the second, unless the project's turn has begun tonight
+  uint64_t moved = 0;    // against any proof
 
   Marks operator+(const Marks& more) const;
   Marks operator-(const Marks& less) const;

@@ -43,7 +43,7 @@ std::vector<ProjectTop> findProjects(Walk& walk, const ExcludeRules& rules,
     Cursor own = notes.scan(prefixRange(key));
     addNotes(walk, own, key, directory);
     if (hasRow(walk, kStirsTable, stirKey(directory.id, Stir::kLeft)))
-      directory.above.restless = directory.above.disturbed = 1;
+      directory.above.restless = directory.above.disturbed = directory.above.moved = 1;
     Cursor on_names = notes.scan(prefixRange(idKey({}) + key));
     for (Cursor rows = walk.catalog.names.scan(prefixRange(key)); rows.row(); rows.next(), yieldIfBusy()) {
       if (++names > kMostNames || tops.size() == kMostProjects) return tops;

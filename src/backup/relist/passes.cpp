@@ -2,6 +2,7 @@
 
 #include "backup/keep/kept.h"
 #include "backup/night/closing.h"
+#include "backup/relist/project_proofs.h"
 #include "backup/relist/proof.h"
 #include "backup/relist/tasks.h"
 #include "backup/walk/paths.h"
@@ -86,6 +87,7 @@ void addRelistTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kArbitrate, walk, runArbitration);
   kinds.add(BackupTask::kNameClaims, walk, runClaims);
   addProofTasks(kinds, walk);
+  addProjectProofTasks(kinds, walk);
   addKeepingTasks(kinds, walk);
 }
 

@@ -36,12 +36,14 @@ class Pin {
   explicit Pin(Walk& walk) : walk_(walk) {}
 
   // False if there are too many.
-  bool load() {
-    for (Cursor rows = walk_.table(kRestlessTable).scan({}); rows.row(); rows.next()) {
-      if (watched_.size() > kMostPinned) return false;
-      Watched& each = watched_[keyId(rows.row()->key)];
-      each.node = decode<Node>(rows.row()->value);
-      each.doubted |= static_cast<Unrest>(rows.row()->key[kIdBytes]) == Unrest::kDoubted;
+  bool load(std::span<const KeyRange> ranges) {
+    for (const KeyRange& range : ranges) {
+      for (Cursor rows = walk_.table(kRestlessTable).scan(range); rows.row(); rows.next()) {
+        if (watched_.size() > kMostPinned) return false;
+        Watched& each = watched_[keyId(rows.row()->key)];
+        each.node = decode<Node>(rows.row()->value);
+        each.doubted |= static_cast<Unrest>(rows.row()->key[kIdBytes]) == Unrest::kDoubted;
+      }
     }
     // A pass may have found it at another path since.
     for (auto& [id, each] : watched_) {
@@ -78,15 +80,18 @@ class Pin {
     }
   }
 
-  void writeInstant(Step& step) const {
-    if (lacks_listing_) return;
+  // False if it is of no use.
+  bool writeInstant(ObjectId project, Step& step) const {
+    if (lacks_listing_) return false;
     step.count(kPinnedCounter);
     for (const auto& [id, each] : watched_) {
       if (each.lost) continue;
+      if (project) step.put(kRestlessProjectsTable, pinKey(id, project), {});
       step.put(kInstantTable, idKey(id), encode(PinnedDirectory{each.node, each.entries.has_value()}));
       if (!each.entries) continue;
       for (const auto& [name, entry] : *each.entries) step.put(kInstantTable, nameKey(id, name), encode(entry));
     }
+    return true;
   }
 
  private:
@@ -224,9 +229,24 @@ bool isHeld(Walk& walk, const std::optional<NameRow>& held, const PinnedEntry& e
 
 void runPin(Walk& walk, const KeyRange& /*range*/, Step& step) {
   Pin pin(walk);
-  if (!pin.load()) return step.count(kCrowdedCounter);
-  pin.awaitPause() ? pin.writeInstant(step) : step.count(kNoPauseCounter);
+  if (!pin.load(std::array{KeyRange{}})) return step.count(kCrowdedCounter);
+  if (pin.awaitPause()) {
+    pin.writeInstant({}, step);
+  } else {
+    step.count(kNoPauseCounter);
+  }
   pin.writeUnrest(step);
+}
+
+bool pinProject(Walk& walk, ObjectId project, std::span<const ObjectId> restless, Step& step) {
+  if (restless.size() > kMostPinned) return false;
+  std::vector<KeyRange> ranges;
+  for (const ObjectId id : restless) ranges.push_back(prefixRange(idKey(id)));
+  Pin pin(walk);
+  const bool pinned = pin.load(ranges) && pin.awaitPause() && pin.writeInstant(project, step);
+  pin.writeUnrest(step);
+  if (pinned) step.put(kRestlessProjectsTable, pinKey({}, project), {});
+  return pinned;
 }
 
 }  // namespace sheaf

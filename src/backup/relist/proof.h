@@ -21,6 +21,9 @@
 
 namespace sheaf {
 
+// Whether ids stand for paths in any part of the tree.
+bool goesByPath(const Planner& run);
+
 // The rows in the table of stages, in their order.
 bool owesSurvey(Planner& run);
 void planSurvey(Planner& run);

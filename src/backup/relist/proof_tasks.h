@@ -51,14 +51,21 @@ void runRest(Walk& walk, const KeyRange& range, Step& step);
 void runOutlastCache(Walk& walk, const RootTask& task, Step& step);
 // pin.cpp
 void runPin(Walk& walk, const KeyRange& range, Step& step);
+// False if it has found no instant.
+bool pinProject(Walk& walk, ObjectId project, std::span<const ObjectId> restless, Step& step);
+// That writes such keys to kRestlessProjectsTable: for each directory that it has pinned, and one for the id zero.
+inline Bytes pinKey(ObjectId directory, ObjectId project) { return idKey(directory) + idKey(project); }
 // sweep.cpp
-void spoil(const Node& directory, Unrest kind, Step& step);
+// `project` is zero if the instant is the whole tree's.
+void spoil(const Node& directory, Unrest kind, ObjectId project, Step& step);
 // What a mount or a lock hides is no part of the tree, and what has failed tonight is listed as an error.
 bool isExcused(Walk& walk, ObjectId id, Outcome outcome);
 void runSweepRoot(Walk& walk, const RootTask& task, Step& step);
+void sweepIfPinned(Walk& walk, ObjectId project, Step& step);
 struct SweepTask {
   NamesTask names;
-  std::vector<ObjectId> pinned_above;
+  std::vector<ObjectId> above;  // the pinned directories on the way, and in a project all
+  ObjectId project;
 };
 void runSweep(Walk& walk, const SweepTask& task, Step& step);
 void runTakeIn(Walk& walk, const KeyRange& range, Step& step);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "backup/relist/project_proofs.h"
 #include "backup/relist/proof_tasks.h"
 #include "backup/run/stirs.h"
 #include "backup/walk/write.h"
@@ -11,31 +12,50 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostLinks = 65536;
+constexpr size_t kMostProjectLevels = 1024;
 
 std::optional<PinnedDirectory> pinnedAs(Walk& walk, ObjectId id) {
   const std::optional<Bytes> row = walk.table(kInstantTable).get(idKey(id));
   return row ? std::optional(decode<PinnedDirectory>(*row)) : std::nullopt;
 }
 
+// Of a table of pinKey()s.
+std::vector<ObjectId> projectsOf(TableReader& table, ObjectId directory) {
+  std::vector<ObjectId> projects;
+  for (Cursor rows = table.scan(prefixRange(idKey(directory))); rows.row(); rows.next())
+    projects.push_back(keyId(rows.row()->key.substr(kIdBytes)));
+  return projects;
+}
+
+void spoil(ObjectId project, Step& step) {
+  step.count(kSpoiledCounter);
+  if (project) notePinning(project, Pinning::kSpoiled, step);
+}
+
 void noteStill(ObjectId id, Step& step) {
   step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id}));
 }
 
-void enter(Walk& walk, const Node& directory, std::vector<ObjectId> pinned_above, Step& step) {
+void enter(Walk& walk, const Node& directory, std::vector<ObjectId> above, ObjectId project, Step& step) {
   const Bytes key = idKey(directory.handle.id);
-  step.put(kSweptTable, key, {});
+  step.put(kSweptTable, pinKey(directory.handle.id, project), {});
   // No name is empty.
-  const SweepTask task{{directory, {key + '\0', prefixRange(key).to}}, std::move(pinned_above)};
+  const SweepTask task{{directory, {key + '\0', prefixRange(key).to}}, std::move(above), project};
   step.spawn(makeTask(BackupTask::kSweep, task, walk.weighRequests(2)));
 }
 
 // False if it is not pinned. A directory can be mounted below itself.
-bool enterIfPinned(Walk& walk, ObjectId id, std::vector<ObjectId> pinned_above, Step& step) {
+bool enterIfPinned(Walk& walk, ObjectId id, std::vector<ObjectId> above, ObjectId project, Step& step) {
   const std::optional<PinnedDirectory> pinned = pinnedAs(walk, id);
-  if (!pinned || std::ranges::count(pinned_above, id) > 0) return pinned.has_value();
+  if (!pinned || std::ranges::count(above, id) > 0) return pinned.has_value();
+  // It has moved, and what is known of it may be of another project's instant.
+  if (project && projectsOf(walk.table(kRestlessProjectsTable), id) != std::vector{project}) {
+    spoil(pinned->node, Unrest::kChanged, project, step);
+    return true;
+  }
   if (!pinned->listed) noteStill(id, step);
-  pinned_above.push_back(id);
-  enter(walk, pinned->node, std::move(pinned_above), step);
+  above.push_back(id);
+  enter(walk, pinned->node, std::move(above), project, step);
   return true;
 }
 
@@ -48,10 +68,10 @@ class Sweep {
     const std::vector<DirectoryEntry> entries = subdirectories();
     std::vector<std::pair<const DirectoryEntry*, std::vector<DirectoryVisit>>> cold;
     for (const DirectoryEntry& entry : entries) {
-      if (enterIfPinned(walk_, entry.id, task_.pinned_above, step_)) continue;
+      if (enterIfPinned(walk_, entry.id, task_.above, task_.project, step_)) continue;
       std::vector<DirectoryVisit> visits = visitsOf(walk_, entry.id);
       if (!walk_.catalog.record(entry.id) || (visits.empty() && listed_)) {
-        spoil(parent_, Unrest::kDoubted, step_);
+        spoil(parent_, Unrest::kDoubted, task_.project, step_);
       } else if (!visits.empty()) {  // one that was never entered, as a mount point, is listed
         cold.emplace_back(&entry, std::move(visits));
       }
@@ -59,7 +79,8 @@ class Sweep {
     if (cold.empty()) return;
     if (!walk_.source.info().trust.opensById()) {
       const Outcome outcome = walk_.source.openDirectory(parent_.handle, directory_);
-      if (!outcome.ok() && !isExcused(walk_, parent_.handle.id, outcome)) spoil(parent_, Unrest::kChanged, step_);
+      if (!outcome.ok() && !isExcused(walk_, parent_.handle.id, outcome))
+        spoil(parent_, Unrest::kChanged, task_.project, step_);
       if (!outcome.ok()) return;
     }
     parallelFor(cold.size(), kRelistConcurrency, [&](size_t i) { ask(*cold[i].first, cold[i].second); });
@@ -70,7 +91,9 @@ class Sweep {
   std::vector<DirectoryEntry> subdirectories() {
     listed_ = pinnedAs(walk_, parent_.handle.id).value_or(PinnedDirectory{}).listed;
     TableReader& table = listed_ ? walk_.table(kInstantTable) : walk_.catalog.names;
-    const auto state = [&](const KeyRange& part) { return encode(SweepTask{{parent_, part}, task_.pinned_above}); };
+    const auto state = [&](const KeyRange& part) {
+      return encode(SweepTask{{parent_, part}, task_.above, task_.project});
+    };
     std::vector<DirectoryEntry> entries;
     takeSomeNames(walk_, table, task_.names.range, BackupTask::kSweep, state, step_, [&](const Row& row) {
       const NameRow name = listed_ ? nameOf(decode<PinnedEntry>(row.value)) : decodeName(row.value);
@@ -92,15 +115,22 @@ class Sweep {
                                        : walk_.source.capture(node.handle, entry.type, status, capture);
     if (capture.newly_covers) listNewlyCovered({parent_.handle.id, entry.name}, step_);
     if (isExcused(walk_, entry.id, outcome)) return;
-    if (!outcome.ok() || capture.handle.id != entry.id) return spoil(parent_, Unrest::kDoubted, step_);
+    if (!outcome.ok() || capture.handle.id != entry.id) return spoil(parent_, Unrest::kDoubted, task_.project, step_);
     if (directory_) node.handle = capture.handle;
     if (!provesListing(visits, visitOf(node, capture))) {
-      spoil(node, Unrest::kChanged, step_);
+      spoil(node, Unrest::kChanged, task_.project, step_);
     } else if (!node.policy.replace_names) {
       noteStill(entry.id, step_);
     }
+    std::vector<ObjectId> above = task_.above;
+    // Listings of different times can form a cycle. Only the whole tree's pin is sure to hold one of its directories.
+    if (task_.project) {
+      if (above.size() > kMostProjectLevels || std::ranges::count(above, entry.id) > 0)
+        return spoil(task_.project, step_);
+      above.push_back(entry.id);
+    }
     // The next try is to know all that are restless.
-    enter(walk_, node, task_.pinned_above, step_);
+    enter(walk_, node, std::move(above), task_.project, step_);
   }
 
   Walk& walk_;
@@ -127,7 +157,7 @@ void forEachListed(Walk& walk, BackupTask kind, const KeyRange& range, Step& ste
   });
 }
 
-bool wasSwept(Walk& walk, ObjectId directory) { return walk.table(kSweptTable).get(idKey(directory)).has_value(); }
+bool wasSwept(Walk& walk, ObjectId directory) { return !projectsOf(walk.table(kSweptTable), directory).empty(); }
 
 bool isEntered(Walk& walk, ObjectId directory) {
   return walk.catalog.record(directory) && !visitsOf(walk, directory).empty();
@@ -135,7 +165,8 @@ bool isEntered(Walk& walk, ObjectId directory) {
 
 void spoilListed(Walk& walk, ObjectId directory, Step& step) {
   const std::vector<DirectoryVisit> visits = visitsOf(walk, directory);
-  visits.empty() ? step.count(kSpoiledCounter) : spoil(visits.back().node, Unrest::kChanged, step);
+  for (const ObjectId project : projectsOf(walk.table(kSweptTable), directory))
+    visits.empty() ? spoil(project, step) : spoil(visits.back().node, Unrest::kChanged, project, step);
 }
 
 // The catalog keeps a subdirectory that had left by the instant, so nothing is proved of a project there.
@@ -159,11 +190,21 @@ void checkOwedFile(Walk& walk, ObjectId id, Step& step) {
   }
 }
 
+void sweepFrom(Walk& walk, const Node& top, ObjectId project, Step& step) {
+  const ObjectId id = top.handle.id;
+  if (enterIfPinned(walk, id, {}, project, step)) return;
+  DirectoryVisit met;
+  const Outcome outcome = meet(walk, top, met);
+  if (!project && isExcused(walk, id, outcome)) return;
+  if (!outcome.ok() || !provesListing(visitsOf(walk, id), met)) spoil(top, Unrest::kChanged, project, step);
+  enter(walk, top, {}, project, step);
+}
+
 }  // namespace
 
-void spoil(const Node& directory, Unrest kind, Step& step) {
+void spoil(const Node& directory, Unrest kind, ObjectId project, Step& step) {
   noteUnrest(directory, kind, step);
-  step.count(kSpoiledCounter);
+  spoil(project, step);
 }
 
 bool isExcused(Walk& walk, ObjectId id, Outcome outcome) {
@@ -173,14 +214,13 @@ bool isExcused(Walk& walk, ObjectId id, Outcome outcome) {
 }
 
 void runSweepRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
-  if (enterIfPinned(walk, walk.catalog.root, {}, step)) return;
-  const Node root{walk.source.info().root, kPass};
-  const std::vector<DirectoryVisit> visits = visitsOf(walk, root.handle.id);
-  DirectoryVisit met;
-  const Outcome outcome = meet(walk, root, met);
-  if (isExcused(walk, root.handle.id, outcome)) return;
-  if (!outcome.ok() || !provesListing(visits, met)) spoil(root, Unrest::kChanged, step);
-  enter(walk, root, {}, step);
+  sweepFrom(walk, {walk.source.info().root, kPass}, {}, step);
+}
+
+void sweepIfPinned(Walk& walk, ObjectId project, Step& step) {
+  if (!walk.table(kRestlessProjectsTable).get(pinKey({}, project))) return;
+  const std::vector<DirectoryVisit> visits = visitsOf(walk, project);
+  visits.empty() ? spoil(project, step) : sweepFrom(walk, visits.back().node, project, step);
 }
 
 void runSweep(Walk& walk, const SweepTask& task, Step& step) { Sweep(walk, task, step).run(); }

@@ -5,6 +5,7 @@
 
 #include "backup/night/closing.h"
 #include "backup/relist/proof_tasks.h"
+#include "backup/run/stirs.h"
 
 namespace sheaf {
 namespace {
@@ -43,19 +44,21 @@ void checkWay(Walk& walk, ByteView key, Step& step) {
   const ObjectId id = keyId(key.substr(levelKey(0).size()));
   const std::vector<DirectoryVisit> visits = visitsOf(walk, id);
   if (visits.empty() || !goesByPath(walk, visits.back())) return;
-  if (isTooDeep(walk, key)) return spoil(visits.back().node, Unrest::kChanged, step);
+  if (isTooDeep(walk, key)) return spoil(visits.back().node, Unrest::kChanged, {}, step);
   DirectoryVisit met;
   const Outcome outcome = meet(walk, visits.back().node, met);
   if (isExcused(walk, id, outcome) || (outcome.ok() && provesListing(visits, met))) return;
-  spoil(visits.back().node, Unrest::kChanged, step);
+  if (walk.state.relist.checked_ways) return stir(step, id, Stir::kLeft);
+  spoil(visits.back().node, Unrest::kChanged, {}, step);
 }
 
 }  // namespace
 
-bool owesWays(Planner& run) {
-  const bool by_path = run.context.source.info().trust.ids == Trust::Ids::kByPath;
-  return run.state.relist.proved && (by_path || counter(run.stage.counters, kByPathCounter) > 0);
+bool goesByPath(const Planner& run) {
+  return run.context.source.info().trust.ids == Trust::Ids::kByPath || counter(run.stage.counters, kByPathCounter) > 0;
 }
+
+bool owesWays(Planner& run) { return run.state.relist.proved && goesByPath(run); }
 
 void planFindingWays(Planner& run) {
   run.stage.tables.erase(kWaysTable);

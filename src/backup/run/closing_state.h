@@ -18,11 +18,11 @@ struct Look {
   bool open = false;       // the next night goes on with it, without a log
   bool marked = false;     // or from the log: kUnseenTable has what is left
   bool disturbed = false;  // some directory had changed between its beginning and its listing
-  bool was_cut = false;    // a night has ended before all that was saved had been looked at
-  bool found_changes = false;
+  bool unused_1 = false;   // release 0.4.0 has set these two
+  bool unused_2 = false;
   bool undated = false;        // it began on a view that may be older than `began`
-  int64_t spent_ms = 0;        // on that
-  int64_t worked_ms = 0;       // on what is owed, since then
+  int64_t spent_ms = 0;        // on the projects' turns
+  int64_t worked_ms = 0;       // on what is owed
   bool lacked_rights = false;  // one of its nights was not shown all xattrs
   uint32_t gaps = 0;           // in a lasting log, that have made it begin anew
   bool lost_reader = false;    // of that log, again
@@ -30,6 +30,7 @@ struct Look {
   bool followed_log = false;   // so it is disturbed, and nothing tells where
   bool put_off = false;        // it was asked for, and what is owed has had the night first
   uint64_t view_stamp = 0;     // if it began on a view, rows up to this are of that view or older
+  uint64_t owed_before = 0;    // what was pending when it began
   bool operator==(const Look&) const = default;
 };
 
@@ -47,7 +48,11 @@ struct ClosingState {
   bool goes_on = false;     // without a log, from where the last night's look ended
   bool marks_all = false;   // as unseen, for a look from the log
   uint64_t walk_stamp = 0;  // at the end of the walk
-  Time look_ended;
+  // See backup/night/turns.h.
+  Time tonight;  // as Look::began, for the turns that begin tonight; zero if the night reads a view of unknown age
+  Time counted_until;            // in Look::spent_ms or Look::worked_ms
+  std::optional<Time> midnight;  // when the turns give way to what is owed; unset once that has been done
+  bool had_batch = false;        // of turns, since what is owed was last taken
 };
 
 // A row of kPendingTable. Snapshots store it, so fields may only be appended.

@@ -1,7 +1,8 @@
 #pragma once
 
-// Every kind of task of a backup, but for the audit's (catalog/reach.h), which start at 56. Open runs store these
-// numbers, so a new kind goes at the end of its group. A worker refuses to start with two kinds of one number.
+// Every kind of task of a backup, but for the audit's (catalog/reach.h), which start at 56, and the engine's from 240
+// on. Open runs store these numbers, so a new kind goes at the end of its group. A worker refuses to start with two
+// kinds of one number.
 
 #include <cstdint>
 
@@ -125,6 +126,10 @@ enum class BackupTask : uint8_t {
   kVerifyBase = 192,
   kFindRereads,
 
+  // night/turns
+  kOrderTurns = 196,
+  kTakeTurns,
+
   // The rest of night/
   kMarkTree = 200,
   kFirst,
@@ -142,7 +147,7 @@ enum class BackupTask : uint8_t {
   kAskForKept,
 
   // relist/proof
-  kRest = 224,
+  kRest = 220,
   kOutlastCache,
   kPin,
   kSweepRoot,
@@ -155,6 +160,9 @@ enum class BackupTask : uint8_t {
   kFindWays,
   kCheckLevel,
   kCheckWays,
+  kGroupRestless,
+  kPinProjects,
+  kSweepProjects,
   kListRestless,
   kListRoot,
 

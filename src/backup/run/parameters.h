@@ -37,12 +37,13 @@ struct BackupParameters {
   bool has_deadline = false;
   // With a deadline: for so long a server may be silent before the run goes on without it. 0 is for ever.
   uint64_t patience_ms = 0;
-  bool without_source = false;  // only in the jobs of `abort --keep`
-  Bytes vantage;                // what the opening command saw (runner/vantage.h)
-  Bytes landmarks;              // Source::landmarks()
-  bool in_joiner = false;       // only in the processes of `join`
-  std::vector<Bytes> projects;  // patterns for their top directories; none for each directory in the root
-  std::vector<Bytes> markers;   // of --exclude-if-present
+  bool without_source = false;   // only in the jobs of `abort --keep`
+  Bytes vantage;                 // what the opening command saw (runner/vantage.h)
+  Bytes landmarks;               // Source::landmarks()
+  bool in_joiner = false;        // only in the processes of `join`
+  std::vector<Bytes> projects;   // patterns for their top directories; none for each directory in the root
+  std::vector<Bytes> markers;    // of --exclude-if-present
+  std::optional<Time> stops_at;  // as the opening command saw it. It only orders the work.
 };
 
 }  // namespace sheaf

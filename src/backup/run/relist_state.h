@@ -23,6 +23,8 @@ struct RelistState {
   uint64_t pass_stamp = 0;       // of the stage in which the pass began
   uint64_t last_pass_stamp = 0;  // likewise of the one before
   Bytes next_level;              // where the check of the ways goes on
+  uint32_t project_tries = 0;    // at an instant for each project that the passes have not proved
+  bool checked_ways = false;     // after the last pass, for the projects' sake
 };
 
 }  // namespace sheaf

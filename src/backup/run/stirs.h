@@ -12,6 +12,7 @@ enum class Stir : char {
   kSinceLook,  // it has changed between the beginning of a look and its listing
   kMoved,      // a directory has left it or come to it, and the catalog may have that on either side
   kLeft,       // the directory has left the place that the catalog gives it, which concerns the projects below it too
+  kEarlier,    // as kSinceLook, but it has not changed since this night began
 };
 
 inline Bytes stirKey(ObjectId id, Stir how) { return idKey(id) + static_cast<char>(how); }

@@ -179,6 +179,13 @@ enum : TableId {
   kNewSumsTable,
   // One row, with the totals of all projects (projects/rows.cpp).
   kProjectCountsTable,
+
+  // A project's id -> its rank, and the directories that wait for their turn (walk/waiting.h).
+  kTurnOrderTable,
+  kWaitingTable,
+  // The restless directories by project, and what has come of each project's pin (relist/project_proofs.h).
+  kRestlessProjectsTable,
+  kPinnedProjectsTable,
   kEndOfTables,
 };
 

@@ -9,6 +9,7 @@
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
+#include "backup/walk/waiting.h"
 
 namespace sheaf {
 namespace {
@@ -285,7 +286,7 @@ void runListing(Walk& walk, ListTask task, Step& step) {
   if (task.part == ListTask::kRange && task.expected > 2 * target && task.from + 1 < std::min(task.to, task.high)) {
     return spawnCookieRanges(walk, task, step);
   }
-  Listing(walk, std::move(task), step).run();
+  if (!waitIfLate(walk, task, step)) Listing(walk, std::move(task), step).run();
 }
 
 }  // namespace sheaf

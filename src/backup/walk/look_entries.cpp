@@ -27,8 +27,6 @@ bool isBefore(Time stamp, Time instant, int64_t lag_ms) {
   return stamp < Time{limit_ms / 1000, stamp.nanoseconds != 0 ? static_cast<uint32_t>(limit_ms % 1000) * 1'000'000 : 0};
 }
 
-bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
-
 bool isSaved(const Entry& entry) { return !entry.isUnheld() && !entry.held->excluded; }
 
 // As far as the listing alone tells, the catalog has another object under that name, or none.
@@ -120,6 +118,8 @@ void leaveUnlooked(Walk& walk, ObjectId directory, const Entry& entry, Step& ste
 
 }  // namespace
 
+bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
+
 // A listing would leave it to a later stage, which a short night may never reach.
 bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record) {
   const bool may_have_grown = record.old && walk.state.closing.goes_on;
@@ -174,7 +174,12 @@ Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
     const bool is_older = rows.row()->stamp <= look.stamp || (rows.row()->stamp <= look.view_stamp && is_old(0));
     still = is_older ? still || (same && (last.settled || frozen)) : still && same;
   }
-  if (!still) noteDisturbed(walk, directory.id, step);
+  if (still) return {};
+  const SourceInfo& source = walk.state.closing.source;
+  const bool is_earlier = outcome.ok() && !look.undated && walk.state.closing.goes_on &&
+                          isBefore(attributes.ctime, walk.state.closing.tonight, source.clock_lag_ms);
+  step.count(kDisturbedLookCounter);
+  stir(step, directory.id, is_earlier ? Stir::kEarlier : Stir::kSinceLook);
   return {};
 }
 
@@ -186,8 +191,6 @@ void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) 
       (entry.held->type != FileType::kDirectory || !facts.id)) {
     leaveUnlooked(walk, id, entry, step);
   }
-  const bool same = facts.previous && facts.previous->record.attributes.ctime == facts.capture.attributes.ctime;
-  if (facts.captured->ok() && !same && isLooking(walk.state)) step.count(kLookChangedCounter);
   const uint64_t number = facts.captured->ok() ? walk.source.numberOf(facts.id) : 0;
   const bool replaced = number != 0 && entry.listed.number != 0 && number != entry.listed.number && facts.id &&
                         facts.type != FileType::kDirectory;

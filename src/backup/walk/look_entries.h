@@ -9,13 +9,14 @@
 namespace sheaf {
 
 constexpr std::string_view kDisturbedLookCounter = "look_restless";
-constexpr std::string_view kLookChangedCounter = "look_changed";
 constexpr size_t kMostPlacesOfOwed = 16;
 
 inline bool hasRow(Walk& walk, TableId table, ByteView key) {
   return hasRows(walk.tables, table) && walk.table(table).get(key);
 }
 
+// Whether the run is looking at what was saved, and not taking what it has postponed.
+bool isLooking(const BackupState& state);
 bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record);
 void copyUnlooked(Walk& walk, const KeyRange& range, Step& step);
 

@@ -1,5 +1,7 @@
 #include "backup/walk/postpone.h"
 
+#include "backup/walk/waiting.h"
+
 namespace sheaf {
 namespace {
 
@@ -18,11 +20,12 @@ bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step
     step.put(kNewDirectoriesTable, idKey(id), encode(Owed{.listing = listing}));
     return true;
   }
-  if (!hasRows(walk.tables, kLastPendingTable) || !walk.table(kLastPendingTable).get(idKey(id))) return false;
+  if (!hasRows(walk.tables, kLastPendingTable) || !walk.table(kLastPendingTable).get(idKey(id)))
+    return waitForTurn(walk, listing, step);
   const bool from_log = walk.state.mode == BackupMode::kLog;
   if (from_log && !walk.hasUnseenEntries(id)) return true;  // kOwedTable has it
   // A rescan first looks at what the catalog holds.
-  if (!from_log && hasEntries(walk, id)) return false;
+  if (!from_log && hasEntries(walk, id)) return waitForTurn(walk, listing, step);
   oweListing(id, listing, step);
   return true;
 }
