@@ -68,7 +68,7 @@ Fate fateOf(Snapshots all, size_t place, const Forgetting& forgetting) {
 SavedTimes savedTimes(Repository& repository, const SnapshotInfo& info) {
   SavedTimes times;
   for (const auto& [path, row] : readProjects(repository, info)) {
-    if (!row.gone) times[path] = row.saved;
+    if (!row.gone) times[path] = row.lacks_history ? std::nullopt : row.saved;
   }
   return times;
 }
