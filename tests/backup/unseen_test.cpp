@@ -93,6 +93,28 @@ TEST(Unseen, WhatIsKeptIsReadOnceItTurnsUp) {
   }
 }
 
+// It lived when the night began, so it is given its name back.
+TEST(Unseen, WhatLeavesJustBeforeItTurnsUpIsNotKeptAsItWas) {
+  for (int moment = 0; moment < 40; ++moment) {
+    SCOPED_TRACE(moment);
+    onSite(1, {.lists_ids = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId data = makeFiles(filesystem, {kRoot, "data"}, 0);
+      const ObjectId inner = makeFiles(filesystem, {data, "inner"}, 1);
+      backUp(site);
+      filesystem.write(filesystem.at({inner, "0"}));
+      filesystem.dropReaders(0);
+      filesystem.failing = [&](ObjectId id) { return id == data; };
+      backUp(site, Verdict::kPartial);
+      int calls = 0;
+      filesystem.failing = [&](ObjectId) {
+        if (calls++ == moment) filesystem.rename({inner, "0"}, {kTop, "0"});
+        return false;
+      };
+      EXPECT_EQ(backUp(site).info.mode, BackupMode::kLog);
+    });
+  }
+}
+
 TEST(Unseen, APassReadsAKeptFileThatGetsASecondName) {
   onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Trust::Ids::kStable);

@@ -94,7 +94,7 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
 // Whether it is unseen, and has no place left but those that arbitration may give it.
 bool isUnseenAdrift(CatchUpTools& tools, ObjectId id, const ObjectRecord& record) {
   const bool directory = record.attributes.type == FileType::kDirectory;
-  if (!(directory ? tools.walk.hasUnseenEntries(id) : record.old && tools.walk.mayBeUnseen(id))) return false;
+  if (!(directory ? tools.walk.hasUnseenEntries(id) : tools.walk.mayBeUnseen(id))) return false;
   return std::ranges::none_of(tools.catalog.places(id, SIZE_MAX),
                               [&](const Place& place) { return tools.ancestry.reached(place.parent); });
 }
