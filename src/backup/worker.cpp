@@ -81,6 +81,13 @@ class BackupWorker final : public Worker {
 
   Throttle* throttle() override { return &source_.throttle(); }
 
+  Meter serverOf(const Task& task) const override {
+    ObjectId directory;
+    if (task.kind == AnyKind(BackupTask::kList).value) directory = decode<ListTask>(task.state).directory.handle.id;
+    if (task.kind == AnyKind(BackupTask::kBatch).value) directory = decode<BatchTask>(task.state).directory.handle.id;
+    return (directory ? source_.serverOf(directory) : std::nullopt).value_or(kByteMeter);
+  }
+
  private:
   ClosingSource& source_;
   BackupState state_;

@@ -98,7 +98,7 @@ void Throttle::grant(const Credit& credit) {
 
 std::optional<WindowShare> Throttle::shareOf(Meter meter) const {
   if (!shares_) return std::nullopt;
-  return meter < shares_->size() ? (*shares_)[meter] : WindowShare{};
+  return meter < shares_->size() ? (*shares_)[meter] : WindowShare{.holds = !loose_};
 }
 
 Window& Throttle::window(Meter meter) {
@@ -109,9 +109,19 @@ Window& Throttle::window(Meter meter) {
   return windows_[meter];
 }
 
-void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares) {
+void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares, bool loose) {
   shares_ = std::move(shares);
+  loose_ = loose;
   for (Meter meter = 0; meter < windows_.size(); ++meter) windows_[meter].setShare(shareOf(meter));
+}
+
+std::vector<Meter> Throttle::laggards() const {
+  std::vector<Meter> found;
+  for (Meter meter = meterOfServer(0); meter < windows_.size(); ++meter) {
+    const auto is_ahead = [&](const Window& other) { return windows_[meter].lagsBehind(other); };
+    if (windows_[meter].holds() && std::ranges::any_of(windows_, is_ahead)) found.push_back(meter);
+  }
+  return found;
 }
 
 std::vector<Delays> Throttle::takeDelays() {

@@ -53,7 +53,11 @@ class Throttle {
   // It stays where it is. That of kByteMeter is for large reads from a mount.
   Window& window(Meter meter);
   // By meter. Without any, as at first, no window holds anything back.
-  void shareWindows(std::optional<std::vector<WindowShare>> shares);
+  // A `loose` one holds nothing back until its share says so.
+  void shareWindows(std::optional<std::vector<WindowShare>> shares, bool loose = false);
+  bool isLoose() const { return loose_; }
+  // The servers that lag behind another.
+  std::vector<Meter> laggards() const;
   std::vector<Delays> takeDelays();
 
  private:
@@ -76,6 +80,7 @@ class Throttle {
   std::deque<Purse> purses_;
   std::deque<Window> windows_;
   std::optional<std::vector<WindowShare>> shares_;
+  bool loose_ = false;
   Instant next_tick_;
   Signal granted_;
   Signal needed_;

@@ -65,12 +65,20 @@ size_t Window::awaitRoom(size_t wanted) {
     const Instant time = now();
     if (in_flight_ == 0 && time - used_at_ > kInUse) counted_from_ = time + 3 * kWindowTick;
     used_at_ = time;
+    if (!share_->holds) break;
     if (time >= turn_ends_) drawTurn();
+    if (!hasRoom(wanted)) held_at_ = time;
     delays_.held_back |= !hasRoom(wanted);
     if (hasRoom(std::min<size_t>(wanted, (share_->piece + 1) / 2))) return std::min(wanted, limit_ - in_flight_);
     freed_.waitFor(turn_ends_ - time);
   }
   return wanted;
+}
+
+bool Window::lagsBehind(const Window& other) const {
+  constexpr uint64_t kFactor = 3;
+  if (!holds() || now() - held_at_ > kInUse || other.used_at_ == Instant()) return false;
+  return !other.holds() || other.share_->requests > kFactor * share_->requests;
 }
 
 void Window::noteAnswered(Duration delay) {

@@ -32,6 +32,7 @@ struct WindowShare {
   uint64_t requests = kUnit;  // times kUnit. A fraction is the chance of having one more for a turn.
   uint64_t piece = 1;         // that "one more" is so many requests, which then travel in one packet
   uint64_t turn_us = 8000;
+  bool holds = true;  // if not, delays are only measured
   bool operator==(const WindowShare&) const = default;
 };
 
@@ -45,7 +46,10 @@ class Window {
 
   // Waits until at least one of `wanted` requests may leave, and returns how many.
   size_t awaitRoom(size_t wanted);
-  bool hasRoom(size_t wanted) const { return !share_ || in_flight_ + wanted <= limit_; }
+  bool hasRoom(size_t wanted) const { return !holds() || in_flight_ + wanted <= limit_; }
+  bool holds() const { return share_ && share_->holds; }
+  // Whether this one keeps requests waiting, while that one has been used and takes several times as many.
+  bool lagsBehind(const Window& other) const;
   void noteSent() { ++in_flight_; }
   void noteAnswered(Duration delay);
   // For requests that will get no answer.
@@ -70,6 +74,7 @@ class Window {
   Instant turn_ends_;
   bool next_turn_won_ = false;
   Instant used_at_;
+  Instant held_at_;
   Instant counted_from_;  // when the lead will know that this process uses the server
   Delays delays_;
   Signal freed_;

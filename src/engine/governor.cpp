@@ -64,11 +64,12 @@ void Governor::shareWindows() {
   const uint64_t cap = limits_ && credit_.scarce() ? limits_->operations_per_second : 0;
   std::vector<WindowShare> shares;
   for (Meter meter = 0; meter < windows_.size(); ++meter) {
-    windows_[meter].tick(meter == kByteMeter ? 0 : cap);
+    windows_[meter].tick(!limits_ || limits_->greedy, meter == kByteMeter ? 0 : cap);
     shares.push_back(windows_[meter].share(walkers[meter]));
   }
   for (Member* member : users) {
-    member->order.windows = shares;
+    if (member->windows == shares) continue;
+    member->order.windows = member->windows = shares;
     member->post();
   }
 }

@@ -30,7 +30,7 @@ void holdToLimits(Throttle& throttle, const Limits& limits) {
             std::vector<WindowShare> shares;
             for (Meter meter = 0; meter < windows.size(); ++meter) {
               if (meter < delays.size()) windows[meter].hear(delays[meter]);
-              windows[meter].tick(0);
+              windows[meter].tick(/*greedy=*/false, 0);
               shares.push_back(windows[meter].share(1));
             }
             throttle.shareWindows(std::move(shares));

@@ -58,7 +58,7 @@ void Membership::serve() {
 }
 
 void Membership::converse(Link& link) {
-  Member member{decode<JobStatus>(link.receive()), {.ended = ended_}};
+  Member member{decode<JobStatus>(link.receive()), {}, {.ended = ended_}};
   const auto place = members_.insert(members_.end(), &member);
   const size_t drives = member.status.drives ? 1 : 0;
   drivers_ += drives;

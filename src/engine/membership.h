@@ -41,6 +41,7 @@ using Holders = std::map<std::string, MemberSlot*>;
 // A job that is connected to the lead.
 struct Member {
   JobStatus status;
+  std::vector<WindowShare> windows;  // as it was last told
   LeadOrder order;
   Account account;
   std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, 1), MemberSlot(*this, 2),

@@ -56,8 +56,8 @@ struct Limits {
   uint64_t operations_per_second = 0;  // to each metadata server
   uint64_t bytes_per_second = 0;
   WindDown wind_down = WindDown::kNone;
-  // No windows. With them, users of a busy server near the walkers wait about twice as long as without a run, and not
-  // hundreds of times. They are off by default, since over an uneven network they have made a run 6 times slower.
+  // The loose windows. With the tight ones, users of a busy server near the walkers wait about twice as long as without
+  // a run, and not 10 ms. They are off by default, since over an uneven network they have made a run 6 times slower.
   // Turn them on (--no-greedy) where users matter more than the run's length: journal/windows.md.
   bool greedy = true;
 
@@ -90,6 +90,8 @@ class Worker {
   virtual bool isHeldUp() const { return false; }
   // What holds its work to the run's caps, if they apply.
   virtual Throttle* throttle() { return nullptr; }
+  // The server that most of the task's calls go to, or kByteMeter if it cannot tell.
+  virtual Meter serverOf(const Task& /*task*/) const { return kByteMeter; }
 };
 
 // What becomes of an open run when a command asks for a run of the same name.

@@ -17,6 +17,10 @@ constexpr size_t kMaxUnsentBytes = 40 * kMiB;
 constexpr size_t kMaxRunningBytes = 8 * kMiB;
 constexpr size_t kLeastSharedBytes = 512 * kKiB;
 constexpr uint64_t kIsolatedTasks = 1000;
+// Tasks that wait for a slow server are passed over, so many at a time, until the queue is this long.
+constexpr size_t kMostPassed = 64;
+constexpr size_t kLongestPassedQueue = 8192;
+constexpr size_t kLaggardsShare = 16;
 constexpr ptrdiff_t kLeastKnownTasks = 4;
 // The shortest closing has 2.5 s, and may need two new walkers.
 constexpr Duration kLongestHoldUp = 500ms;
@@ -80,7 +84,7 @@ void TaskRunner::obey(WalkerOrder order) {
   if (Throttle* throttle = output_.worker().throttle()) {
     throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);
     throttle->grant(order.credit);
-    throttle->shareWindows(order.limits.greedy ? std::nullopt : std::optional(std::move(order.windows)));
+    throttle->shareWindows(std::move(order.windows), /*loose=*/order.limits.greedy);
   }
   changed_.notifyAll();
   output_.filled().notifyAll();
@@ -127,7 +131,7 @@ void TaskRunner::dispatch() {
       queue_.insert(queue_.begin(), deferred_.begin(), deferred_.end());
       deferred_.clear();
     }
-    while (canStart()) startNewest(steps);
+    while (canStart() && passLaggards() && canStart()) startNewest(steps);
     daemon_.queued = queue_.size() + deferred_.size();
     if (queue_.empty() && !running_.empty() && 4 * busy_weight_ < 3 * output_.width() && fed_) {
       fed_ = false;
@@ -189,6 +193,29 @@ bool TaskRunner::canStart() const {
   if (unstored > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes) return false;
   if (daemon_.setup.isolating || running_bytes_ > kMaxRunningBytes) return running_.empty();
   return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width();
+}
+
+// All waiting calls would gather at the slowest server, and leave no room for the others' work. So it gets a new task
+// only while it has few. False if the newest task must wait.
+bool TaskRunner::passLaggards() {
+  const Throttle* throttle = output_.worker().throttle();
+  std::vector<Meter> laggards = throttle != nullptr ? throttle->laggards() : std::vector<Meter>();
+  if (laggards.empty() || queue_.size() > kLongestPassedQueue) return true;
+  const auto server_of = [this](Entry& entry) {
+    if (!entry.server) entry.server = output_.worker().serverOf(entry.held.task);
+    return *entry.server;
+  };
+  std::erase_if(laggards, [&](Meter server) {
+    size_t weight = 0;
+    for (Entry& entry : running_) weight += server_of(entry) == server ? output_.weight(entry.held.task) : 0;
+    return weight <= output_.width() / kLaggardsShare;
+  });
+  for (size_t left = std::min(queue_.size(), kMostPassed); left > 0; --left) {
+    if (std::ranges::count(laggards, server_of(queue_.back())) == 0) return true;
+    queue_.push_front(std::move(queue_.back()));
+    queue_.pop_back();
+  }
+  return false;
 }
 
 void TaskRunner::startNewest(Group& steps) {

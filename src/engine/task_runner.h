@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "engine/frame.h"
@@ -37,7 +38,8 @@ class TaskRunner {
  private:
   struct Entry {
     HeldTask held;
-    bool reported = false;  // the daemon knows it
+    bool reported = false;        // the daemon knows it
+    std::optional<Meter> server;  // Worker::serverOf(), once it has been asked
   };
   using Running = std::list<Entry>;
 
@@ -46,6 +48,7 @@ class TaskRunner {
   bool shareKnown();
   void handBack();
   bool canStart() const;
+  bool passLaggards();
   void startNewest(Group& steps);
   void runTask(Running::iterator entry);
 
@@ -61,7 +64,7 @@ class TaskRunner {
   Stage stage_;
   Output output_;
 
-  std::vector<Entry> queue_;  // oldest first
+  std::deque<Entry> queue_;  // oldest first
   Running running_;
   std::vector<Entry> deferred_;     // could not reach a server
   std::vector<Entry> leaving_;      // to be handed back in the next report

@@ -32,14 +32,59 @@ constexpr Duration kCongestionMemory = 2s;
 
 int64_t probePeriod() { return wallClock().seconds / kProbeSeconds; }
 
+// The mean wait that a loose window allows beyond a quarter of the base delay, or twice the network's.
+constexpr double kLooseSeconds = 10e-3;
+// So few requests make no queue worth the name.
+constexpr double kLeastLooseWindow = 32;
+constexpr double kMostLooseGrowth = 1.15;
+// In a second. A base that is too high would never show, since the run fills the queue up to it.
+constexpr double kBaseMemory = 0.9;
+
+WindowShare shareOf(double window, size_t walkers, double round_trip, uint64_t epoch) {
+  const double each = window / static_cast<double>(std::max<size_t>(walkers, 1));
+  return {.epoch = epoch,
+          .requests = static_cast<uint64_t>(each * WindowShare::kUnit),
+          .piece = static_cast<uint64_t>(std::clamp(window / kPieces, 1.0, kLargestPiece)),
+          .turn_us = static_cast<uint64_t>(std::clamp(kRoundTripsInTurn * round_trip, 1e-3, 0.2) * 1e6)};
+}
+
 }  // namespace
 
-void WindowControl::hear(const Delays& delays) {
+void LooseWindow::hear(const Delays& delays) {
+  if (delays.epoch == heard_.epoch) heard_.add(delays);
+}
+
+void LooseWindow::tick() {
+  if (heard_.count < kLeastSamples) return;
+  const Delays heard = std::exchange(heard_, {.network = heard_.network});
+  const double seconds = std::max(toSeconds(now() - std::exchange(decided_at_, now())), 1e-3);
+  const double delay = std::max(static_cast<double>(heard.sum) / static_cast<double>(heard.count), 1.0) / 1e6;
+  const double network = static_cast<double>(heard.network) / 1e6;
+  base_ = window_ == kLeastLooseWindow ? delay : std::min(base_ * std::pow(kBaseMemory, seconds), delay);
+  const double aim = std::max(1.25 * base_, 3 * network) + kLooseSeconds;
+  if (!window_ && delay < 2 * aim) return;
+  if (heard.held_back && delay > aim / 2) congested_until_ = now() + kCongestionMemory;
+  // By Little's law. Unlike the delay, the rate is right while an old queue drains.
+  const double fitting = static_cast<double>(heard.count) / seconds * aim;
+  double window = window_.value_or(fitting);
+  if (delay > aim) {
+    window = std::min(window, std::max(fitting, window * std::max(aim / delay, 1 / kMostLooseGrowth)));
+  } else if (heard.held_back) {
+    window *= std::min(std::sqrt(aim / delay), kMostLooseGrowth);
+  }
+  window_ = std::clamp(window, kLeastLooseWindow, kLargestWindow);
+}
+
+WindowShare LooseWindow::share(size_t walkers) const {
+  return window_ ? shareOf(*window_, walkers, (base_ + kLooseSeconds) / 2, 0) : WindowShare{.holds = false};
+}
+
+void TightWindow::hear(const Delays& delays) {
   // Before its first share a walker has no epoch.
   if (delays.epoch == heard_.epoch) heard_.add(delays);
 }
 
-void WindowControl::tick(uint64_t most_rate) {
+void TightWindow::tick(uint64_t most_rate) {
   if (heard_.count < kLeastSamples) return;
   const Delays heard = std::exchange(heard_, {.epoch = heard_.epoch, .network = heard_.network});
   const auto count = static_cast<double>(heard.count);
@@ -55,7 +100,7 @@ void WindowControl::tick(uint64_t most_rate) {
 }
 
 // The queue drains during the first decision, and the lowest delay counts.
-void WindowControl::probe(const Estimate& delay) {
+void TightWindow::probe(const Estimate& delay) {
   if (first_probe_ || delay.mean < quiet_.mean) quiet_ = delay;
   if (!first_probe_ || probes_left_ == 1) {
     // More than the network can explain is a queue.
@@ -73,7 +118,7 @@ void WindowControl::probe(const Estimate& delay) {
   }
 }
 
-void WindowControl::adjust(const Estimate& delay, bool held_back) {
+void TightWindow::adjust(const Estimate& delay, bool held_back) {
   if (delay.mean + kStandardErrors * delay.error < quiet_.mean) {
     if (delay.mean < 0.8 * quiet_.mean) probed_period_.reset();
     quiet_ = delay;
@@ -100,16 +145,16 @@ void WindowControl::adjust(const Estimate& delay, bool held_back) {
 }
 
 // A mount hides how much of a delay is the network's, so all of it may be.
-double WindowControl::network() const {
+double TightWindow::network() const {
   return heard_.network == 0 ? quiet_.mean : static_cast<double>(heard_.network) / 1e6;
 }
 
 // A queue that is shorter than the network's own delay and jitter cannot be told from them.
-double WindowControl::allowedWait() const {
+double TightWindow::allowedWait() const {
   return std::max({kAllowedShare * (quiet_.mean - network()), kAllowedSeconds, network() + jitter_});
 }
 
-void WindowControl::beginProbe() {
+void TightWindow::beginProbe() {
   earlier_quiet_ = quiet_.mean;
   probes_left_ = kProbeDecisions;
   first_probe_ = true;
@@ -117,13 +162,9 @@ void WindowControl::beginProbe() {
   ++heard_.epoch;
 }
 
-WindowShare WindowControl::share(size_t walkers) const {
+WindowShare TightWindow::share(size_t walkers) const {
   const double window = std::max(kLeastWindow, probes_left_ > 0 ? kProbeShare * window_ : window_);
-  const double each = window / static_cast<double>(std::max<size_t>(walkers, 1));
-  return {.epoch = heard_.epoch,
-          .requests = static_cast<uint64_t>(each * WindowShare::kUnit),
-          .piece = static_cast<uint64_t>(std::clamp(window / kPieces, 1.0, kLargestPiece)),
-          .turn_us = static_cast<uint64_t>(std::clamp(kRoundTripsInTurn * quiet_.mean, 1e-3, 0.2) * 1e6)};
+  return shareOf(window, walkers, quiet_.mean, heard_.epoch);
 }
 
 void DelaySums::hear(std::vector<Delays>& last, std::vector<Delays> delays) {

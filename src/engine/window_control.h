@@ -7,8 +7,25 @@
 
 namespace sheaf {
 
-// One server's window.
-class WindowControl {
+// The default: it keeps the queue at a server to some milliseconds, so that users get all that they ask for, and a slow
+// server gets no more than it can answer (journal/the-loose-window.md).
+class LooseWindow {
+ public:
+  void hear(const Delays& delays);
+  void tick();
+  WindowShare share(size_t walkers) const;
+  bool congested() const { return now() < congested_until_; }
+
+ private:
+  std::optional<double> window_;  // none until a queue has shown
+  Delays heard_;
+  double base_ = 0;  // the delay without a queue of the run's own making, in seconds
+  Instant decided_at_ = now();
+  Instant congested_until_;
+};
+
+// With --no-greedy: it keeps the queue so short that users hardly notice.
+class TightWindow {
  public:
   void hear(const Delays& delays);
   // Decides, if it has heard enough. Under a cap that is used up, `most_rate` is that cap, and otherwise 0.
@@ -46,6 +63,20 @@ class WindowControl {
   int clear_ = 0;         // decisions in a row that saw no queue
   int strange_ = 0;       // and those that saw twice the quiet delay
   Instant congested_until_;
+};
+
+// One server's window, of either kind.
+class WindowControl {
+ public:
+  void hear(const Delays& delays) { greedy_ ? loose_.hear(delays) : tight_.hear(delays); }
+  void tick(bool greedy, uint64_t most_rate) { (greedy_ = greedy) ? loose_.tick() : tight_.tick(most_rate); }
+  WindowShare share(size_t walkers) const { return greedy_ ? loose_.share(walkers) : tight_.share(walkers); }
+  bool congested() const { return loose_.congested() || tight_.congested(); }
+
+ private:
+  bool greedy_ = true;
+  LooseWindow loose_;
+  TightWindow tight_;
 };
 
 // Sums of reports, on their way from walkers to the lead.

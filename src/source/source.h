@@ -244,6 +244,8 @@ class Source {
     return read(handle, version, range, contents, next_data);
   }
 
+  // The metadata server of a directory and its files, where the throttle tells servers apart.
+  virtual std::optional<Meter> serverOf(ObjectId /*directory*/) const { return std::nullopt; }
   // The requests made so far.
   virtual uint64_t operations() const = 0;
   // It pays this for each request to a metadata server, and for each byte before it is read.

@@ -53,6 +53,7 @@ class ClosingSource final : public Source {
                uint64_t& next_data) override;
   Outcome readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                        uint64_t& next_data) override;
+  std::optional<Meter> serverOf(ObjectId id) const override { return gone() ? std::nullopt : real_->serverOf(id); }
   uint64_t operations() const override { return gone() ? 0 : real_->operations(); }
   Throttle& throttle() override { return gone() ? no_throttle_ : real_->throttle(); }
 

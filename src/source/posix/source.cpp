@@ -129,9 +129,13 @@ class PosixSource : public Source {
   // Large reads are held to a width of their own by the memory that they take.
   template <typename Perform>
   Outcome atServer(Meter meter, const Perform& perform) {
-    if (meter == kByteMeter) return throttle_.window(meter).run(perform);
+    // The kernel and `width_` already bound what a machine has at a mount's servers.
+    const auto in_window = [&](const auto& call) {
+      return throttle_.isLoose() ? call() : throttle_.window(meter).run(call);
+    };
+    if (meter == kByteMeter) return in_window(perform);
     std::optional room(width_.enter());
-    return throttle_.window(meter).run([&] {
+    return in_window([&] {
       const BlockingCalls::Hold hold(
           [&, began = now()](bool is_left) { is_left ? room.reset() : width_.noteCall(now() - began); });
       return perform();

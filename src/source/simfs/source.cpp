@@ -105,6 +105,11 @@ class SimfsSource final : public Source {
     return readSimfsRange(connection_, connection_.localId(handle.id), version, range, contents, next_data);
   }
 
+  std::optional<Meter> serverOf(ObjectId directory) const override {
+    const simfs::Id id = connection_.localId(directory);
+    return simfs::stripesOf(id) == 1 ? std::optional(meterOfServer(simfs::serverOf(id))) : std::nullopt;
+  }
+
   uint64_t operations() const override { return connection_.operations(); }
 
   Throttle& throttle() override { return connection_.throttle(); }
