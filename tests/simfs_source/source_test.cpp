@@ -55,6 +55,39 @@ TEST_P(Writers, NeverGetAMixedCopyAccepted) {
 INSTANTIATE_TEST_SUITE_P(Layouts, Writers,
                          testing::Values(Striping{1, 100}, Striping{1, 3 * kUnit}, Striping{3, 3 * kUnit}));
 
+TEST(SimfsSource, ADataServerThatIsSlowForAWhileCostsLittleMoreThanItsFloor) {
+  constexpr uint64_t kChunk = 4 * kMiB;
+  constexpr uint64_t kChunks = 64;
+  constexpr uint64_t kRate = 16 * kMiB;
+  VirtualCluster::run({.metadata_servers = 1, .data_servers = 1}, [](VirtualCluster& cluster) {
+    const File file = makeFile(*cluster.client, "file", 1);
+    Bytes bytes(kChunk, '\0');
+    std::ranges::generate(bytes, std::ref(cluster.random));
+    ASSERT_EQ(cluster.client->write(file, 0, bytes), 0);
+    const auto set_rate = [&](uint64_t rate) { cluster.set([=](Settings& all) { all.bytes_per_second = rate; }); };
+    set_rate(kRate);
+    Group bad_spell;
+    bad_spell.spawn([&] {
+      sleepFor(3s);
+      set_rate(kRate / 10);
+      sleepFor(10s);
+      set_rate(kRate);
+    });
+    const Instant began = now();
+    parallelFor(kChunks / 4, kChunks, [&](size_t) {
+      const auto source = sourceOn(cluster);
+      parallelFor(4, 4, [&](size_t) {
+        Contents contents;
+        uint64_t next_data = 0;
+        EXPECT_TRUE(source->read(handleOf(*source, file.id), std::nullopt, {0, kChunk}, contents, next_data).ok());
+        EXPECT_TRUE(contents.bytes == bytes);
+      });
+    });
+    EXPECT_LT(toSeconds(now() - began), 1.3 * toSeconds(1s * kChunks * kChunk / kRate + 9s));
+    EXPECT_EQ(cluster.client->channel(1).ask<Stats>(Plain<Op::kGetStats>{}).bytes_read, kChunks * kChunk);
+  });
+}
+
 TEST(SimfsSource, RangesBelongToOneVersion) {
   VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
     const File file = makeFile(*cluster.client, "file", 3);

@@ -188,6 +188,24 @@ class Capturer {
   Batch batch_;
 };
 
+// Each piece counts against the server of its first byte.
+Errno readInWindows(SimfsConnection& connection, const simfs::File& file, Span range, Contents& contents) {
+  if (file.attributes.type != FileType::kRegular) return EINVAL;
+  Errno error = 0;
+  for (Span rest = range; rest.size > 0 && error == 0;) {
+    uint32_t server = 0;
+    simfs::forEachPart(file.attributes.layout, {rest.offset, 1}, [&](uint32_t, uint32_t own, Span) { server = own; });
+    const uint64_t size = connection.readWindow(server).run(rest.size, [&](uint64_t bytes) {
+      Contents piece;
+      error = connection.read(file, {rest.offset, bytes}, bytes == range.size ? contents : piece);
+      for (const Span& span : piece.spans) simfs::appendSpan(contents.spans, span);
+      if (!piece.bytes.empty()) contents.bytes += piece.bytes.view();
+    });
+    rest = {rest.offset + size, rest.size - size};
+  }
+  return error;
+}
+
 }  // namespace
 
 Outcome captureSimfsObject(SimfsConnection& connection, simfs::Id id, FileType type, const CaptureRequest& request,
@@ -228,8 +246,7 @@ Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, std::optional<
   DataState after;
   Batch batch(connection);
   connection.throttle().take(kByteMeter, range.size);
-  batch.read(file, range, contents);
-  Errno error = batch.wait();
+  Errno error = readInWindows(connection, file, range, contents);
   connection.throttle().settle(kByteMeter, range.size, contents.bytes.size());
   if (error == 0 && (contents.spans.empty() || contents.spans.back().offset + contents.spans.back().size < next_data)) {
     batch.seekData(file, next_data, next_data);

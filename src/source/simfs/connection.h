@@ -5,6 +5,7 @@
 
 #include "model/attributes.h"
 #include "simfs/client/client.h"
+#include "source/simfs/read_window.h"
 
 namespace sheaf {
 
@@ -37,11 +38,14 @@ class SimfsConnection : public simfs::Client {
     return kept ? std::move(kept.mapped()) : FileHead();
   }
 
+  ReadWindow& readWindow(uint32_t data_server) { return read_windows_[data_server]; }
+
  private:
   static constexpr size_t kMostHeads = 256;
 
   std::map<simfs::Id, FileHead> heads_;
   std::deque<simfs::Id> order_;
+  std::map<uint32_t, ReadWindow> read_windows_;
 };
 
 inline Outcome outcomeOf(simfs::Errno error) {
