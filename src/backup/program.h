@@ -16,4 +16,7 @@ std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters,
 Bytes requireKinship(Repository& repository, Source& source, const BackupParameters& parameters,
                      const SnapshotInfo& last);
 
+// SourceInfo::bearings, if that snapshot has them of this location.
+Bytes bearingsIn(const Snapshot& last, const std::string& location);
+
 }  // namespace sheaf

@@ -33,13 +33,29 @@ bool leavesTimeToLookAgain(const RunReport& report, const BackupRequest& request
   return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(report.run.result, left);
 }
 
+// A night that goes on without a silent server does so from the start, by what the last one knew of the source.
+std::unique_ptr<Source> openWhatAnswers(Caller& caller, BackupParameters& parameters) {
+  std::exception_ptr failure;
+  try {
+    return openSourceOf(parameters);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnavailable || parameters.patience_ms == 0) throw;
+    failure = std::current_exception();
+  }
+  if (const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name))
+    parameters.bearings = bearingsIn(caller.repository().load(*head), parameters.location);
+  std::unique_ptr<Source> source = parameters.bearings.empty() ? nullptr : openSourceOf(parameters);
+  if (!source || !source->answersInPart()) std::rethrow_exception(failure);
+  return source;
+}
+
 Exit openAndDrive(Caller& caller, BackupRequest& request, Runner& runner, ViewKeeper& views, NightObserver& observer) {
   BackupParameters& parameters = request.parameters;
   std::unique_ptr<Source> source;
   OpenedRun opened;
   const auto open = [&](const View& view) {
     parameters.view = view;
-    source = openSourceOf(parameters);
+    source = openWhatAnswers(caller, parameters);
     opened = openBackupRun(caller, runner, *source, parameters, request.changes);
   };
   const auto stopped = unlessStopped(caller, request.runner.stop_at, kOvertime, [&] {
@@ -85,7 +101,8 @@ void leaveView(Caller& caller, const BackupRequest& request, NightObserver& obse
 
 std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
   std::unique_ptr<Source> source =
-      openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
+      openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view,
+                  /*reads_holes=*/false, /*doubts_nobody=*/false, parameters.bearings});
   parameters.identity = source->info().identity;
   parameters.landmarks = source->landmarks();
   return source;

@@ -179,6 +179,7 @@ struct SourceInfo {
   Bytes birth;
   Bytes server;
   MountMarks mounts;  // when it was opened
+  Bytes bearings;     // what it takes to open it while its root's server is down; empty if nothing will do
   // By how much the ctime of a change may be behind this machine's clock, apart from rounding to whole seconds.
   int64_t clock_lag_ms = 10'000;
 };
@@ -215,6 +216,9 @@ class Source {
   virtual bool mayHang() const { return false; }
   // Makes that so, since a call has hung in another process.
   virtual void expectHangs() {}
+
+  // Whether some metadata server answers, where the root's has not. It may throw Error(kUnavailable) instead.
+  virtual bool answersInPart() { return false; }
 
   // The DirectoryEntry::number of the object, or 0 if that cannot be told.
   virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }
@@ -259,6 +263,7 @@ struct SourceOptions {
   View view;                   // is read in the place of `location`
   bool reads_holes = false;    // Source::read() takes no hole on trust
   bool doubts_nobody = false;  // on a server's mount, the owner 65534 may be one that this machine does not know
+  Bytes bearings;              // of an earlier SourceInfo. The root's server is then not asked.
 };
 
 // Throws an Error that names the cause if there is no such directory.

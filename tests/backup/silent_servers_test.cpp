@@ -44,7 +44,7 @@ void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
   SnapshotRows before(site.repository, backUp(site).info);
   const bool churns = random() % 2 == 0;
   const bool of_data = random() % 3 == 0;
-  const size_t server = of_data ? random() % 4 : (filesystem.serverOf(kRoot) + 1 + random() % 2) % 3;
+  const size_t server = of_data ? random() % 4 : random() % 3;
   bool has_rescanned = false;
   for (uint64_t nights = 1 + random() % 3; nights > 0 && !testing::Test::HasFailure(); --nights) {
     SCOPED_TRACE(testing::Message() << nights << " nights to go");
@@ -101,6 +101,23 @@ TEST(SilentServers, AFileThatCannotBeAskedKeepsItsNameBesideANewLink) {
     site.parameters.patience_ms = kPatience / 1ms;
     filesystem.metadata_server_down = down;
     EXPECT_TRUE(SnapshotRows(site.repository, site.backUp().info).names.contains(place));
+  });
+}
+
+TEST(SilentServers, ANightFromTheLogDoesWithoutTheRootsServer) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::vector<ObjectId> files;
+    for (const char* name : {"a", "b", "c", "d", "e", "f"})
+      files.push_back(filesystem.make({kRoot, name}, FileType::kRegular));
+    backUp(site);
+    for (const ObjectId file : files) filesystem.write(file);
+    site.parameters.patience_ms = kPatience / 1ms;
+    filesystem.metadata_server_down = filesystem.serverOf(kRoot);
+    const SnapshotRows rows(site.repository, backUp(site, Verdict::kIncomplete).info);
+    for (const ObjectId file : files)
+      EXPECT_NE(rows.records.at(file).version == filesystem.find(file)->version, filesystem.isOutOfReach(file));
+    filesystem.metadata_server_down.reset();
+    EXPECT_EQ(backUp(site).info.mode, BackupMode::kLog);
   });
 }
 

@@ -223,7 +223,7 @@ class Site {
     filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
   }
 
-  // For the whole night. Without the root's metadata server there would be no snapshot.
+  // For the whole night.
   void drawOutage(BackupParameters& parameters) {
     is_slow_ = world_.chance(0.3);
     ++world_.seen[is_slow_ ? "slow source server" : "source server down"];
@@ -233,7 +233,7 @@ class Site {
     if (world_.chance(0.5)) {
       filesystem_.data_server_down = world_.below(4);
     } else {
-      filesystem_.metadata_server_down = (filesystem_.serverOf(MemoryFilesystem::kRoot) + world_.between(1, 2)) % 3;
+      filesystem_.metadata_server_down = world_.below(3);
     }
   }
 

@@ -39,7 +39,7 @@ void outageWorkload(Simulation& simulation) {
   if (world.chance(0.7)) {
     filesystem.data_server_down = world.below(4);
   } else {
-    filesystem.metadata_server_down = (filesystem.serverOf(MemoryFilesystem::kRoot) + world.between(1, 2)) % 3;
+    filesystem.metadata_server_down = world.below(3);
   }
   const Instant began = now();
   if (back_up() == Verdict::kComplete) return;

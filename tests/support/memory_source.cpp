@@ -146,6 +146,12 @@ class MemorySource : public Source {
     return {};
   }
 
+  bool answersInPart() override {
+    if (!filesystem.isOutOfReach(MemoryFilesystem::kRoot)) return false;
+    filesystem.before_call("capture");
+    return true;
+  }
+
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 

@@ -25,6 +25,7 @@ struct tagged::Schema<Handover> {
     visit(required(14), &Handover::rota);
     visit(required(20), &Handover::projects);
     visit(required(21), &Handover::first_round);
+    visit(optional(30), &Handover::bearings);
   }
 };
 

@@ -29,6 +29,7 @@ struct Handover {
 
   // Where the next night may start.
   std::optional<LogsResume> logs;
+  Bytes bearings;           // SourceInfo::bearings
   Cut log_seen;             // the place in them up to which the snapshot may have changes; may be empty
   std::string list_token;   // where the next list of changes must start
   bool late_token = false;  // it may lack changes from before that, which only a rescan will find

@@ -65,7 +65,7 @@ bool Outages::runApart(Wait wait, std::function<void()> body) {
   const std::shared_ptr<Apart> call = start(std::move(body));
   const auto hangs = [&] { return call->blocking->present() > longestCall(wait).value_or(Duration::max()); };
   while (!call->done.awaitFor(kLeastHangAmongOthers / 2, [&] { return call->ended.has_value(); })) {
-    if (!hangs() || !rootAnswers() || !hangs()) continue;
+    if (!hangs() || !restAnswers() || !hangs()) continue;
     call->blocking->leaveBehind();
     call->is_left = true;
     ++left_behind_;
@@ -78,9 +78,10 @@ bool Outages::runApart(Wait wait, std::function<void()> body) {
 }
 
 // Callers share a probe. While one hangs, no other is made.
-bool Outages::rootAnswers() {
+bool Outages::restAnswers() {
   if (!probe_ || (probe_->ended && now() - *probe_->ended > kProbeLife)) {
     probe_ = start([this] {
+      if (source_.answersInPart()) return;
       Capture capture;
       if (!source_.capture(source_.info().root, FileType::kDirectory, {.status_only = true}, capture).ok())
         fail(Fault::kUnavailable, "the source's root does not answer");

@@ -2,10 +2,10 @@
 
 // Keeps a server that is down, or a file that hangs, from holding up the rest of a source (journal/silent-servers.md).
 //
-// A call is *silent* if it throws Error(kUnavailable) or stays in the kernel, while the source's root answers. If the
-// root does not, the whole source or this machine is at fault, and work waits as ever. A silent call fails with
-// kSilent, which is an error like any other: at once if its caller will try again later, and otherwise once the run's
-// patience has run out. That happens once for a run, and not for each call.
+// A call is *silent* if it throws Error(kUnavailable) or stays in the kernel, while the source's root or another of its
+// metadata servers answers. If none does, the whole source or this machine is at fault, and work waits as ever. A
+// silent call fails with kSilent, which is an error like any other: at once if its caller will try again later, and
+// otherwise once the run's patience has run out. That happens once for a run, and not for each call.
 
 #include "base/error.h"
 #include "base/fading_peak.h"
@@ -52,7 +52,7 @@ class Outages {
         result = std::move(*own);
         return true;
       } catch (const Error& error) {
-        if (error.fault() != Fault::kUnavailable || !rootAnswers()) throw;
+        if (error.fault() != Fault::kUnavailable || !restAnswers()) throw;
         if (givesUp(wait)) return false;
         if (wait == Wait::kElsewhere || !patience_) throw;
       }
@@ -79,7 +79,7 @@ class Outages {
   std::shared_ptr<Apart> start(std::function<void()> body);
   bool runApart(Wait wait, std::function<void()> body);
   std::optional<Duration> longestCall(Wait wait) const;
-  bool rootAnswers();
+  bool restAnswers();
   bool givesUp(Wait wait);
 
   Source& source_;

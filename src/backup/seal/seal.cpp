@@ -103,6 +103,7 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
     handOnLogs(run.state, next);
     handOnList(run, info, next);
   }
+  if (next.logs) next.bearings = run.context.source.info().bearings;
   handOnRereads(run, next);
   handOnLook(run, info, next);
   carryKeptCounts(run, next.look);

@@ -25,10 +25,11 @@ Errno checkName(ByteView name) { return name.size() > kMaxNameBytes ? ENAMETOOLO
 
 }  // namespace
 
-Client::Client(const std::string& address, const ClientOptions& options) {
-  auto welcome = Channel({address}, options).ask<Welcome>(Hello{});
-  cluster_ = std::move(welcome.cluster);
-  settings_ = std::move(welcome.settings);
+Client::Client(const std::string& address, const ClientOptions& options)
+    : Client(Channel({address}, options).ask<Welcome>(Hello{}), options) {}
+
+Client::Client(Welcome welcome, const ClientOptions& options)
+    : cluster_(std::move(welcome.cluster)), settings_(std::move(welcome.settings)) {
   if (cluster_.metadata_servers.empty() || cluster_.data_servers.empty()) Decoder::malformed();
   const auto traffic = std::make_shared<Traffic>();
   for (const auto* servers : {&cluster_.metadata_servers, &cluster_.data_servers}) {

@@ -47,10 +47,14 @@ struct ClientOptions {
   bool remembers_outages = false;
 };
 
+struct Welcome;
+
 class Client {
  public:
   // Asks the server at `address` about the cluster. Others are connected to on first use.
   explicit Client(const std::string& address, const ClientOptions& options = {});
+  // Asks nobody.
+  Client(Welcome welcome, const ClientOptions& options);
   ~Client();
 
   const Cluster& cluster() const { return cluster_; }

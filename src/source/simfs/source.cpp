@@ -1,4 +1,6 @@
 #include "base/codec.h"
+#include "base/retry.h"
+#include "simfs/client/channel.h"
 #include "source/simfs/capture.h"
 #include "source/simfs/change_log.h"
 #include "source/simfs/simfs.h"
@@ -61,6 +63,21 @@ class SimfsDirectory final : public Directory {
   simfs::Id id_;
 };
 
+// Snapshots store this: only append.
+struct Bearings {
+  simfs::Id root = 0;
+  simfs::Cluster cluster;
+  bool change_log = false;
+  bool opaque_cookies = false;
+};
+
+simfs::Welcome welcomeOf(const Bearings& known) {
+  simfs::Welcome welcome{known.cluster};
+  welcome.settings.change_log = known.change_log;
+  welcome.settings.opaque_cookies = known.opaque_cookies;
+  return welcome;
+}
+
 class SimfsSource final : public Source {
  public:
   SimfsSource(const std::string& location, const simfs::Url& url, Network& network)
@@ -69,18 +86,33 @@ class SimfsSource final : public Source {
     simfs::Errno error = connection_.resolve(url.path, root);
     if (error == 0 && root.type != FileType::kDirectory) error = ENOTDIR;
     if (error != 0) failSystem("cannot open the source " + location, error);
-    info_.root.id = connection_.objectId(root.id);
-    info_.identity = "simfs" + encode(info_.root.id);
-    info_.trust = {Trust::Ids::kOpenable, Trust::Versions::kExact,
-                   connection_.settings().change_log ? Trust::Changes::kLasting : Trust::Changes::kNone};
-    info_.trust.all_xattrs = true;
-    info_.lists_ids = true;
-    info_.width = kCapturesInFlight;
-    if (connection_.settings().change_log) log_ = makeSimfsChangeLog(connection_);
+    describe(
+        {root.id, connection_.cluster(), connection_.settings().change_log, connection_.settings().opaque_cookies});
+  }
+
+  SimfsSource(const Bearings& known, Network& network)
+      : connection_(welcomeOf(known), {.network = &network, .remembers_outages = true}) {
+    describe(known);
   }
 
   const SourceInfo& info() const override { return info_; }
   ChangeLog* changeLog() override { return log_.get(); }
+
+  bool answersInPart() override {
+    size_t waiting = connection_.cluster().metadata_servers.size();
+    bool answered = false;
+    Signal heard;
+    Group asking;
+    for (size_t server = waiting; server-- > 0;) {
+      asking.spawn([&, server] {
+        answered |= tolerate(Fault::kUnavailable, [&] { connection_.channel(server).call(simfs::Hello{}); });
+        --waiting;
+        heard.notifyAll();
+      });
+    }
+    heard.await([&] { return answered || waiting == 0; });
+    return answered;
+  }
 
   Outcome parentOf(const Handle& directory, ObjectId& parent) override {
     simfs::Entry above;
@@ -115,6 +147,18 @@ class SimfsSource final : public Source {
   Throttle& throttle() override { return connection_.throttle(); }
 
  private:
+  void describe(const Bearings& known) {
+    info_.root.id = connection_.objectId(known.root);
+    info_.identity = "simfs" + encode(info_.root.id);
+    info_.trust = {Trust::Ids::kOpenable, Trust::Versions::kExact,
+                   known.change_log ? Trust::Changes::kLasting : Trust::Changes::kNone};
+    info_.trust.all_xattrs = true;
+    info_.lists_ids = true;
+    info_.width = kCapturesInFlight;
+    info_.bearings = encode(known);
+    if (known.change_log) log_ = makeSimfsChangeLog(connection_);
+  }
+
   SimfsConnection connection_;
   SourceInfo info_;
   std::unique_ptr<ChangeLog> log_;
@@ -123,6 +167,7 @@ class SimfsSource final : public Source {
 }  // namespace
 
 std::unique_ptr<Source> openSimfsSource(const SourceOptions& options, Network& network) {
+  if (!options.bearings.empty()) return std::make_unique<SimfsSource>(decode<Bearings>(options.bearings), network);
   return std::make_unique<SimfsSource>(options.location, simfs::parseUrl(options.location), network);
 }
 

@@ -11,8 +11,9 @@ from simfs_tools import judge, mounted
 FEW = ("--jobs", 1, "--walkers", 2, "--rescan-every", 0)
 
 
-@pytest.mark.parametrize("server", ["oss2", "mds2"])
-@pytest.mark.parametrize("through_mount", [False, pytest.param(True, marks=needs_root)])
+@pytest.mark.parametrize("server, through_mount", [
+    ("oss2", False), ("mds2", False), ("mds0", False),
+    pytest.param("oss2", True, marks=needs_root), pytest.param("mds2", True, marks=needs_root)])
 def test_a_night_saves_what_does_not_need_the_server(repo, simfs_up, tmp_path, server, through_mount):
     filesystem = simfs_up("--files", 3000, "--sizes", "tiny", "--mds", 4, "--oss", 4)
     with mounted(filesystem, tmp_path / "mount") if through_mount else contextlib.nullcontext(filesystem) as source:
