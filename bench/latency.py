@@ -1,11 +1,14 @@
-"""What a backup with --no-greedy costs the filesystem's other users, and what sparing them costs the backup."""
+"""What a backup costs the filesystem's other users, and what sparing them costs the backup."""
 
+import contextlib
 import json
 import time
+from typing import Iterator
 
 from harness import Bench, Figures, Site, simfs
 
 SLOW_SERVERS = ("--slots", 9, "--latency-us", 1500)
+MANY = ("--jobs", 8, "--walkers", 8)
 
 
 def load(site: Site, share: float, seconds: float) -> Figures:
@@ -14,23 +17,30 @@ def load(site: Site, share: float, seconds: float) -> Figures:
 
 
 def beside_users(bench: Bench, share: float, servers: tuple[object, ...], *options: object) -> Figures:
-    """The users' p99 over the least without a backup, and the backup's share of what they leave."""
+    """The users' p99 over the least without a backup, what they get of what they ask, and its share of the rest."""
     with bench.site(20_000_000, *servers, mds=2) as site:
         alone = min(load(site, share, 2)["p99"] for _ in range(3))
-        backup = site.repo.start("backup", site.source, "--no-greedy", *options)
+        backup = site.repo.start("backup", site.source, *options)
         time.sleep(4)
         beside = load(site, share, 10)
         assert backup.running()
-    return {"p99": beside["p99"] / alone, "share": beside["others"] / (1 - beside["users"])}
+    return {"p99": beside["p99"] / alone, "get": beside["users"] / share,
+            "share": beside["others"] / (1 - beside["users"])}
 
 
 def users(bench: Bench) -> Figures:
     """Users at a half and a quarter of 2 slow servers, beside 64 walkers; under a cap; and on the default servers."""
-    walkers = ("--jobs", 8, "--walkers", 8)
+    walkers = ("--no-greedy", *MANY)
     scenes = {"half": beside_users(bench, 0.5, SLOW_SERVERS, *walkers),
               "quarter": beside_users(bench, 0.25, SLOW_SERVERS, *walkers),
               "capped": beside_users(bench, 0.25, SLOW_SERVERS, *walkers, "--max-ops", 2500),
               "default": beside_users(bench, 0.25, (), *walkers)}
+    return {f"{scene}_{name}": value for scene, figures in scenes.items() for name, value in figures.items()}
+
+
+def users_by_default(bench: Bench) -> Figures:
+    """Users at a half of 2 slow servers, and of the default ones, beside 64 walkers without --no-greedy."""
+    scenes = {"slow": beside_users(bench, 0.5, SLOW_SERVERS, *MANY), "fast": beside_users(bench, 0.5, (), *MANY)}
     return {f"{scene}_{name}": value for scene, figures in scenes.items() for name, value in figures.items()}
 
 
@@ -46,20 +56,38 @@ def gentle(bench: Bench) -> Figures:
     return {"servers": over_greedy(bench, 200_000, 4, *SLOW_SERVERS), "cores": over_greedy(bench, 6_000_000, 32)}
 
 
+@contextlib.contextmanager
+def slowed(site: Site, server: str, option: str, slow: int, usual: int) -> Iterator[None]:
+    time.sleep(4)
+    simfs("set", site.source, "--server", server, option, slow)
+    yield
+    simfs("set", site.source, "--server", server, option, usual)
+
+
 def slow_server(bench: Bench) -> Figures:
-    """One of 4 metadata servers at a tenth of its speed for 5 s: the time over the floor, and requests a file."""
-    with bench.site(200_000, *SLOW_SERVERS, mds=4) as site:
-        started = time.monotonic()
-        backup = site.repo.start("backup", site.source, "--no-greedy")
-        for pause, latency in ((3, 15000), (5, 1500)):
-            time.sleep(pause)
-            simfs("set", site.source, "--server", "mds1", "--latency-us", latency)
-        summary = backup.wait().summary
-        seconds = time.monotonic() - started
-        operations = [server["operations"] for server in site.servers(site.source) if server["kind"] == "mds"]
+    """One of 4 metadata servers at a tenth of its speed for 12 s, under 64 walkers: how busy it and the others are."""
+    with bench.site(20_000_000, "--slots", 8, mds=4) as site:
+        backup = site.repo.start("backup", site.source, *MANY)
+        with slowed(site, "mds1", "--latency-us", 1500, 150):
+            before, started = site.servers(site.source), time.monotonic()
+            time.sleep(12)
+            after, seconds = site.servers(site.source), time.monotonic() - started
+        assert backup.running() and not backup.lines("warning")
+    busy = [(new["busy_seconds"] - old["busy_seconds"]) / seconds for old, new in zip(before, after)]
+    return {"slow": busy[1], "others": (busy[0] + busy[2] + busy[3]) / 3}
+
+
+def slow_data(bench: Bench) -> Figures:
+    """One of 8 data servers at a tenth of its speed for 15 s, as 64 walkers read one file: the time over the floor."""
+    size, rate = 8_000_000_000, 100_000_000
+    with bench.site(1, "--huge-file", size, "--oss-rate", rate, sizes="large", mds=1) as site:
+        backup = site.repo.start("backup", site.source, *MANY)
+        with slowed(site, "oss1", "--oss-rate", rate // 10, rate):
+            time.sleep(15)
+        seconds = backup.wait().summary["seconds"]
+        read = sum(server["bytes_read"] for server in site.servers(site.source))
         site.judge()
-    floor = max(max(operations) * 1.5e-3 / 9, operations[1] * 1.5e-3 / 9 + 0.9 * 5)
-    return {"/floor": seconds / floor, "ops": sum(operations) / summary["files"]}
+    return {"/floor": seconds / (size / 8 / rate + 0.9 * 15), "read": read / size}
 
 
-BENCHMARKS = (users, gentle, slow_server)
+BENCHMARKS = (users, users_by_default, gentle, slow_server, slow_data)

@@ -12,6 +12,7 @@ from pathlib import Path
 import copies
 import crowd
 import extremes
+import failures
 import growth
 import large
 import latency
@@ -23,7 +24,8 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers, copies)
+MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers, copies,
+           failures)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

@@ -56,9 +56,9 @@ INSTANTIATE_TEST_SUITE_P(Layouts, Writers,
                          testing::Values(Striping{1, 100}, Striping{1, 3 * kUnit}, Striping{3, 3 * kUnit}));
 
 TEST(SimfsSource, ADataServerThatIsSlowForAWhileCostsLittleMoreThanItsFloor) {
-  constexpr uint64_t kChunk = 4 * kMiB;
-  constexpr uint64_t kChunks = 64;
-  constexpr uint64_t kRate = 16 * kMiB;
+  static constexpr uint64_t kChunk = 4 * kMiB;
+  static constexpr uint64_t kChunks = 64;
+  static constexpr uint64_t kRate = 16 * kMiB;
   VirtualCluster::run({.metadata_servers = 1, .data_servers = 1}, [](VirtualCluster& cluster) {
     const File file = makeFile(*cluster.client, "file", 1);
     Bytes bytes(kChunk, '\0');

@@ -1,0 +1,109 @@
+"""What each failure costs a backup of files of real sizes, which takes all that the data servers give."""
+
+import contextlib
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Callable
+
+from harness import Bench, Figures, Sheaf, Site, run, simfs, wait_until
+from rates import in_memory
+from servers import Etcd, Minio, Server, free_port
+
+RATE = 50_000_000  # of each of 8 data servers
+FAULT_SECONDS = 15
+WALKERS = ("--jobs", 1, "--walkers", 4, "--listen", "127.0.0.1")
+
+
+class Scene:
+    """Four commands stand for four machines. The store is four members of MinIO, and the ledger three of etcd."""
+
+    def __init__(self, bench: Bench, started: contextlib.ExitStack) -> None:
+        folder = started.enter_context(in_memory())
+        addresses = [f"127.0.0.1:{free_port()}" for _ in range(4)]
+        drives = [f"http://{address}{folder}/drive{i}" for i, address in enumerate(addresses)]
+        env = {"MINIO_ROOT_USER": Minio.USER, "MINIO_ROOT_PASSWORD": Minio.SECRET, "MINIO_UPDATE": "off",
+               "MINIO_BROWSER": "off", "MINIO_CI_CD": "on", "HOME": str(folder)}
+        self.members = [Server(folder / f"minio{i}", ["minio", "server", "--address", address, *drives], env, ())
+                        for i, address in enumerate(addresses)]
+        for member in self.members:
+            started.callback(member.stop)
+        bucket = ("curl", "-fs", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3", f"http://{addresses[0]}/sheaf",
+                  "--user", f"{Minio.USER}:{Minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD")
+        wait_until(lambda: run(*bucket, code=None).code == 0, "the bucket")
+        self.etcd = Etcd(folder / "etcd", ["127.0.0.1"] * 3)
+        started.callback(self.etcd.stop)
+        self.source = started.enter_context(
+            bench.cluster("--files", bench.scaled(6000), "--sizes", "real", "--oss-rate", RATE, mds=4))
+        keys = {"AWS_ACCESS_KEY_ID": Minio.USER, "AWS_SECRET_ACCESS_KEY": Minio.SECRET}
+        repo = Sheaf(folder, f"s3:http://{','.join(addresses)}/sheaf/repo", keys)
+        started.callback(repo.stop)
+        repo("init", "--ledger", self.etcd.location)
+        self.site = Site(self.source, repo, bench.judged)
+        self.lead = repo.start("backup", self.source, *WALKERS)
+        self.lead.wait_for("progress")
+        self.joiners = [repo.start("join", *WALKERS) for _ in range(3)]
+
+    def set(self, server: str, option: str, value: int) -> Callable[[], object]:
+        return partial(simfs, "set", self.source, "--server", server, option, value)
+
+    def etcd_leader(self) -> Server:
+        return next(member for member, url in zip(self.etcd.members, self.etcd.urls)
+                    if "etcd_server_is_leader 1" in run("curl", "-fs", f"{url}/metrics").stdout)
+
+
+def for_a_while(begin: Callable[[], object], end: Callable[[], object]) -> None:
+    begin()
+    time.sleep(FAULT_SECONDS)
+    end()
+
+
+def freeze(send: Callable[[int], None]) -> None:
+    for_a_while(partial(send, signal.SIGSTOP), partial(send, signal.SIGCONT))
+
+
+def restart(*servers: Server) -> None:
+    for_a_while(lambda: list(map(Server.stop, servers)), lambda: list(map(Server.start, servers)))
+
+
+def restart_source(scene: Scene, server: str) -> None:
+    for_a_while(partial(simfs, "down", scene.source.folder, server), partial(simfs, "up", scene.source.folder))
+
+
+FAULTS: dict[str, Callable[[Scene], None]] = {
+    "none": lambda scene: None,
+    "walker": lambda scene: os.kill(scene.joiners[0].pids("walker")[0], signal.SIGKILL),
+    "job": lambda scene: os.kill(scene.joiners[0].pids("job")[0], signal.SIGKILL),
+    "machine": lambda scene: freeze(scene.joiners[0].signal_all),
+    "lead": lambda scene: freeze(scene.lead.signal_all),
+    "data_down": lambda scene: restart_source(scene, "oss1"),
+    "metadata_down": lambda scene: restart_source(scene, "mds1"),
+    "data_slow": lambda scene: for_a_while(*(scene.set("oss1", "--oss-rate", rate) for rate in (RATE // 10, RATE))),
+    "metadata_slow": lambda scene: for_a_while(*(scene.set("mds1", "--latency-us", us) for us in (1500, 150))),
+    "etcd_leader": lambda scene: restart(scene.etcd_leader()),
+    "etcd": lambda scene: restart(*scene.etcd.members),
+    "member": lambda scene: restart(scene.members[-1]),
+    "member_frozen": lambda scene: freeze(scene.members[-1].background.signal_all),
+}
+
+
+def seconds_with(bench: Bench, fault: Callable[[Scene], None]) -> float:
+    with contextlib.ExitStack() as started:
+        scene = Scene(bench, started)
+        scene.lead.wait_for("progress", lambda line: bool(line["seconds"] > 5))
+        fault(scene)
+        seconds: float = scene.lead.wait().summary["seconds"]
+        scene.site.judge()
+        return seconds
+
+
+def failures(bench: Bench) -> Figures:
+    """The seconds of a run with no fault, and how many more it takes with each, of 15 s."""
+    with ThreadPoolExecutor(1 + len(os.sched_getaffinity(0)) // 8) as pool:
+        seconds = dict(zip(FAULTS, pool.map(partial(seconds_with, bench), FAULTS.values())))
+    return {name: value - (0 if name == "none" else seconds["none"]) for name, value in seconds.items()}
+
+
+BENCHMARKS = (failures,)
