@@ -24,7 +24,8 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
       parameters.reader = "sheaf-" + randomName();
       log->enroll(parameters.reader);
     }
-    parameters.parents = parentsOf(parameters.location);
+    const bool lacks_root = head && !parameters.bearings.empty();
+    parameters.parents = lacks_root ? caller.repository().load(*head).facts.parents : parentsOf(parameters.location);
     run.parameters = encode(parameters);
   };
   return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare});
