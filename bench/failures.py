@@ -6,12 +6,17 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import Callable
 
-from harness import Bench, Figures, Sheaf, Site, run, simfs, wait_until
+from harness import Bench, Figures, Sheaf, Simfs, run
 from rates import in_memory
-from servers import Etcd, Minio, Server, free_port
 
+from cluster import Hosts
+from programs import BIN
+from servers import Etcd, Minio, Server
+
+SITE = Path(__file__).resolve().parent / "site.sh"
 RATE = 50_000_000  # of each of 8 data servers
 FAULT_SECONDS = 15
 WALKERS = ("--jobs", 1, "--walkers", 4, "--listen", "127.0.0.1")
@@ -22,36 +27,40 @@ class Scene:
 
     def __init__(self, bench: Bench, started: contextlib.ExitStack) -> None:
         folder = started.enter_context(in_memory())
-        addresses = [f"127.0.0.1:{free_port()}" for _ in range(4)]
-        drives = [f"http://{address}{folder}/drive{i}" for i, address in enumerate(addresses)]
-        env = {"MINIO_ROOT_USER": Minio.USER, "MINIO_ROOT_PASSWORD": Minio.SECRET, "MINIO_UPDATE": "off",
-               "MINIO_BROWSER": "off", "MINIO_CI_CD": "on", "HOME": str(folder)}
-        self.members = [Server(folder / f"minio{i}", ["minio", "server", "--address", address, *drives], env, ())
-                        for i, address in enumerate(addresses)]
+        hosts = Hosts(folder.name, 4)
+        started.callback(hosts.destroy)
+        hosts.create()
+        self.client = hosts.prefix("source")
+        addresses = [f"{hosts.address(host)}:9000" for host in hosts.jobs]
+        env = {"MINIO_HOSTS": " ".join(map(hosts.address, hosts.jobs)), "HOME": str(folder)}
+        (folder / "drive").mkdir()
+        # Each member sees a drive of its own at the one path.
+        start = ("sh", "-c", 'mount --bind "$1" "$2" && "$0" minio "$3" "$2"', SITE)
+        self.members = [Server(folder / host, [*start, folder / host, folder / "drive", hosts.address(host)], env,
+                               hosts.prefix(host)) for host in hosts.jobs]
         for member in self.members:
             started.callback(member.stop)
-        bucket = ("curl", "-fs", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3", f"http://{addresses[0]}/sheaf",
-                  "--user", f"{Minio.USER}:{Minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD")
-        wait_until(lambda: run(*bucket, code=None).code == 0, "the bucket")
-        self.etcd = Etcd(folder / "etcd", ["127.0.0.1"] * 3)
+        run(*self.client, SITE, "bucket", env=env)
+        self.etcd = Etcd(folder / "etcd", ["127.0.0.1"] * 3, prefixes=[self.client] * 3)
         started.callback(self.etcd.stop)
-        self.source = started.enter_context(
-            bench.cluster("--files", bench.scaled(6000), "--sizes", "real", "--oss-rate", RATE, mds=4))
+        self.source = Simfs(folder / "simfs", "--files", bench.scaled(6000), "--sizes", "real", "--oss", 8,
+                            "--oss-rate", RATE, prefix=self.client)
+        started.callback(self.source.stop)
         keys = {"AWS_ACCESS_KEY_ID": Minio.USER, "AWS_SECRET_ACCESS_KEY": Minio.SECRET}
-        repo = Sheaf(folder, f"s3:http://{','.join(addresses)}/sheaf/repo", keys)
+        repo = Sheaf(folder, f"s3:http://{','.join(addresses)}/sheaf/repo", keys, self.client)
         started.callback(repo.stop)
         repo("init", "--ledger", self.etcd.location)
-        self.site = Site(self.source, repo, bench.judged)
+        self.simfs = partial(run, *self.client, BIN / "simfs", env=repo.env)
         self.lead = repo.start("backup", self.source, *WALKERS)
         self.lead.wait_for("progress")
         self.joiners = [repo.start("join", *WALKERS) for _ in range(3)]
 
     def set(self, server: str, option: str, value: int) -> Callable[[], object]:
-        return partial(simfs, "set", self.source, "--server", server, option, value)
+        return partial(self.simfs, "set", self.source, "--server", server, option, value)
 
     def etcd_leader(self) -> Server:
         return next(member for member, url in zip(self.etcd.members, self.etcd.urls)
-                    if "etcd_server_is_leader 1" in run("curl", "-fs", f"{url}/metrics").stdout)
+                    if "etcd_server_is_leader 1" in run(*self.client, "curl", "-fs", f"{url}/metrics").stdout)
 
 
 def for_a_while(begin: Callable[[], object], end: Callable[[], object]) -> None:
@@ -69,7 +78,8 @@ def restart(*servers: Server) -> None:
 
 
 def restart_source(scene: Scene, server: str) -> None:
-    for_a_while(partial(simfs, "down", scene.source.folder, server), partial(simfs, "up", scene.source.folder))
+    folder = scene.source.folder
+    for_a_while(partial(scene.simfs, "down", folder, server), partial(scene.simfs, "up", folder))
 
 
 FAULTS: dict[str, Callable[[Scene], None]] = {
@@ -95,12 +105,13 @@ def seconds_with(bench: Bench, fault: Callable[[Scene], None]) -> float:
         scene.lead.wait_for("progress", lambda line: bool(line["seconds"] > 5))
         fault(scene)
         seconds: float = scene.lead.wait().summary["seconds"]
-        scene.site.judge()
+        if bench.judged:
+            scene.simfs("judge", scene.source)
         return seconds
 
 
 def failures(bench: Bench) -> Figures:
-    """The seconds of a run with no fault, and how many more it takes with each, of 15 s."""
+    """The seconds of a run with no fault, and how many more it takes with each, of 15 s. It needs root."""
     with ThreadPoolExecutor(1 + len(os.sched_getaffinity(0)) // 8) as pool:
         seconds = dict(zip(FAULTS, pool.map(partial(seconds_with, bench), FAULTS.values())))
     return {name: value - (0 if name == "none" else seconds["none"]) for name, value in seconds.items()}
