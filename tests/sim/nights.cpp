@@ -190,7 +190,16 @@ class Site {
     ChurnMix mix = kEvenMix;
     // No log tells of a handle that is older than its registration, and only a rescan sees those writes.
     if (snapshots_.empty() || lacks_log_) mix.hold = 0;
+    noteSilentNames(MemoryFilesystem::kTop);
     filesystem_.change(mix);
+  }
+
+  void noteSilentNames(ObjectId directory) {
+    if (!filesystem_.data_server_down && !filesystem_.metadata_server_down) return;
+    for (const auto& [name, id] : filesystem_.find(directory)->children) {
+      if (filesystem_.isOutOfReach(id)) silent_names_.insert({directory, name});
+      noteSilentNames(id);
+    }
   }
 
   void backUp() {
@@ -221,6 +230,7 @@ class Site {
     oracle.lag_seconds = world_.most_lag_seconds;
     if (run.state == Run::kClosed) accept(decode<BackupState>(run.result).result, parameters, oracle);
     filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
+    silent_names_.clear();
   }
 
   // For the whole night.
@@ -287,15 +297,20 @@ class Site {
   // Only a server that is down explains an error or a blind place, and only of an object that needs it.
   void checkExcuses(const SnapshotInfo& info) {
     if (info.verdict == Verdict::kComplete) silenced_.clear();
+    noteSilentNames(MemoryFilesystem::kTop);
     for (Note note : archive_.rowsOf(info).notes) {
       const Lack lack = lackOf(note);
       if (lack.why == Lack::kSkipped || lack.isPending()) continue;
-      if (lack.why != Lack::kError && info.verdict == Verdict::kIncomplete) continue;
+      // A walk that could not register with every log has only its listings for a proof.
+      const bool lacked_log = filesystem_.metadata_server_down && info.proof == Proof::kRelisting;
+      if (lack.why == Lack::kUnproved && (lacked_log || info.verdict == Verdict::kIncomplete)) continue;
       // One that left its name before the run saw it is listed as name~id in the root, which is then blind.
       if (const Bytes& name = note.place.name; !note.id && name.find('~') != Bytes::npos) {
         note.id = {MemoryFilesystem::kRoot.high, std::stoull(name.substr(name.size() - 16), nullptr, 16)};
         silenced_.insert(std::exchange(note.place.parent, {}));
       }
+      // A lookup fails too if nothing tells the type of what it has found.
+      if (note.reason == Note::kLookupFailed && silent_names_.contains(note.place)) silenced_.insert(note.place.parent);
       for (const ObjectId id : {note.id, note.place.parent}) {
         const bool was_its_file = filesystem_.find(id) == nullptr && filesystem_.data_server_down == id.low % 4;
         if (id && (filesystem_.isOutOfReach(id) || was_its_file)) silenced_.insert(id);
@@ -368,10 +383,11 @@ class Site {
   MemoryTarget target_;
   uint64_t changes_left_ = 0;
   std::vector<Bytes> excludes_;
-  bool new_excludes_ = false;    // since the last complete night
-  bool is_slow_ = false;         // a quarter of the source's answers
-  bool lacks_log_ = false;       // the last night has walked, and perhaps could not register
-  std::set<ObjectId> silenced_;  // what outages have hidden since the last complete night
+  bool new_excludes_ = false;     // since the last complete night
+  bool is_slow_ = false;          // a quarter of the source's answers
+  bool lacks_log_ = false;        // the last night has walked, and perhaps could not register
+  std::set<ObjectId> silenced_;   // what outages have hidden since the last complete night
+  std::set<Place> silent_names_;  // that have led to the server that is down tonight
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;
   int pruning_ = 0;

@@ -17,6 +17,12 @@ auto rightsOf(const Attributes& state) { return std::tuple(state.mode, state.uid
 
 bool isOpenToAll(const Attributes& directory) { return (directory.mode & 055) == 055 && aclOf(directory).empty(); }
 
+bool wasClosedAndChanged(const States& states) {
+  const auto differs = [&](const Attributes& state) { return rightsOf(state) != rightsOf(states[0]); };
+  return std::ranges::any_of(states, differs) && states[0].type == FileType::kDirectory &&
+         !std::ranges::all_of(states, isOpenToAll);
+}
+
 bool hadXattrs(const History& history, Id id, Window window) {
   return std::ranges::any_of(statesOf(history, id, {0, window.to}),
                              [](const Attributes& state) { return !state.xattrs.empty(); });
@@ -137,11 +143,8 @@ bool Trial::mayBeHidden(Id id) const {
     return tenure.from > window.from && history.anyAbove(tenure.parent, root, window, may_be_closed);
   };
   return history.anyAbove(id, root, window, [&](Id above) {
-    const States states = statesOf(history, above, window);
-    const auto differs = [&](const Attributes& state) { return rightsOf(state) != rightsOf(states[0]); };
-    const bool was_closed = std::ranges::any_of(states, differs) && states[0].type == FileType::kDirectory &&
-                            !std::ranges::all_of(states, isOpenToAll);
-    return was_closed || std::ranges::any_of(history.tenures(above, window), went_behind);
+    return wasClosedAndChanged(statesOf(history, above, window)) ||
+           std::ranges::any_of(history.tenures(above, window), went_behind);
   });
 }
 
@@ -207,6 +210,9 @@ bool Trial::mayBeClosed(Id id) const {
   // A night that loses its log cannot know where a file was as it was written.
   const Trail* trail = history.trail(id);
   const bool was_written = trail != nullptr && (!trail->writes.empty() || wasCreated(id));
+  // A last copy is closed if a directory that guarded it has other rights now. One that was not read counts as closed.
+  const auto was_guard = [this](Id above) { return wasClosedAndChanged(statesOf(history, above, {0, window.to})); };
+  if (after_short_night && (follows_gaps || history.anyAbove(id, root, {0, window.to}, was_guard))) return true;
   return was_written || history.anyAbove(id, root, {0, window.to}, has_left);
 }
 

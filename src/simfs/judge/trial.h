@@ -32,7 +32,8 @@ struct Circumstances {
   Id root = 0;  // of the backup
   Window window;
   Stamp predecessor_began = 0;
-  bool proved = true;  // by a log, or by its verdict
+  bool follows_gaps = false;  // that snapshot is not complete
+  bool proved = true;         // by a log, or by its verdict
   unsigned threads = 1;
 };
 
