@@ -104,9 +104,12 @@ void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accou
     pool_[meter] = static_cast<uint64_t>(std::min(static_cast<double>(pool_[meter]) + whole, most));
   }
   dealCredit(pool_, accounts);
-  for (const Account* account : accounts) {
-    if (std::ranges::any_of(account->wanted, std::identity())) scarce_until_ = instant + kScarcityMemory;
-  }
+  Credit wanted(pool_.size());
+  for (const Account* account : accounts) addCredit(wanted, account->wanted);
+  if (std::ranges::none_of(wanted, std::identity())) return;
+  scarce_until_ = instant + kScarcityMemory;
+  if (wanted[kByteMeter] > 0 || std::all_of(wanted.begin() + meterOfServer(0), wanted.end(), std::identity()))
+    exhausted_until_ = scarce_until_;
 }
 
 }  // namespace sheaf

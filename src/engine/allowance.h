@@ -69,12 +69,15 @@ class CreditIssuer {
   void deal(const Limits& limits, const std::vector<Account*>& accounts);
   // Whether somebody has lately had to wait for credit.
   bool scarce() const { return now() < scarce_until_; }
+  // The same for bytes, or for every server at once.
+  bool exhausted() const { return now() < exhausted_until_; }
 
  private:
   Credit pool_;
   std::vector<double> fractions_;
   Instant earned_until_ = now();
   Instant scarce_until_;
+  Instant exhausted_until_;
 };
 
 }  // namespace sheaf

@@ -1,6 +1,7 @@
 #include "engine/governor.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace sheaf {
 
@@ -41,6 +42,11 @@ void Governor::hear(Member& member) {
 
 bool Governor::holdsBack() const {
   return credit_.scarce() || std::ranges::any_of(windows_, &WindowControl::congested);
+}
+
+bool Governor::isSaturated() const {
+  const auto servers = windows_ | std::views::drop(meterOfServer(0));
+  return credit_.exhausted() || (!servers.empty() && std::ranges::all_of(servers, &WindowControl::congested));
 }
 
 void Governor::dealCredit() {

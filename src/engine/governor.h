@@ -17,6 +17,8 @@ class Governor {
   void hear(Member& member);
   // Whether the jobs have lately had to wait for a cap or a server, so that more of them would not help.
   bool holdsBack() const;
+  // The same of every server, so that no work at all would go faster.
+  bool isSaturated() const;
 
  private:
   void dealCredit();

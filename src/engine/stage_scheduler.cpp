@@ -64,7 +64,10 @@ void StageScheduler::schedule() {
   // A cap that is used up, or a busy server, makes every job slow, and a copy would spend the holder's share.
   speculation_.update(holders, jobs_.members().size(), !idle.empty() && !governor_.holdsBack());
   startCopies(idle, holders);
-  arrangeSteals(idle.size(), holders);
+  // A steal costs about a dozen writes, and gains nothing while those at work take all that the source gives.
+  const bool has_enough = std::ssize(holders) >= kJobsAtUsualPace && governor_.isSaturated() &&
+                          std::ranges::all_of(holders, [](const auto& each) { return each.second->job().healthy(); });
+  arrangeSteals(has_enough ? 0 : idle.size(), holders);
 }
 
 void StageScheduler::hear(const Member* member) {

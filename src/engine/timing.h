@@ -11,11 +11,13 @@ namespace sheaf {
 // How often a busy walker reports, and a busy shard commits. A crash loses about twice this.
 constexpr Duration kDefaultCheckpointInterval = 2s;
 
+// More jobs than this spare the store, at some cost in time.
+constexpr int64_t kJobsAtUsualPace = 100;
+
 // A checkpoint costs the store about seven writes however little it saves. So in a run of many jobs they come less
 // often, up to the point where a crash would lose too much.
 inline Duration checkpointInterval(Duration usual, size_t jobs) {
-  constexpr int64_t kJobsAtUsualPace = 100;
-  return usual * std::clamp<int64_t>(static_cast<int64_t>(jobs), kJobsAtUsualPace, 5 * kJobsAtUsualPace) /
+  return usual * std::clamp<int64_t>(static_cast<int64_t>(jobs), kJobsAtUsualPace, 10 * kJobsAtUsualPace) /
          kJobsAtUsualPace;
 }
 
