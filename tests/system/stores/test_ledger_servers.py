@@ -93,6 +93,15 @@ def test_a_refusal_names_its_cause(owned, sheaf, status, body, words):
     assert words in sheaf("init", "--ledger", f"etcd://{server.address}", code=1).stderr
 
 
+@pytest.mark.parametrize("revision, warns", [(1 << 20, False), (1 << 21, True)])
+def test_a_long_history_that_nobody_compacts_gets_a_warning(owned, sheaf, revision, warns):
+    # Every write succeeds, other programs have keys, and any old revision can still be read.
+    answer = json.dumps({"header": {"cluster_id": "1", "revision": str(revision)}, "succeeded": True, "count": "1"})
+    server = owned(ScriptedServer, lambda *_: (200, answer))
+    assert ("nobody compacts" in sheaf("init", "--ledger", f"etcd://{server.address}").stderr) == warns
+    assert "/v3/kv/compaction" not in server.paths
+
+
 def test_nothing_for_etcd_goes_to_a_proxy(owned, etcd):
     proxy = owned(ScriptedServer, lambda *_: (403, ""))
     contract("ledger", etcd.location, {"http_proxy": proxy.address, "all_proxy": proxy.address}, "KeepsAnyBytes*")
