@@ -20,7 +20,7 @@ nothing goes while the ledger is away. If points fail to be stored for longer th
 an old checkpoint had escaped its deletion, all the work since was silently done again. So the ledger now names each point before the store has it. Each command, and each lead that takes a run over, compares the two.
 A lead that outlasts the return compares them too, before each point: without that, 3 of 100 seeds still failed. Jobs that are at work when an old copy comes back so recover by themselves.
 
-**Without the right to delete,** the points of an aborted run stayed, and it came back after the next good night. So where the newest point outlasts its deletion, an empty object after it voids them all. `prune` does not remove them yet.
+**Without the right to delete,** the points of an aborted run stayed, and it came back after the next good night. So where the newest point outlasts its deletion, an empty object after it voids them all. `prune` removes them, and that object last.
 
 **Prune.** `rebuild-ledger` puts the runs back before it makes the ledger usable. A prune on an old ledger fences the runs that it does not know, and such a run is not resumed. Nor is one that has a manifest.
 

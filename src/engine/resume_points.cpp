@@ -96,6 +96,16 @@ void removeResumePoints(Workspace& workspace, const std::string& name) {
   retire(workspace.store, keysIn(workspace.store, stored::kResumePoints.folder(name)));
 }
 
+void removeVoidResumePoints(Store& store) {
+  const std::vector<std::string> keys = keysIn(store, stored::kResumePoints.folder());
+  for (auto mark = keys.begin(); mark != keys.end(); ++mark) {
+    if (!mark->ends_with(kVoidMark)) continue;
+    store.remove(std::vector(std::ranges::lower_bound(keys, mark->substr(0, mark->rfind('/') + 1)), mark));
+    // Last, or an interruption would bring them back.
+    store.remove({*mark});
+  }
+}
+
 std::set<std::string> runsWithResumePoints(Workspace& workspace) {
   const std::string folder = stored::kResumePoints.folder();
   std::set<std::string> names;

@@ -13,6 +13,8 @@ namespace sheaf {
 // For the lead. `plan` is that of `run`. `time` orders the points. It removes all older ones but the last.
 void storeResumePoint(RunRecords& records, Run run, StagePlan plan, Time time);
 void removeResumePoints(Workspace& workspace, const std::string& name);
+// Those that a run without the right to delete has only marked as void.
+void removeVoidResumePoints(Store& store);
 // The names of the runs that have any.
 std::set<std::string> runsWithResumePoints(Workspace& workspace);
 

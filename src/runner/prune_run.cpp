@@ -1,5 +1,6 @@
 #include "runner/prune_run.h"
 
+#include "engine/resume_points.h"
 #include "repository/places.h"
 #include "runner/scratch_run.h"
 #include "upkeep/open_uploads.h"
@@ -17,7 +18,9 @@ RunReport runPrune(Caller& caller, PruneParameters parameters, const RunnerOptio
   for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
     if (!parameters.dry_run) report.run.counters[std::string(name)] += counter(report.earlier, name);
   }
-  if (!parameters.dry_run && report.exit == Exit::kComplete) dropAbandonedUploads(repository);
+  if (parameters.dry_run || report.exit != Exit::kComplete) return report;
+  dropAbandonedUploads(repository);
+  removeVoidResumePoints(repository.store());
   return report;
 }
 

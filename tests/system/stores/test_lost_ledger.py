@@ -7,6 +7,7 @@ import pytest
 
 from programs import wait_until
 from simfs_tools import judge, requests
+from trees import write
 
 QUICK = ("--jobs", 1, "--walkers", 1, "--checkpoint-interval", 0.05)
 
@@ -40,3 +41,13 @@ def test_a_run_goes_on_from_its_resume_point(sheaf, simfs_up, tmp_path, comes_ba
     assert requests(filesystem, "open") - opens <= 5000 - saved
     judge(sheaf, filesystem)
     assert not list(sheaf.path.glob("resume/*/*"))
+
+
+def test_prune_removes_the_points_that_a_run_could_only_make_void(repo):
+    live, void = {"a/1", "b/4", "c/1"}, {"b/1", "b/1-void", "b/2", "b/3", "b/3-void"}
+    for key in live | void:
+        write(repo.path / "resume" / key, b"")
+    repo("prune", "--dry-run")
+    assert len(list(repo.path.glob("resume/*/*"))) == len(live | void)
+    repo("prune")
+    assert {f"{path.parent.name}/{path.name}" for path in repo.path.glob("resume/*/*")} == live
