@@ -25,12 +25,6 @@ Digest digestOf(const FileReplay& file, uint64_t size) {
   return digest;
 }
 
-Attributes closedToOthers(Attributes attributes) {
-  attributes.mode &= ~077U;
-  std::erase_if(attributes.xattrs, [](const Xattr& xattr) { return xattr.name == kAccessAcl; });
-  return attributes;
-}
-
 class Examination {
  public:
   Examination(const History& history, Id id, Window window, const Claim& claim)
@@ -140,6 +134,12 @@ class Examination {
 };
 
 }  // namespace
+
+Attributes closedToOthers(Attributes attributes) {
+  attributes.mode &= ~077U;
+  std::erase_if(attributes.xattrs, [](const Xattr& xattr) { return xattr.name == kAccessAcl; });
+  return attributes;
+}
 
 States statesOf(const History& history, Id id, Window window) {
   States states;

@@ -24,6 +24,8 @@ struct Objection {
   std::string detail;
 };
 
+Attributes closedToOthers(Attributes attributes);
+
 // The contents and the size must be of one instant in the window, and each attribute of some instant.
 std::optional<Objection> examine(const History& history, Id id, Window window, const Claim& claim);
 

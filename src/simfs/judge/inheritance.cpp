@@ -13,7 +13,8 @@ bool isNamedDirectory(const Listed& object) {
 bool isCopyOf(const Listed& object, const Listed& former) {
   Attributes attributes = former.attributes;
   attributes.links = object.attributes.links;
-  return former.hasContents() && attributes == object.attributes &&
+  // It is closed if it has lost a guard.
+  return former.hasContents() && (attributes == object.attributes || closedToOthers(attributes) == object.attributes) &&
          (object.version == former.version || object.version == Listed::kNoVersion);
 }
 
