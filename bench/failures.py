@@ -107,7 +107,7 @@ def seconds_with(bench: Bench, fault: Callable[[Scene], None]) -> float:
         seconds: float = scene.lead.wait().summary["seconds"]
         if bench.judged:
             scene.simfs("judge", scene.source)
-        return seconds
+    return seconds
 
 
 def failures(bench: Bench) -> Figures:
