@@ -121,7 +121,8 @@ void requireReader(const std::string& command) {
                                                    "restore", "skipped", "snapshots", "verify", "versions"};
   if (kReaders.contains(command)) return;
   fail(Fault::kUsage,
-       "--inventory is for reading, so `{}` does not take it. To go on from one, `copy` it to a new repository",
+       "--inventory is for reading without a ledger, so `{}` does not take it. To go on from one, `copy` it to a new "
+       "repository",
        command);
 }
 
@@ -234,6 +235,8 @@ std::vector<Configuration> CommandLine::parts(const Configuration& configuration
     if (source.empty()) source = given(option);
   }
   if (const std::optional<Configuration> part = partWithSource(all, source)) return {*part};
+  const std::string of_run = given("run").starts_with("backup-") ? source.substr(source.find('-') + 1) : "";
+  if (const std::optional<Configuration> part = partWithSource(all, of_run)) return {*part};
   if (!session_.location.empty()) {
     const auto namesNone = [](const Configuration& part) { return part.value("", "repo").empty(); };
     auto part = std::ranges::find_if(all, [&](const Configuration& each) {

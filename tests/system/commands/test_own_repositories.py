@@ -37,7 +37,8 @@ def test_the_timers_commands_reach_each_repository_and_a_dead_one_stops_only_its
     for command, summaries in [("prune", 2), ("check", 2), ("verify latest", 3)]:
         assert len(site(*command.split(), "--json").lines("summary")) == summaries
     assert [line["source"] for line in site("status", "--json").lines("source")] == ["a", "c", "b"]
-    assert [line["source"] for line in site("status", "b", "--json").lines("source")] == ["b"]
+    for name in ("b", "backup-b"):
+        assert [line["source"] for line in site("status", name, "--json").lines("source")] == ["b"]
     assert 'source="a"' not in site("metrics", "-r", tmp_path / "own").stdout
 
     for for_one in ("ls latest", "verify 3fa9", "forget latest", "forget --force", "backup --accept-new-filesystem"):

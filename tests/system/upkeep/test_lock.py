@@ -137,6 +137,34 @@ def test_it_renews_only_what_is_due_and_takes_no_honest_change_for_an_attack(buc
     assert "goes unnoticed" in result.stderr and result.summary["until"] == last["until"]
 
 
+def test_a_cold_vault_is_pulled_and_locked_without_tape_and_recalled_by_version(bucket, owned, tmp_path):
+    offline, reads = set(), []
+
+    def archive_class(method, path):
+        """Each version of a bundle is offline until that very one is recalled."""
+        version = path.partition("versionId=")[2]
+        if "/large/" not in path or "retention" in path or not offline:
+            return None
+        if "restore=" in path:
+            offline.discard(version)
+            return 202, ""
+        reads.extend([path] * (method == "GET"))
+        return (403, "InvalidObjectState") if method == "GET" and version in {"", *offline} else None
+    vault = owned(Sheaf, f"s3:http://{bucket.proxy.address}/locked/vault", bucket.sheaf.env)
+    vault.env["SHEAF_REPOSITORY"], bucket.proxy.spoil_path = vault.location, archive_class
+    vault("init", "--no-encryption", "--ledger", tmp_path / "other")
+    vault("set", "cold", "on")
+    for night in range(2):
+        bucket.sheaf.backup(fill(bucket.home / f"large{night}", files=1, size=5 << 20, seed=night).parent, *ONE)
+        bucket.sheaf("copy", "--to", vault.location, "--vault", *ONE)
+        inventory = Path(bucket.lock("-r", vault.location).summary["inventory"])
+        offline |= {row[1] for row in lines(inventory.read_text()) if row[0].startswith("large/")}
+    assert len(offline) == 2 and not reads
+    vault("forget", "--source", bucket.home, "--all", "--prune")
+    vault("--inventory", inventory, "restore", "latest", tmp_path / "out", "--recall", *ONE)
+    assert contents(tmp_path / "out") == contents(bucket.home) and not offline
+
+
 def test_a_listing_of_several_pages_is_whole(bucket):
     before = bucket.lock().summary["objects"]
     keys = [f"accepted/{number % 90}" for number in range(1100)]

@@ -1,0 +1,57 @@
+# A vault is a copy with an alarm and a clock of its own
+
+**The problem.** [Every copy](a-copy-distrusts-its-origin.md) already kept its past from its origin. But a trial night in which every file was scrambled and renamed was `complete`, and was copied without a word.
+The origin could still place holds in the copy, fill its disk, and use up a month of its policy with one flood after a silent month. Both sides shared one set of S3 keys.
+
+Being a vault is a setting of the repository, and not of the command. So `forget` and `backup` know it too, and a script that drops `--vault` loses nothing.
+
+## What the alarm measures
+
+| Option | Why not, or why |
+|---|---|
+| A fall in compression | Floats already store at 0.91 |
+| The counts in the snapshot's entry | The origin writes them |
+| The packs' used bytes, which a pull has anyway | They are the union of all new snapshots, so one replayed night hides the junk. They count no files. |
+| Digests | The origin can copy the old ones, and tiny files have none |
+| **Where each file's contents lie, in the vault's own catalogs** | Those places cannot be given other bytes, so what is still referred to is still there |
+
+It is one more scan, of the head and the new snapshots together, beside the seal. With 5 million files a night's pull took 1.75 s for 1.62 s, which is within the runs' spread.
+Each new snapshot is compared with the head, and not with the one before it, or twenty steps of 5% would pass. Only the chunks of a record's own attempt count.
+
+Two first guesses were wrong.
+
+- **Holding only the head.** A pull that brings a good night and then a scrambled one counts as one night, so the good one expired. The last snapshot before the drop is now held too.
+- **That an unchanged file keeps its place.** The benchmark's first run raised the alarm with 35% of the files, where it had rewritten 1.6%. A file under 2 KiB has no digest, so it is stored anew whenever it is read again, as a young one is.
+  Trusting an equal size and mtime would let ransomware through that keeps both. Reading all of them would read the whole vault after a `chmod -R`. So each task reads 32 such pairs at random, and counts all as dropped if one differs.
+
+The hold is placed before the next snapshot is published. Every later pull exits with 3 as well, since the one that raised it may have been killed before it could tell.
+
+## Refusing
+
+`--max-new` is checked once the catalogs are known, and before any contents are stored. The run then ends with no snapshot. To fail would leave it open, and prune frees nothing while a copy is open.
+
+One run for each source would keep a refusal from stopping the others. But each run reads all of the vault's catalogs, so 600 sources would cost 600 such scans. They go together, and one by one only after a failure.
+The failed run is given up first: it knows only the packs that were in use when it began, so it may not go on after another has published.
+
+A vault writes nothing to its origin, not even a hold. Its `metrics` and `verify` also used to connect to the source's location, which the origin chooses.
+
+## Checks
+
+`Vault.WhatHasArrivedStaysUnchangedAndLeavesOnlyByItsOwnClock` plays ten nights with pauses of up to two weeks. The origin reseals, replays, floods, forges and deletes, while pulls are killed and both sides prune.
+A model says which snapshots must stay and which must be held. 2,000 seeds passed. Real short nights come from `simulate nights`, where some of the pulls are a vault's.
+
+| Fault, planted in a trial build | First seed that caught it, of the 40 that always run |
+|---|---|
+| A pack is fetched again | 2 |
+| A known id is taken again | 17 |
+| The origin's dates are believed | 1 |
+| A flood counts as the days since the last pull | 7 |
+| Arrivals are not kept for a week | 7 |
+| Holds are taken over | 0 |
+| The hold is placed after publishing | 8 |
+| The manifest's own name of its source is believed | 15 |
+
+## Speed
+
+[The figures](../docs/performance.md#copies-and-locks) are 2.4 to 15 times restic's. rclone is faster, most of all on a small night. The likely causes are the two passwords that a pull unlocks, its jobs' start, and its scans; that was not profiled.
+A pull reads every catalog of the vault, as prune does, and would gain from the same [stored marks](pack-table.md#not-built-a-prune-that-reads-what-changed).
