@@ -3,7 +3,7 @@
 import os
 import statistics
 
-from dated_site import DatedSite, costs, dated_site
+from dated_site import DatedSite, children_cpu_seconds, costs, dated_site
 from harness import Bench, Figures, simfs
 
 LOG_ALONE = ("--rescan-every", 0)
@@ -77,6 +77,25 @@ def night(bench: Bench) -> Figures:
     return flatten({"few": few, "many": many, "growth": ratios(few, many)})
 
 
+def project_rows(bench: Bench) -> Figures:
+    """Nights by the log alone in 10 million files: one file changes, a directory of a million is renamed, 1% change."""
+    with bench.site(10_000_000, "--big-directory", bench.scaled(1_000_000)) as site:
+        site.backup(judge=False)
+
+        def after(*changes: object) -> Figures:
+            simfs("churn", site.source, *changes)
+            before = children_cpu_seconds()
+            summary = site.backup(*LOG_ALONE, mode="log", judge=False).summary
+            return costs(summary | {"cpu_s": children_cpu_seconds() - before})
+
+        after("--files", 1)  # it looks again at the files that were young
+        scenes = {"one": ("--files", 1), "rename": ("--rename-big",), "1%": ("--files", bench.scaled(100_000))}
+        figures = {scene: mean([after(*changes, "--seed", seed + 2) for seed in range(ROUNDS)])
+                   for scene, changes in scenes.items()}
+        site.judge("--part", "1/16")
+    return flatten(figures)
+
+
 def pruning(bench: Bench) -> Figures:
     """A prune after a fifth of 200,000 small files are deleted, and idle nights, prunes and checks before and after."""
     def idle(when: str) -> dict[str, Figures]:
@@ -132,4 +151,4 @@ def many_jobs(bench: Bench) -> Figures:
     return flatten(scenes)
 
 
-BENCHMARKS = (rolling, night, pruning, ageing, many_jobs)
+BENCHMARKS = (rolling, night, project_rows, pruning, ageing, many_jobs)

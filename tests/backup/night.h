@@ -41,6 +41,7 @@ class Night final : public Program {
     return decode<BackupState>(last.state).result;
   }
 
+  uint64_t calls() const { return calls_; }
   void beginClosing() { plan_.begin = 0; }
   void closeNow() { plan_.begin = plan_.hurry = 0; }
 

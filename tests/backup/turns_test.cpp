@@ -23,11 +23,14 @@ class TurnSite {
     night.run([&] { rescan += night.row.starts_with("walk"); });
   }
 
-  SnapshotInfo night(uint64_t calls) {
+  SnapshotInfo night(uint64_t calls, const std::function<void()>& between_calls = [] {}) {
     sleepFor(24h);
     began = wallClock();
     Night night(site_, {.begin = calls, .hurry = calls});
-    last_ = night.run([] { sleepFor(1s); });
+    last_ = night.run([&] {
+      sleepFor(1s);
+      between_calls();
+    });
     has_read = counter(night.counters, "bytes_read") > 0;
     return last_;
   }
@@ -96,6 +99,35 @@ TEST(Turns, AProjectIsProvedAsOfItsTurnThoughItChangesEveryDay) {
     }
     EXPECT_GE(proved.size(), kProjects - 3 * 2) << "all but the batches in which a night has ended";
   });
+}
+
+TEST(Turns, AChangeAfterTheNightOfItsTurnHasBegunCostsAProjectItsProof) {
+  for (const bool by_day : {false, true}) {
+    onTurnSite([&](TurnSite& site, MemoryFilesystem& filesystem) {
+      const auto change_all = [&] {
+        for (const ObjectId top : site.tops) {
+          for (const char* name : {"d0", "d1"}) filesystem.chgrp(filesystem.at({top, name}));
+        }
+      };
+      int judged = 0;
+      site.night(site.rescan / 6);
+      for (int night = 0; night < 5; ++night) {
+        std::set<int> open;
+        for (int number = 0; number < kProjects; ++number) {
+          if (site.row(number).pending > 0 && (!by_day || site.row(number).turn_began)) open.insert(number);
+        }
+        if (by_day) change_all();
+        bool changed = by_day;
+        site.night(site.rescan / 6, [&] { std::exchange(changed, true) ? void() : change_all(); });
+        for (const int number : open) {
+          judged += site.row(number).pending == 0 && !site.row(number).proved;
+          // By day, its open turn may have listed those directories already.
+          EXPECT_TRUE(by_day || !site.row(number).proved);
+        }
+      }
+      EXPECT_GT(judged, 0) << by_day;
+    });
+  }
 }
 
 }  // namespace
