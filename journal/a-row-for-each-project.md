@@ -23,7 +23,7 @@ A join for each level of the tree would cost about 30 stages. Instead a task own
 
 ## Grades from the walk that there is
 
-The model gave each project a walk of its own, a *turn*, in batches, with a hidden directory for all that has lost its name. That replaces most of the machinery of short nights. The rows were built first, on the existing walk, and that gave nearly all that users see:
+The model gave each project a walk of its own, a *turn*, in batches, with a hidden directory for all that has lost its name. That replaces most of the machinery of short nights. The rows were built first, on the existing walk, and that gave nearly all that users see. [Turns and pins](turns.md) came later.
 
 - A night makes one claim, and marks take it from single projects. Anything pending in a project or above it keeps its old time.
 - The passes already come to every directory. One that the last pass has found still gets a row. A directory without one, or that was listed again, marks its project. Evidence of stillness was chosen over evidence of change, so that a pass which is cut, or loses its way, proves nothing.
@@ -56,13 +56,12 @@ It knows only the filesystem's history and the rows. Its seasons draw five kinds
 | An error stays listed until what it hid has been looked at | A look's next night listed the directory for a pending file's sake, which ended the note, and did not descend. A fault of 0.4.0, in one season of 7,000. |
 | A project that is kept under a name with its id has a note that says so | Not on a look's next night, which then called it proved. The name itself now tells. |
 
-The last of these came at about one in 8,000 seasons, and only 4,800 have run since it was mended, so more of that rarity are likely.
+The last of these came at about one in 8,000 seasons. 40,000 new ones then found nothing more.
 
-Of eleven mistakes that were planted in the code, 1,200 seasons caught eight. These three got through, and have no test of their own yet: a directory's move that leaves no mark, no marks for what a look has not seen, and a cut rescan with a log that claims the time of the log's cut.
+Of eleven mistakes that were planted in the code, 1,200 seasons caught eight. These three got through: a directory's move that leaves no mark, no marks for what a look has not seen, and a cut rescan with a log that claims the time of the log's cut.
+The grades that they give are nearly always true: a proof may be of any instant, and the log makes pending whatever has moved. `LostGrades` has scenes that catch the first and the third. For the second no scene was found in which it changes a row.
 
 ## Not built
 
-- **Turns.** The alternation between a rescan and what is owed remains, in `night/look.cpp`, for all but a first backup. Turns need the first half of a night to end at a set time and be taken up again the same night. Closing can only end a run, so that needs a cut which a later stage can lift. The gain is for sites whose rescan takes over half a night and that also have a backlog.
 - **The hidden directory.** The four ways of keeping things at old names remain. Three oracles and a dozen files of tests expect those names.
-- **A pin for each project.** A project that is busy in a few directories is proved only if the whole is. Nor is one proved by itself where ids go by path.
 - **A longer retention for chosen projects.** The plan is that `forget` writes a small catalog of those projects, with the same contents, as a snapshot of another source. Extracts must be made in the order of their times. And `status`, the alerts, `latest` and a policy for all sources must each know that such a source is not late, and is not theirs to expire.

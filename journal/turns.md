@@ -1,0 +1,44 @@
+# Turns, and a pin for each project
+
+**The problem.** Without a log, a rescan had whole nights until it had looked at everything. Then what was owed had as long again, or eight times as long if the rescan had found no change. Three things followed.
+New directories and large files waited for the rescan's end, so no project that had one was saved before that. A project that changed by day got the time of the rescan's first night, and no proof, however quiet it was when its turn came. And nobody's edits were saved while the backlog had the nights.
+
+## A cut that can be lifted
+
+The first guess was that half a night needs a new kind of closing in the engine. It does not. The walk already sets new directories aside in a table. A listing that is about to start after the middle of the night goes into such a table too,
+and a later stage takes it out. If the night has closed by then, it fails as any other would, and is handed to the next night by the code that was there. Nothing new is stored.
+
+| Option | Verdict |
+|---|---|
+| Each project begins a new turn whenever it is the oldest, with no rounds | Not built. The verdict's proof, the snapshot's time and the notes that last through a rescan all rest on each directory being looked at once since one beginning. The greatest age is the same, twice the rescan's length, unless one project is most of the rescan. |
+| Rounds, in which each project has one turn (chosen) | A round is the rescan that there was, so its proofs stand. |
+| Batches of ten minutes | They need a rate, which a night's first batch lacks. A sixteenth of the source's entries needs none, and bounds the barriers. |
+| Batches on every night | A rescan that fits its night would pay 16 barriers for nothing. They are used only after one that did not fit. |
+| Asking for the time when a listing is spawned | Tried. The root spawns all tops at once, so each was listed one level deep and left open, and lost its own time. It is asked when the listing starts. |
+
+What is owed may now run before the rescan has come to it, at a path that was out of date before the rescan began. That would cost a still tree its proof. So it waits behind the directory above it.
+
+## What was left of the alternation
+
+The eightfold share, the count of changes, and the guess that one more night would do are gone. The hope was that no night would ever be kept from the turns. Two cases remain:
+
+- **The turns took over two thirds of a round.** A huge directory cannot be cut, and in one huge project the backlog may only be found at the end.
+- **A round of several nights left no less pending than the one before.** One season in 3,000 never ended: each half night read one file and left the same 16 pending, where one whole night finished them. The eightfold share had hidden that.
+
+A first backup still goes before any rescan.
+
+## A project's own time
+
+A directory that fails the rescan's check of stillness is checked against the beginning of tonight too. If it passes that, it marks the whole rescan, but not a project whose turn began tonight. Marks are sums, so they cannot carry a time up the tree. A turn that spans nights is therefore saved as of its own beginning, but proved only against the rescan's.
+
+## A pin for each project
+
+The whole tree's pin needs all restless directories to pause at once, so one frantic project spoiled it for all. After the last pass they are now grouped by project, and each group gets the same pin, sweep and check, up to three times. A sweep that fails has named more restless directories, and takes seconds where a pass takes the whole tree's time.
+
+| Wrong guess | What happened |
+|---|---|
+| The sweep cannot loop | Listings of different times can form a cycle. The whole tree's pin holds some directory of each, and a project's need not. One season in 2,000 hung. |
+| Each directory has one pin | One that moves can be adopted by two. Each pin signs what it holds, and a sweep that meets another's mark fails. |
+| Any task number below 256 is free | The engine's begin at 240. Three new kinds pushed an old one there. |
+
+Where ids go by path, the last pass proves a quiet project once the ways to it are checked afterwards, as for the whole tree. A way that has changed marks all projects below it.
