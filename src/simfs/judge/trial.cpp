@@ -143,7 +143,11 @@ bool Trial::mayBeHidden(Id id) const {
     return tenure.from > window.from && history.anyAbove(tenure.parent, root, window, may_be_closed);
   };
   return history.anyAbove(id, root, window, [&](Id above) {
-    return wasClosedAndChanged(statesOf(history, above, window)) ||
+    const States states = statesOf(history, above, window);
+    // Nobody can ask any more what that change was.
+    const bool changed_and_died =
+        states.size() > 2 && states[0].type == FileType::kDirectory && states.back().links == 0;
+    return wasClosedAndChanged(states) || changed_and_died ||
            std::ranges::any_of(history.tenures(above, window), went_behind);
   });
 }
