@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/writers.h"
+#include "backup/erasures.h"
 #include "backup/kinship.h"
 #include "backup/list/following.h"
 #include "backup/night/look.h"
@@ -120,6 +121,8 @@ void openBackupRun(Planner& run) {
   BackupState& state = run.state;
   Tables& tables = run.stage.tables;
   const BackupParameters& parameters = context.parameters;
+  Workspace workspace{context.repository.store(), context.repository.ledger(), context.repository.sealer()};
+  takePrecedence(workspace, parameters.name);
   const std::optional<SnapshotInfo> head = context.repository.head(parameters.name);
   state.result.sequence = context.repository.nextSequence(parameters.name);
   tables[kDamagedTable] = context.repository.damagedFiles(parameters.name);

@@ -21,7 +21,7 @@ Exit report(const Session& session, const char* message, Exit exit) {
 // A command that cannot even open its run is as resumable as one that meets the same fault later.
 bool isIncomplete(const CLI::App& app, Fault fault) {
   if (app.got_subcommand("backup")) return isResumable(fault);
-  constexpr std::array kWithRuns{"restore", "check", "verify", "prune", "copy", "join", "lock"};
+  constexpr std::array kWithRuns{"restore", "check", "verify", "prune", "copy", "join", "lock", "erase"};
   return (fault == Fault::kUnavailable || fault == Fault::kUnreadable || fault == Fault::kAway) &&
          std::ranges::any_of(kWithRuns, [&](const char* command) { return app.got_subcommand(command); });
 }

@@ -112,8 +112,10 @@ ShowNotice Session::watchRun(const Run& run) {
 
 std::set<std::string> Session::sourceNames() {
   std::set<std::string> names;
+  std::set<std::string> seen;
   for (const Listed& listed : repository().listing()) {
-    if (!listed.forgotten()) names.insert(listed.source);
+    if (listed.forgotten() || !seen.insert(listed.source).second) continue;
+    if (extractOf(repository().store(), repository().sealer(), listed).empty()) names.insert(listed.source);
   }
   return names;
 }
@@ -133,7 +135,7 @@ std::string Session::sourceAt(const std::string& location) {
   const std::string wanted = resolvedLocation(location);
   std::set<std::string> found;
   for (const SnapshotInfo& info : repository().snapshots([](const Error& /*damage*/) {})) {
-    if (info.location == wanted) found.insert(info.source);
+    if (info.location == wanted && info.extract_of.empty()) found.insert(info.source);
   }
   for (const auto& [name, path] : configured_paths) {
     if (isSpeltAlike(path, location) || isSpeltAlike(path, wanted)) found.insert(name);

@@ -67,8 +67,9 @@ class Session : public Caller {
   // The same for a command that removes snapshots: what could be a name is never a location, so that the working
   // directory cannot change what is removed. The source need not have a snapshot.
   std::string sourceToRemoveFrom(const std::string& text);
+  // Without those of extracts, which count only where they are named.
   std::set<std::string> sourceNames();
-  // Whether that is one of them. It lists no other source.
+  // Whether that is one of either. It lists no other source.
   bool hasSnapshotsOf(const std::string& name);
   // The configuration file, as HOST:PATH.
   std::string configurationPlace() const;

@@ -229,7 +229,10 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
       fail(Fault::kNotFound, "{} holds the repository no longer", access.location);
     is_vault = config->features.to_write.contains(kVaultSetting);
     const std::vector<Listed> listing = repository.listingUpTo(heads);
-    for (const SnapshotInfo& info : repository.describe(listing)) sources[info.source].push_back(info);
+    for (const SnapshotInfo& info : repository.describe(listing)) {
+      // An extract is as old as its class wants.
+      if (info.extract_of.empty()) sources[info.source].push_back(info);
+    }
     if (const auto inventory = newestStoredInventory(repository.store())) describeInventory(gauges, *inventory);
     if (is_vault) describeAlarms(gauges, heads, standingAlarms(repository, listing));
     for (const auto& [source, location] : expected) {

@@ -32,7 +32,7 @@ std::vector<SourceStanding> sourceStandings(Repository& repository, const std::s
   std::map<std::string, SourceStanding> by_name;
   for (const std::string& name : expected) by_name[name] = {name};
   for (const SnapshotInfo& head : repository.heads()) {
-    if (!head.removed) by_name[head.source] = {head.source, head};
+    if (!head.removed && head.extract_of.empty()) by_name[head.source] = {head.source, head};
   }
   for (const auto& entry : repository.ledger().list(kFailures)) {
     const auto standing = by_name.find(entry.first.substr(kFailures.size()));

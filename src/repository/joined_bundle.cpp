@@ -23,9 +23,13 @@ void complete(PlacedPacks& packs, const Store::Entry& bundle) {
   }
 }
 
+std::string runOfShelf(uint32_t shelf) { return fmt::format("{}{:08x}", kShelfMark, shelf); }
+
 }  // namespace
 
 uint32_t shelfOf(std::string_view source) { return XXH32(source.data(), source.size(), 0); }
+
+std::string shelfFolder(uint32_t shelf) { return stored::kPacks.folder(runOfShelf(shelf)); }
 
 bool isJoinedBundle(std::string_view key) {
   return isBundleKey(key) && key.substr(key.find('/') + 1).starts_with(kShelfMark);
@@ -47,10 +51,7 @@ PlacedPacks readBundleIndex(Store& store, Sealer& sealer, const Store::Entry& bu
 }
 
 JoinedBundle::JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf, const ObjectKind& kind)
-    : store_(store),
-      sealer_(sealer),
-      key_(newBundleKey(fmt::format("{}{:08x}", kShelfMark, shelf), kind)),
-      upload_(store.begin(key_)) {}
+    : store_(store), sealer_(sealer), key_(newBundleKey(runOfShelf(shelf), kind)), upload_(store.begin(key_)) {}
 
 void JoinedBundle::add(const PackId& pack, ByteView copy, uint64_t generation) {
   if (open_.size() >= Upload::kLeastPartBytes) writePart(/*last=*/false);

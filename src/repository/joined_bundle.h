@@ -12,6 +12,7 @@
 namespace sheaf {
 
 uint32_t shelfOf(std::string_view source);
+std::string shelfFolder(uint32_t shelf);
 bool isJoinedBundle(std::string_view key);
 
 using PlacedPacks = std::vector<std::pair<PackId, PackPlace>>;

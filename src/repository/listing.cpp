@@ -204,8 +204,8 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
   keys.insert(keys.end(), listed.holds.begin(), listed.holds.end());
   for (const std::string& key : keys) {
     try {
-      const SnapshotInfo info = key.ends_with(kHeld) ? getSealed<Hold>(store, sealer, key).snapshot
-                                                     : getSealed<SnapshotInfo>(store, sealer, key);
+      SnapshotInfo info = key.ends_with(kHeld) ? getSealed<Hold>(store, sealer, key).snapshot
+                                               : getSealed<SnapshotInfo>(store, sealer, key);
       if (info.edition >= listed.edition()) return info;
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
@@ -219,6 +219,13 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
   // Prune deletes by this answer, so a store that lists an entry and then lacks it is not believed.
   if (isForgotten(store, listed.id)) return std::nullopt;
   fail(Fault::kDamaged, "snapshot {}: {} is listed, but cannot be read", listed.id, keys.at(0));
+}
+
+std::string extractOf(Store& store, Sealer& sealer, const Listed& listed) {
+  std::optional<SnapshotInfo> info;
+  if (listed.source.find('.') != std::string::npos)
+    tolerate(Fault::kDamaged, [&] { info = readListed(store, sealer, listed); });
+  return info ? info->extract_of : "";
 }
 
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info) {

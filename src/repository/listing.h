@@ -53,6 +53,8 @@ bool isForgotten(Store& store, const std::string& id);
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name);
 // Nothing if it has been forgotten since. Throws Error(kDamaged).
 std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Listed& listed);
+// The source that it is an extract of, if it is one and can be read. Most sources' names tell that without a read.
+std::string extractOf(Store& store, Sealer& sealer, const Listed& listed);
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info);
 // The entries that one of that edition outweighs.
 std::vector<std::string> entriesBefore(const Listed& listed, uint64_t edition);

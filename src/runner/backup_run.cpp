@@ -2,6 +2,7 @@
 
 #include "backup/log_lag.h"
 #include "backup/result.h"
+#include "runner/erase_run.h"
 #include "source/parents.h"
 #include "upkeep/writing.h"
 
@@ -14,8 +15,11 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   const std::string ledger = access.ledger.empty() ? "" : access.ledger + '/' + access.id;
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, ledger});
   if (parameters.reader.empty()) parameters.reader = logReader(access.id, parameters.name);
-  const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
+  std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
+  if (head && !head->removed && !head->extract_of.empty())
+    fail(Fault::kUsage, "{} holds the extracts of {}: give the source another --name", head->source, head->extract_of);
   beginBackup(caller.repository());
+  if (finishErasure(runner, parameters.name)) head = caller.repository().head(parameters.name);
   const auto prepare = [&](NewRun& run) {
     if (head) requireKinship(caller.repository(), source, parameters, *head);
     parameters.changes = fetchChangeList(changes, caller.repository(), parameters);

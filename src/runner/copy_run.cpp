@@ -9,6 +9,7 @@
 #include "store/listing_lag.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
+#include "upkeep/erase/records.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
@@ -24,6 +25,8 @@ void requireNoOwnBackups(Repository& copy) {
   }
 }
 
+std::string pulledWith(const SnapshotInfo& info) { return info.extract_of.empty() ? info.source : info.extract_of; }
+
 class Pull {
  public:
   Pull(Repository& origin, Caller& destination, const CopyRequest& request)
@@ -33,7 +36,7 @@ class Pull {
     const size_t holds_before = countLastingHolds(copy_);
     const std::vector<SnapshotInfo> due = holdDueSnapshots(request_.source);
     std::set<std::string> sources;
-    for (const SnapshotInfo& info : due) sources.insert(info.source);
+    for (const SnapshotInfo& info : due) sources.insert(pulledWith(info));
     // Each run reads all of the copy's catalogs, so the sources go one by one only if they cannot go together.
     const std::optional<std::string> refusal = take(request_.source);
     if (refusal && sources.size() > 1) {
@@ -108,7 +111,7 @@ class Pull {
   void review(const std::vector<SnapshotInfo>& due, size_t holds_before) {
     DueSnapshots left = admitSnapshots(origin_, copy_, request_.source);
     for (const SnapshotInfo& info : left.snapshots) {
-      if (std::ranges::count(due, info) == 0 || outcome_.refusals.contains(info.source)) continue;
+      if (std::ranges::count(due, info) == 0 || outcome_.refusals.contains(pulledWith(info))) continue;
       fail(Fault::kFailed, "snapshot {} was not published, since a backup of {} into the copy has begun", info.id,
            info.source);
     }
@@ -140,6 +143,7 @@ CopyOutcome runCopy(Repository& origin, Caller& destination, CopyRequest request
   } else if (request.guards.alarm_percent != CopyGuards().alarm_percent) {
     fail(Fault::kUsage, "only a vault has an alarm, so --alarm-over needs --vault");
   }
+  if (!request.guards.vault) noteCopy(origin, copy.access());
   outwaitListingLag(origin.store(), "since a copy does not ask its origin's ledger");
   return Pull(origin, destination, request).run();
 }

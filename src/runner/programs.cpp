@@ -6,6 +6,8 @@
 #include "runner/fieldwork.h"
 #include "upkeep/check/check.h"
 #include "upkeep/copy/copy.h"
+#include "upkeep/erase/erase.h"
+#include "upkeep/extract/extract.h"
 #include "upkeep/prune/prune.h"
 #include "upkeep/verify/verify.h"
 
@@ -30,8 +32,9 @@ struct ProgramKind {
 
 constexpr ProgramKind kPrograms[] = {
     {kBackupKind, openBackup},  //
-    {kRestoreKind, makeRestore}, {"diff", makeDiff},    {kCheckKind, makeCheck},
-    {kPruneKind, makePrune},     {kCopyKind, makeCopy}, {kVerifyKind, makeVerify},
+    {kRestoreKind, makeRestore}, {"diff", makeDiff},        {kCheckKind, makeCheck}, {kPruneKind, makePrune},
+    {kCopyKind, makeCopy},       {kVerifyKind, makeVerify}, {kEraseKind, makeErase}, {kEraseDryRunKind, makeErase},
+    {kExtractKind, makeExtract},
 };
 
 }  // namespace

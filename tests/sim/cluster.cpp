@@ -133,7 +133,8 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   const auto drive = std::make_shared<Drive>(servers, std::move(make));
   Run& run = drive->run;
   commandIn(servers, [&](Repository& repository, Workspace& workspace) {
-    const OpenedRun opened = openOrResume(workspace, {kind, kind, parameters}, factoryOf(drive->make, repository));
+    const OpenedRun opened =
+        openOrResume(workspace, {kind, kind.substr(0, kind.find('-')), parameters}, factoryOf(drive->make, repository));
     if (opened.resumed) ++world.seen["resumed by a command"];
     run = opened.run;
   });

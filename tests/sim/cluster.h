@@ -35,7 +35,8 @@ class Cluster : public Servers {
   // Runs `body` as a command on some machine, again and again until it gets through.
   void command(const std::function<void(Repository&, Workspace&)>& body) { commandIn(*this, body); }
   // Opens a run, keeps a job on each machine, and returns once one has told of its end. The others
-  // live on in `jobs`, so one that was paused may wake up in the midst of the next run.
+  // live on in `jobs`, so one that was paused may wake up in the midst of the next run. `kind` is also the
+  // run's name, and may go on with "-" and its source.
   Run drive(Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make) {
     return driveIn(*this, jobs, kind, parameters, std::move(make));
   }

@@ -35,6 +35,7 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"stalling-lead", stallingLeadWorkload},
                                                     {"outage", outageWorkload},
                                                     {"tape", tapeWorkload},
+                                                    {"erasures", erasuresWorkload},
                                                     {"nights", nightsWorkload}};
 
 // Shared by the worker processes.
@@ -92,10 +93,14 @@ uint64_t runSeeds(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace sheaf::sim;
-  const std::map<std::string, Plant> plants = {
-      {"ack-before-sync", Plant::kAckBeforeSync},       {"no-fencing", Plant::kNoFencing},
-      {"steal-drops-task", Plant::kStealDropsTask},     {"phase-ends-early", Plant::kPhaseEndsEarly},
-      {"list-loses-segment", Plant::kListLosesSegment}, {"bundle-without-rows-goes", Plant::kBundleWithoutRowsGoes}};
+  const std::map<std::string, Plant> plants = {{"ack-before-sync", Plant::kAckBeforeSync},
+                                               {"no-fencing", Plant::kNoFencing},
+                                               {"steal-drops-task", Plant::kStealDropsTask},
+                                               {"phase-ends-early", Plant::kPhaseEndsEarly},
+                                               {"list-loses-segment", Plant::kListLosesSegment},
+                                               {"bundle-without-rows-goes", Plant::kBundleWithoutRowsGoes},
+                                               {"erasure-beside-backup", Plant::kErasureBesideBackup},
+                                               {"prune-overlooks-erasure", Plant::kPruneOverlooksErasure}};
   Options options;
   CLI::App app("Runs Sheaf's real code under simulated faults.");
   app.add_option("workload", options.workload)->required()->check(CLI::IsMember(kWorkloads));

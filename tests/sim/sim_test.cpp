@@ -101,6 +101,23 @@ TEST(Simulator, OnlyARestoreRecallsAndWithinItsWindow) {
     EXPECT_TRUE(seen.contains(event)) << event;
 }
 
+TEST(Simulator, ErasuresAndExtractsTakeJustWhatWasChosen) {
+  const auto seen = sweep(erasuresWorkload, "erasures", 40);
+  for (const char* event : {"erased", "owner erased", "erased everywhere", "kept elsewhere", "names elsewhere",
+                            "extract", "night after an erasure", "every block opened", "takeover"})
+    EXPECT_TRUE(seen.contains(event)) << event;
+}
+
+TEST(Simulator, FindsEachPlantedBugOfErasing) {
+  constexpr uint64_t kMostSeeds = 1000;
+  for (const Plant plant : {Plant::kErasureBesideBackup, Plant::kPruneOverlooksErasure}) {
+    uint64_t seed = 0;
+    while (seed < kMostSeeds && simulate(erasuresWorkload, seed, plant).failure.empty()) ++seed;
+    EXPECT_LT(seed, kMostSeeds) << static_cast<int>(plant);
+    EXPECT_EQ(simulate(erasuresWorkload, seed).failure, "");
+  }
+}
+
 TEST(Simulator, ASeedReplaysExactly) {
   for (const Workload workload : {tallyWorkload, nightsWorkload}) {
     for (uint64_t seed = 0; seed < 5; ++seed) {

@@ -40,6 +40,7 @@ void outageWorkload(Simulation& simulation);
 void nightsWorkload(Simulation& simulation);
 // The same with many large files, in a cold repository and a cold copy. It ends in a restore from tape.
 void tapeWorkload(Simulation& simulation);
+void erasuresWorkload(Simulation& simulation);
 
 struct Trial {
   std::string failure;  // empty if it passed

@@ -26,7 +26,9 @@ enum class Plant : uint8_t {
   kStealDropsTask,
   kPhaseEndsEarly,
   kListLosesSegment,
-  kBundleWithoutRowsGoes
+  kBundleWithoutRowsGoes,
+  kErasureBesideBackup,
+  kPruneOverlooksErasure
 };
 
 class World;

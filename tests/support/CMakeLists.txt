@@ -1,1 +1,1 @@
-sheaf_library(test_support sheaf_backup sheaf_browse)
+sheaf_library(test_support sheaf_upkeep sheaf_browse)

@@ -75,7 +75,7 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
 
 ObjectId MemoryFilesystem::make(const Place& place, FileType type, bool large) {
   const ObjectId id{kRoot.high, ++last_id_};
-  objects_[id].attributes = {.type = type, .mode = 0755};
+  objects_[id].attributes = {.type = type, .mode = 0755, .uid = static_cast<uint32_t>(id.low / 4 % options.owners)};
   if (type == FileType::kRegular) objects_[id].attributes.size = large ? kLargeBytes : kSpanBytes;
   if (type == FileType::kRegular && options.tag_share > 0 && std::bernoulli_distribution(options.tag_share)(random)) {
     objects_[id].attributes.size = kTagBytes;

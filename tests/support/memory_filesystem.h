@@ -59,6 +59,7 @@ class MemoryFilesystem {
     Duration stale_for{};           // as a source says of its cache
     int empty_listing = 0;          // the page with this number, counted from 1, ends its listing with no error
     bool tells_open_files = false;  // when a reader asks, as simfs does
+    uint32_t owners = 1;            // the users who make its objects, by turns
   };
 
   struct Object {

@@ -131,6 +131,20 @@ Bytes savedIdentity(const Snapshot& snapshot) { return decode<BackupResume>(snap
 
 Bytes savedRules(const Snapshot& snapshot) { return decode<BackupResume>(snapshot.resume).rules; }
 
+void addToSavedBytes(Snapshot& snapshot, ByteSum more) {
+  if (snapshot.handover.empty()) {
+    auto resume = decode<BackupResume>(snapshot.resume);
+    if (resume.bytes) resume.bytes = *resume.bytes + more;
+    snapshot.resume = encode(resume);
+    return;
+  }
+  Handover handover = storedHandover(snapshot);
+  handover.bytes = handover.bytes + more;
+  snapshot.handover.clear();
+  Encoder out(snapshot.handover);
+  tagged::put(out, handover);
+}
+
 void carryTables(const Tables& tables, bool had_list, Handover& next) {
   for (const CarriedTable& each : kCarriedTables) {
     const bool serves =

@@ -76,6 +76,8 @@ Handover readHandover(const Snapshot& snapshot);
 // Those two fields alone.
 Bytes savedIdentity(const Snapshot& snapshot);
 Bytes savedRules(const Snapshot& snapshot);
+// Changes `bytes` alone, in whichever form it is stored.
+void addToSavedBytes(Snapshot& snapshot, ByteSum more);
 
 // Gives `next` those of a run's tables that some night can use, if it starts as `next` allows.
 void carryTables(const Tables& tables, bool had_list, Handover& next);

@@ -347,6 +347,7 @@ Configuration loadConfiguration(const std::string& path) {
   std::vector<Setting> of_all = configuration.settings;
   for (const ConfiguredSource& source : configuration.sources) {
     tryTable(trial.app(), source.settings);
+    for (const ConfiguredClass& each : source.classes) tryTable(trial.app(), each.rules);
     std::vector<Setting> of_source = configuration.settings;
     std::ranges::copy(source.settings, std::back_inserter(of_source));
     requireNeeds(trial.app(), source.settings, of_source);

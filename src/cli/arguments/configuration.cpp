@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "backup/run/project_patterns.h"
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/location.h"
@@ -12,6 +13,7 @@
 #include "cli/arguments/repositories.h"
 #include "cli/arguments/shell_habits.h"
 #include "cli/arguments/source_name.h"
+#include "upkeep/extract/extract.h"
 
 namespace sheaf {
 namespace {
@@ -80,8 +82,11 @@ std::string asText(const toml::node& node, const Setting& setting) {
 // These name what is to be destroyed, or waive a guard against that. In a file they would do so every time.
 void refuseConfirmation(const Setting& setting) {
   static const std::set<std::pair<std::string_view, std::string_view>> kConfirmations{
-      {"forget", "all"},   {"forget", "force"}, {"forget", "snapshots"},
-      {"hold", "release"}, {"set", "value"},    {"backup", "accept-new-filesystem"}};
+      {"forget", "all"},       {"forget", "force"},
+      {"forget", "snapshots"}, {"hold", "release"},
+      {"set", "value"},        {"erase", "source"},
+      {"erase", "path"},       {"erase", "owner"},
+      {"erase", "everywhere"}, {"backup", "accept-new-filesystem"}};
   if (!kConfirmations.contains({setting.command, setting.key})) return;
   if (setting.values.empty() || setting.values == std::vector<std::string>{"false"}) return;
   fail(Fault::kUsage, "{}: '{}' can cost snapshots, so it counts only on the command line", setting.where, setting.key);
@@ -109,9 +114,38 @@ Setting makeSetting(const std::string& path, std::string_view command, const tom
   return setting;
 }
 
+ConfiguredClass makeClass(const std::string& path, const toml::table& table, const ConfiguredSource& source) {
+  ConfiguredClass made;
+  for (const auto& [key, node] : table) {
+    Setting setting = makeSetting(path, "forget", key, node);
+    if (setting.key == "name") {
+      made.name = asText(node, setting);
+    } else if (setting.key == "projects") {
+      made.projects = setting.values;
+    } else if (setting.key.starts_with("keep-")) {
+      made.rules.push_back(std::move(setting));
+    } else {
+      fail(Fault::kUsage,
+           "{}: a [[source.class]] has only a name, projects and keep-* rules. If '{}' is for the source, write it "
+           "above",
+           setting.where, setting.key);
+    }
+  }
+  try {
+    if (made.name.empty() || made.projects.empty() || made.rules.empty())
+      fail(Fault::kUsage, "a [[source.class]] needs a name, projects and a keep-* rule");
+    checkName(extractSource(source.name, made.name));
+    projectRules(made.projects);
+  } catch (const Error& error) {
+    fail(Fault::kUsage, "{}:{}: {}", path, table.source().begin.line, error.what());
+  }
+  return made;
+}
+
 ConfiguredSource makeSource(const std::string& path, const toml::table& table) {
   ConfiguredSource source;
   for (const auto& [key, node] : table) {
+    if (key.str() == "class") continue;
     Setting setting = makeSetting(path, key.str().starts_with("keep-") ? "forget" : "backup", key, node);
     if (describesRepository(setting.key)) setting.command.clear();
     if (setting.key == "name" || setting.key == "path") {
@@ -126,6 +160,12 @@ ConfiguredSource makeSource(const std::string& path, const toml::table& table) {
     parseLocation(source.path, "a source", {Location::kPath, Location::kSimfs});
   } catch (const Error& error) {
     fail(Fault::kUsage, "{}:{}: {}", path, table.source().begin.line, error.what());
+  }
+  if (const toml::node* classes = table.get("class")) {
+    if (!classes->is_array_of_tables())
+      fail(Fault::kUsage, "{}:{}: a class's table is written [[source.class]]", path, classes->source().begin.line);
+    for (const toml::node& each : *classes->as_array())
+      source.classes.push_back(makeClass(path, *each.as_table(), source));
   }
   return source;
 }
@@ -147,6 +187,10 @@ Configuration readConfiguration(const std::string& path) {
   std::set<std::string> names;
   for (const ConfiguredSource& source : sources) {
     if (!names.insert(source.name).second) fail(Fault::kUsage, "{}: two sources are named {}", path, source.name);
+    for (const ConfiguredClass& each : source.classes) {
+      const std::string name = extractSource(source.name, each.name);
+      if (!names.insert(name).second) fail(Fault::kUsage, "{}: two sources or classes are named {}", path, name);
+    }
   }
   for (const Setting& setting : settings) {
     const bool names_source = setting.command == "backup"

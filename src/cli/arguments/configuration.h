@@ -18,10 +18,18 @@ struct Setting {
   void apply(CLI::Option& option) const;
 };
 
+// A [[source.class]] table: some projects, with rules of `forget` for their extracts.
+struct ConfiguredClass {
+  std::string name;
+  std::vector<std::string> projects;
+  std::vector<Setting> rules;
+};
+
 struct ConfiguredSource {
   std::string name;
   std::string path;
   std::vector<Setting> settings;
+  std::vector<ConfiguredClass> classes;
 };
 
 struct Configuration {

@@ -40,6 +40,10 @@ sheaf key passwd --new-password-file /etc/sheaf/password.new)"},
     {"limit", R"(# Go gently during the day, and lift the cap in the evening.
 sheaf limit --max-ops 2000
 sheaf limit --max-ops 0)"},
+    {"erase", R"(# See what a leaver has in the snapshots, erase it, and free the bytes.
+sheaf erase --source home --path /u123 --dry-run
+sheaf erase --source home --path /u123 --reason TICKET-4711
+sheaf prune)"},
     {"explain", R"(# Is this backed up?
 sheaf explain /home/alice/thesis/thesis.tex)"},
     {"lock", R"(# Every day. After an attack, an inventory from before it still restores.

@@ -66,7 +66,8 @@ std::set<std::string> sourcesHolding(Session& session, ByteView typed) {
   std::set<std::string> sources;
   if (!isAbsolute(typed)) return sources;
   for (const SnapshotInfo& info : session.repository().snapshots([](const Error& /*damage*/) {})) {
-    if (!sources.contains(info.source) && belowSource(info, typed)) sources.insert(info.source);
+    if (info.extract_of.empty() && !sources.contains(info.source) && belowSource(info, typed))
+      sources.insert(info.source);
   }
   return sources;
 }

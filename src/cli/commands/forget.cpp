@@ -5,8 +5,10 @@
 #include <charconv>
 
 #include "cli/arguments/source_name.h"
+#include "cli/guarded.h"
 #include "cli/output/snapshot_output.h"
 #include "cli/upkeep_run.h"
+#include "runner/extract_run.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
@@ -114,24 +116,88 @@ std::string chosenSource(Session& session, const Options& options) {
        session.configured_source);
 }
 
-Exit forgetChosen(Session& session, const Options& options) {
-  ForgetOptions chosen = options.forget;
-  chosen.source = chosenSource(session, options);
-  if (chosen.all && !session.sourceNames().contains(chosen.source)) {
-    fail(Fault::kNotFound, "there is no snapshot of {}", chosen.source);
+std::vector<RetentionClass> classesOf(const Session& session, const std::string& source) {
+  std::vector<RetentionClass> classes;
+  const auto configured = std::ranges::find(session.configuration.sources, source, &ConfiguredSource::name);
+  if (configured == session.configuration.sources.end()) return classes;
+  for (const auto& [name, projects, rules] : configured->classes) {
+    CLI::App app;
+    CLI::App& forget = *app.add_subcommand("forget");
+    addRules(forget, classes.emplace_back(name, projects).policy, forget.add_flag("--names"), forget.add_flag("--all"));
+    for (const Setting& rule : rules) rule.apply(rule.findOption(app));
+    if (classes.back().policy == RetentionPolicy{})
+      fail(Fault::kUsage, "{}: the class {} keeps nothing", rules.front().where, name);
   }
-  if (!chosen.dry_run) beginDeleting(session.repository());
+  return classes;
+}
+
+// The rules under [forget] are the short ones.
+void requireOwnRules(Session& session, const std::string& source) {
+  const auto isRule = [](const auto& option) { return option.first.starts_with("keep-"); };
+  if (source.find('.') == std::string::npos || std::ranges::any_of(session.typed_options, isRule)) return;
+  const std::string origin = session.repository().head(source).value_or(SnapshotInfo()).extract_of;
+  if (origin.empty()) return;
+  fail(Fault::kUsage,
+       "{0} holds the extracts of {1}. Type rules for them, or give --source {1}, which applies those of their class",
+       source, origin);
+}
+
+Exit forgetAndTell(Session& session, const ForgetOptions& chosen) {
   const ForgetReport report = forget(session.repository(), chosen);
   print(session, report, chosen.dry_run);
   if (!report.problems.empty()) return Exit::kFailed;
   return report.overdue.empty() ? Exit::kComplete : Exit::kPartial;
 }
 
+RunReport extractAndTell(Session& session, const std::string& source, const RetentionClass& of,
+                         const Options& options) {
+  const std::vector<SnapshotInfo> due = dueForExtract(session.repository(), source, of);
+  if (!options.forget.force) requireClassFits(session.repository(), source, of);
+  RunnerOptions runner = options.pruning.runner;
+  runner.scratch.clear();
+  RunReport report = options.forget.dry_run ? RunReport() : runExtracts(session, source, of, runner);
+  if (report.exit != Exit::kComplete) return report;
+  for (const SnapshotInfo& info : due) {
+    if (session.json) {
+      printJson({{"type", "extract"},
+                 {"of", info.id},
+                 {"source", of.sourceFor(source)},
+                 {"dry_run", options.forget.dry_run}});
+    } else if (!session.quiet) {
+      fmt::print("{} {} from snapshot {}.\n", options.forget.dry_run ? "Would extract" : "Extracted",
+                 of.sourceFor(source), info.id);
+    }
+  }
+  return report;
+}
+
+Exit forgetChosen(Session& session, const Options& options) {
+  ForgetOptions chosen = options.forget;
+  const std::string source = chosen.source = chosenSource(session, options);
+  if (chosen.all && !session.hasSnapshotsOf(source)) fail(Fault::kNotFound, "there is no snapshot of {}", source);
+  const bool by_policy = chosen.policy != RetentionPolicy{};
+  if (by_policy) requireOwnRules(session, source);
+  const std::vector<RetentionClass> classes = by_policy ? classesOf(session, source) : std::vector<RetentionClass>();
+  if (!chosen.dry_run) beginDeleting(session.repository());
+  for (const RetentionClass& each : classes) {
+    const RunReport report = extractAndTell(session, source, each, options);
+    if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+  }
+  Exit exit = forgetAndTell(session, chosen);
+  for (const RetentionClass& each : classes) {
+    chosen.source = each.sourceFor(source);
+    chosen.policy = each.policy;
+    if (session.hasSnapshotsOf(chosen.source)) exit = worseOf(exit, forgetAndTell(session, chosen));
+  }
+  return exit;
+}
+
 Exit run(Session& session, const Options& options) {
   const Exit forgot = session.slot == Session::Slot::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
-  const bool prunes = options.prune && !options.forget.dry_run && session.slot != Session::Slot::kOneOfSeveral;
+  const bool prunes = options.prune && !options.forget.dry_run && !session.stop_requested &&
+                      session.slot != Session::Slot::kOneOfSeveral;
   const Exit pruned = prunes ? pruneAndTell(session, options.pruning) : Exit::kComplete;
-  return forgot == Exit::kFailed || pruned == Exit::kComplete ? forgot : pruned;
+  return forgot == Exit::kFailed || forgot == Exit::kIncomplete || pruned == Exit::kComplete ? forgot : pruned;
 }
 
 const Command kCommand("forget", "Take snapshots off the list, by name or by a policy", [](CLI::App& app) -> Action {

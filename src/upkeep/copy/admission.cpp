@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/warnings.h"
 #include "store/listing_lag.h"
 
 namespace sheaf {
@@ -23,14 +24,32 @@ bool isId(std::string_view text) {
   return text.size() == kIdDigits && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
+// Extracts share their source's packs, so they go with it.
+std::vector<Listed> withExtracts(Repository& origin, const std::string& source) {
+  std::vector<Listed> listing = origin.listing();
+  if (source.empty()) return listing;
+  std::map<std::string, std::string> extracted;
+  for (const Listed& listed : listing) {
+    if (listed.source.starts_with(source) && !listed.forgotten() && !extracted.contains(listed.source))
+      extracted[listed.source] = extractOf(origin.store(), origin.sealer(), listed);
+  }
+  if (!extracted[source].empty())
+    fail(Fault::kUsage, "{} is copied with its source: give --source {}", source, extracted[source]);
+  std::erase_if(listing,
+                [&](const Listed& listed) { return listed.source != source && extracted[listed.source] != source; });
+  return listing;
+}
+
 // The origin's snapshots after the copy's heads. It refuses each source whose head the origin does not list.
-std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source, DueSnapshots& due) {
+// `passed` gets the ids of the others.
+std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source, DueSnapshots& due,
+                                   std::set<std::string>& passed) {
   std::vector<Listed> wanted;
   std::set<std::string> reached;
   due.refusals.clear();
-  for (const Listed& listed : origin.listing()) {
-    if (!source.empty() && listed.source != source) continue;
+  for (const Listed& listed : withExtracts(origin, source)) {
     const auto head = due.heads.find(listed.source);
+    if (head != due.heads.end() && !reached.contains(listed.source)) passed.insert(listed.id);
     if (head == due.heads.end() || reached.contains(listed.source)) {
       if (!listed.forgotten()) wanted.push_back(listed);
     } else if (listed.id == head->second.id) {
@@ -58,18 +77,21 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
   const std::vector<SnapshotInfo> heads = copy.heads();
   for (const SnapshotInfo& head : heads) due.heads[head.source] = head;
   std::map<std::string, std::string> known;  // the source of each id
+  std::set<std::string> kept;
   for (const Listed& listed : copy.listingUpTo(heads)) {
+    if (!listed.forgotten()) kept.insert(listed.id);
     // A later one is being published by a pull that is under way.
     const auto head = due.heads.find(listed.source);
     if (head != due.heads.end() && listed.sequence <= head->second.sequence) known[listed.id] = listed.source;
   }
 
   std::vector<Listed> wanted;
+  std::set<std::string> passed;
   awaitListed(origin.store(), "the copy's newest snapshot", [&] {
-    wanted = listAfterHeads(origin, source, due);
+    wanted = listAfterHeads(origin, source, due, passed);
     return due.refusals.empty();
   });
-  const std::vector<SnapshotInfo> infos = origin.describe(wanted);
+  std::vector<SnapshotInfo> infos = origin.describe(wanted);
   std::map<std::pair<std::string, std::string>, uint64_t> sequences;
   const auto refuse = [&](const std::string& of, const std::string& why) {
     due.refusals.try_emplace(of, why + ". No backup does that, so this repository has been tampered with");
@@ -84,7 +106,19 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
     const auto key = sequences.extract({info.source, info.id});
     if (!key || key.mapped() != info.sequence)
       refuse(info.source, fmt::format("the entry of snapshot {:?} lies under another's key", info.id));
+    const auto head = due.heads.find(info.source);
+    if (head != due.heads.end() && !head->second.removed && head->second.extract_of != info.extract_of)
+      refuse(info.source, "only some of its snapshots are extracts");
   }
+  std::erase_if(infos, [&](const SnapshotInfo& info) {
+    if (info.extract_of.empty()) return false;
+    if (due.refusals.contains(info.extract_of)) return true;
+    // Rule 1: it would add to packs that the copy has thinned.
+    if (!passed.contains(info.extracted_from) || kept.contains(info.extracted_from)) return false;
+    warnUser(fmt::format("the extract {} of {} is not copied, since the copy no longer has snapshot {}", info.id,
+                         info.source, info.extracted_from));
+    return true;
+  });
   std::ranges::copy_if(infos, std::back_inserter(due.snapshots),
                        [&](const SnapshotInfo& info) { return !due.refusals.contains(info.source); });
   return due;

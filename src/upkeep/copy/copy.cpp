@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/erasures.h"
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "engine/merge.h"
@@ -147,6 +148,8 @@ class CopyProgram final : public Program {
   }
 
   void begin(Stage& stage, State& state) {
+    Workspace workspace = workspaceOf(destination_);
+    takePrecedence(workspace, "");
     DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
     state.bases = std::move(due.heads);
     state.snapshots = std::move(due.snapshots);
@@ -342,7 +345,8 @@ std::vector<Listed> snapshotsPassedOver(Repository& origin, Repository& destinat
     if (known.contains(listed->id)) {
       reached.insert(listed->source);
     } else if (reached.contains(listed->source) && !listed->forgotten() && !listed->lost() &&
-               (source.empty() || listed->source == source)) {
+               (source.empty() || listed->source == source) &&
+               extractOf(origin.store(), origin.sealer(), *listed).empty()) {
       passed.push_back(*listed);
     }
   }

@@ -246,10 +246,11 @@ class CopyWorker final : public Worker {
   bool isLacking(const PackUse& use) {
     const PackAdmission admission = admit(use);
     if (admission == PackAdmission::kRefuse) {
-      fail(Fault::kFailed,
-           "a new snapshot would add to {}, which the copy's snapshots read. No backup does that, so the origin has "
-           "been tampered with",
-           packKey(use.pack));
+      fail(
+          Fault::kFailed,
+          "a new snapshot would add to {}, which the copy's snapshots read. No backup does that, so the origin has "
+          "been tampered with, unless something has been erased from the copy alone: then erase that in the origin too",
+          packKey(use.pack));
     }
     return admission != PackAdmission::kPresent;
   }

@@ -177,7 +177,9 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
                     const std::vector<SnapshotInfo>& snapshots, const ForgetOptions& options, ForgetReport& report) {
   std::map<std::string, std::vector<SnapshotInfo>> by_source;
   for (const SnapshotInfo& info : snapshots) {
-    if (options.source.empty() || info.source == options.source) by_source[info.source].push_back(info);
+    // Extracts are there to outlast the usual policy.
+    if (options.source.empty() ? info.extract_of.empty() : info.source == options.source)
+      by_source[info.source].push_back(info);
   }
   if (by_source.empty() && !options.source.empty())
     fail(Fault::kNotFound, "there is no snapshot of {}", options.source);

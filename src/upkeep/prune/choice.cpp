@@ -28,7 +28,7 @@ Choice choose(TableReader& candidates, uint64_t kept_bytes, uint64_t unused_byte
   for (Cursor rows = candidates.scan({}); rows.row() != nullptr; rows.next(), yieldIfBusy()) {
     const auto candidate = decode<Candidate>(rows.row()->value);
     const auto left = [&](uint64_t bytes) { return static_cast<double>(bytes - choice.unused_bytes); };
-    if (candidate.useful_bytes > 0 && left(unused_bytes) * 100 <= left(kept_bytes) * most_unused_percent) break;
+    if (!candidate.mustGo() && left(unused_bytes) * 100 <= left(kept_bytes) * most_unused_percent) break;
     choice.until = Bytes(rows.row()->key) + '\0';
     choice.unused_bytes += candidate.unused_bytes;
     choice.packs += candidate.packs;

@@ -12,7 +12,7 @@ struct Choice {
   uint64_t packs = 0;
 };
 
-// The emptiest, until at most that percent of what is left is unused. Always those that serve no pack.
+// The emptiest, until at most that percent of what is left is unused. Always those that must go.
 Choice choose(TableReader& candidates, uint64_t kept_bytes, uint64_t unused_bytes, uint32_t most_unused_percent);
 
 // A bundle goes only once its successor is there. So a round begins no more than there is room to finish, and makes

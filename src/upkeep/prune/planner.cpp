@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "repository/joined_bundle.h"
 #include "repository/pack_layers.h"
+#include "upkeep/erase/records.h"
 #include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
@@ -31,16 +32,34 @@ bool readsAnything(const std::function<void()>& read) {
 
 }  // namespace
 
-Planner::Planner(Repository& repository, const Roots& roots, const Stage& stage, SegmentCache& scratch)
+Planner::Planner(Repository& repository, const State& state, const Stage& stage, SegmentCache& scratch)
     : store_(repository.store()),
       sealer_(repository.sealer()),
-      roots_(roots),
+      roots_(state.roots),
       places_(store_, sealer_, kPlaceCacheBytes),
       bundles_(scratch, tableOf(stage.tables, kBundles)),
       used_runs_(scratch, tableOf(stage.tables, kUsedRuns)),
       unread_(scratch, tableOf(stage.tables, kUnread)),
       packs_(scratch, tableOf(stage.tables, kPacks)),
-      has_all_packs_(counter(stage.counters, kPacksUnlisted) == 0) {}
+      has_all_packs_(counter(stage.counters, kPacksUnlisted) == 0) {
+  for (const std::string& key : state.unpruned) {
+    const std::string source = sourceOfUnpruned(key);
+    erased_shelves_.insert(shelfOf(source));
+    // A source shares its packs with its extracts.
+    for (const SnapshotInfo& head : roots_.heads) {
+      if (head.extract_of == source) erased_shelves_.insert(shelfOf(head.source));
+    }
+  }
+}
+
+// Nothing tells whose its unused bytes were: forgotten snapshots and repeated tasks have left some too.
+bool Planner::mayHoldErased(const Bundle& bundle) const {
+  const auto isErased = [&](const BundledUse& use) { return erased_shelves_.contains(use.shelf); };
+  const auto isOnShelf = [&](uint32_t shelf) { return bundle.entry.key.starts_with(shelfFolder(shelf)); };
+  // The prune that has left it without rows may have begun before an erasure, and written it long after.
+  if (isJoinedBundle(bundle.entry.key) && !bundle.described && !roots_.filters.empty()) return true;
+  return std::ranges::any_of(bundle.uses, isErased) || std::ranges::any_of(erased_shelves_, isOnShelf);
+}
 
 bool Planner::hasAllLayers() { return unread_.scan(prefixRange(stored::kPackLayers.prefix)).row() == nullptr; }
 
@@ -210,12 +229,17 @@ void Planner::planBundles(const Task& task, Step& step) {
   for (const Bundle& bundle : bundlesOf(task, step)) planBundle(bundle, step);
 }
 
+bool Planner::mayGo(const Bundle& bundle, Step& step) {
+  const std::string& key = bundle.entry.key;
+  if (bundle.stays) return false;
+  if (!isJoinedBundle(key)) return !isBundleKey(key) || used_runs_.get(runOfKey(key)) != kUnplaced;
+  return !roots_.may_be_copying && (has_all_packs_ || knowsAllOf(bundle, step));
+}
+
 void Planner::planBundle(const Bundle& bundle, Step& step) {
   const std::string& key = bundle.entry.key;
-  const std::string run = runOfKey(key);
-  if (bundle.stays || roots_.pinned_runs.contains(run)) return;
-  if (isJoinedBundle(key) ? roots_.may_be_copying : isBundleKey(key) && used_runs_.get(run) == kUnplaced) return;
-  if (isJoinedBundle(key) && !has_all_packs_ && !knowsAllOf(bundle, step)) return;
+  if (roots_.pinned_runs.contains(runOfKey(key))) return;
+  if (!mayGo(bundle, step)) return step.count(kBundlesToClear, bundle.uses.empty() || mayHoldErased(bundle) ? 1 : 0);
   if (bundle.uses.empty()) return step.put(kDead, key, encode(bundle.entry.size));
   Candidate candidate{.bundle = bundle.entry, .shelf = bundle.uses.front().shelf};
   for (const BundledUse& use : bundle.uses) {
@@ -230,8 +254,10 @@ void Planner::planBundle(const Bundle& bundle, Step& step) {
   if (stored::kLargeBundles.has(key)) return step.count(kColdBytesUnused, candidate.unused_bytes);
   step.count(kBytesKept, size);
   step.count(kBytesUnused, candidate.unused_bytes);
-  if (candidate.unused_bytes > 0 || candidate.useful_bytes == 0)
-    step.put(kCandidates, candidateKey(candidate), encode(candidate));
+  if (candidate.unused_bytes == 0 && candidate.useful_bytes > 0) return;
+  candidate.may_hold_erased = mayHoldErased(bundle);
+  if (candidate.may_hold_erased) step.count(kBundlesToClear);
+  step.put(kCandidates, candidateKey(candidate), encode(candidate));
 }
 
 }  // namespace sheaf::prune

@@ -10,7 +10,7 @@ namespace sheaf::prune {
 class Planner {
  public:
   // All must outlive it.
-  Planner(Repository& repository, const Roots& roots, const Stage& stage, SegmentCache& scratch);
+  Planner(Repository& repository, const State& state, const Stage& stage, SegmentCache& scratch);
 
   void readPlaces(const TablePart& part, Step& step);
   // Of the joined bundles that no layer is known to describe in full.
@@ -28,6 +28,8 @@ class Planner {
 
   std::vector<Bundle> bundlesOf(const Task& task, Step& step);
   bool hasAllLayers();
+  bool mayHoldErased(const Bundle& bundle) const;
+  bool mayGo(const Bundle& bundle, Step& step);
   void tell(const PackId& pack, const KnownCopy& copy, Step& step);
   bool knowsAllOf(const Bundle& bundle, Step& step);
   bool isListed(const KnownCopy& copy);
@@ -43,6 +45,7 @@ class Planner {
   TableReader used_runs_;
   TableReader unread_;
   TableReader packs_;
+  std::set<uint32_t> erased_shelves_;
   bool has_all_packs_;  // once they are planned: each that is in use has a copy that was listed
 };
 

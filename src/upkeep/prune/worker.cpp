@@ -32,7 +32,7 @@ class PruneWorker final : public Worker {
         services_(services),
         sink_(sink),
         catalog_cache_(store_, repository.sealer(), kCatalogCacheBytes),
-        planner_(repository, roots_, stage, services.cache),
+        planner_(repository, state_, stage, services.cache),
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         bundles_(services.cache, tableOf(stage.tables, kBundles)),
         used_runs_(services.cache, tableOf(stage.tables, kUsedRuns)),
@@ -83,7 +83,9 @@ class PruneWorker final : public Worker {
   bool isPinned(std::string_view key) {
     const std::string run = runOfKey(key);
     if (roots_.pinned_runs.contains(run)) return true;
-    if (stored::kHistories.has(key)) return roots_.snapshots.contains(run);
+    // An erasure that the ledger does not show may have stored a later edition.
+    if (stored::kHistories.has(key) || (stored::kManifests.has(key) && roots_.may_be_copying))
+      return roots_.snapshots.contains(run);
     return stored::kPackTables.has(key) && used_runs_.get(run) == kUnplaced;
   }
 
@@ -189,6 +191,7 @@ class PruneWorker final : public Worker {
     if (!remove(keys, step)) return;
     for (const auto& [key, retirement] : retired) {
       for (const PackId& pack : retirement.packs) step.put(kStale, placeRowKey(pack, key), {});
+      if (retirement.may_hold_erased) step.count(kBundlesToClear, 0 - uint64_t{1});
       step.count(kPacksRewritten, retirement.packs_rewritten);
       step.count(kBytesFreed, retirement.freed_bytes);
       if (retirement.packs_rewritten == 0) step.count(kObjectsRemoved);

@@ -1,0 +1,113 @@
+#include <unistd.h>
+
+#include <ranges>
+
+#include "base/network.h"
+#include "browse/snapshot_reader.h"
+#include "cli/arguments/criteria.h"
+#include "cli/arguments/runner_options.h"
+#include "cli/arguments/source_name.h"
+#include "cli/command.h"
+#include "cli/output/erase_output.h"
+#include "cli/output/output.h"
+#include "cli/upkeep_run.h"
+#include "runner/erase_run.h"
+
+namespace sheaf {
+namespace {
+
+using Elsewhere = filter::Selection::Elsewhere;
+
+struct Options {
+  EraseParameters parameters;
+  std::string path;
+  std::string owner;
+  bool everywhere = false;
+  bool keep_elsewhere = false;
+  bool list = false;
+  RunnerOptions runner;
+};
+
+EraseParameters parametersOf(Session& session, const Options& options) {
+  EraseParameters parameters = options.parameters;
+  if (parameters.source.empty()) fail(Fault::kUsage, "--source is required");
+  if (options.path.empty() && options.owner.empty()) fail(Fault::kUsage, "give --path or --owner");
+  if (parameters.reason.empty() && !parameters.dry_run) fail(Fault::kUsage, "--reason is required, for the receipt");
+  if (options.owner.empty() && splitPath(options.path).empty())
+    fail(Fault::kUsage, "that path is the whole source, which `sheaf forget --source {} --all` removes",
+         parameters.source);
+  parameters.selection = options.owner.empty() ? selectionOfPath(session.repository().sealer(), options.path)
+                                               : filter::Selection{.owner = parseUser(options.owner)};
+  if (options.everywhere) parameters.selection.elsewhere = Elsewhere::kChoose;
+  if (options.keep_elsewhere) parameters.selection.elsewhere = Elsewhere::kLeave;
+  parameters.by = userName(::getuid()) + '@' + hostName();
+
+  // Its extracts may have outlived it.
+  const auto isOfIt = [&](const SnapshotInfo& head) {
+    return head.source == parameters.source || head.extract_of == parameters.source;
+  };
+  if (std::ranges::none_of(session.repository().heads(), isOfIt))
+    fail(Fault::kNotFound, "there is no source {}: `sheaf snapshots` lists them", sheaf::quoted(parameters.source));
+  return parameters;
+}
+
+Exit run(Session& session, const Options& options) {
+  if (!options.parameters.source.empty()) checkName(options.parameters.source);
+  if (options.list) return printErasures(session, listErasures(session.repository(), options.parameters.source));
+  const EraseParameters parameters = parametersOf(session, options);
+  const Bytes path = normalPath(options.path);
+  const std::string what = path.empty() ? "what " + sheaf::quoted(options.owner) + " owns" : sheaf::quoted('/' + path);
+
+  RunReport report = runErase(session, parameters, path, options.runner);
+  if (report.run.state == Run::kAborted)
+    report.failure = "nothing was erased: the run was given up, by `sheaf abort` or for a backup";
+  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+  const auto result = decode<EraseResult>(report.run.result);
+  if (result.outcome == EraseResult::kRefused) fail(Fault::kFailed, "nothing was erased: {}", result.refusal);
+  if (result.outcome == EraseResult::kElsewhere || parameters.dry_run) printNamesElsewhere(session, result);
+  if (result.outcome == EraseResult::kElsewhere) {
+    fail(Fault::kFailed,
+         "nothing was erased: some of {} has other names too, or had them before or since. --everywhere erases it "
+         "under those as well, and --keep-elsewhere leaves it there",
+         what);
+  }
+  if (result.outcome == EraseResult::kErased && parameters.dry_run)
+    return printErasure(session, result.erasure, what, /*dry_run=*/true);
+
+  const std::vector<Erasure> receipts = listErasures(session.repository(), parameters.source);
+  const auto last = std::ranges::find(receipts | std::views::reverse, result.erasure.subject, &Erasure::subject);
+  if (result.outcome == EraseResult::kErased) {
+    const auto own = std::ranges::find(receipts, result.erasure.id, &Erasure::id);
+    return printErasure(session, own != receipts.end() ? *own : result.erasure, what);
+  }
+  if (last == receipts.rend()) {
+    fail(Fault::kNotFound,
+         "no snapshot of {} has {}{}. If forgotten snapshots had it, --even-if-absent removes what they have left",
+         parameters.source, path.empty() ? "anything of " + sheaf::quoted(options.owner) : what,
+         path.empty() ? "" : "; a path starts at the source's root");
+  }
+  warn(fmt::format("{} has been erased before, and this is the receipt", what));
+  return printErasure(session, *last, what);
+}
+
+const Command kCommand(
+    "erase", "Take a path, or a user's files, out of every snapshot for good", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      app.add_option("--source", options->parameters.source, "The source, with its extracts")->type_name("NAME");
+      CLI::Option* path = app.add_option("--path", options->path, "A file or a directory, from the source's root");
+      CLI::Option* owner =
+          app.add_option("--owner", options->owner, "All that this user owns")->type_name("USER")->excludes(path);
+      app.add_option("--reason", options->parameters.reason, "For the receipt, which the repository keeps");
+      CLI::Option* everywhere =
+          app.add_flag("--everywhere", options->everywhere, "Also under all other names that it has or had");
+      app.add_flag("--keep-elsewhere", options->keep_elsewhere, "Leave it under those")->excludes(everywhere);
+      app.add_flag("--even-if-absent", options->parameters.even_if_absent,
+                   "Remove what forgotten snapshots have left, though no snapshot has it");
+      app.add_flag("-n,--dry-run", options->parameters.dry_run, "Only show what would be erased");
+      app.add_flag("--list", options->list, "Show the receipts")->excludes(path, owner);
+      addRunnerOptions(app, options->runner);
+      return [options](Session& session) { return run(session, *options); };
+    });
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,81 @@
+#include "runner/erase_run.h"
+
+#include "base/retry.h"
+#include "browse/snapshot_reader.h"
+#include "repository/sealed_object.h"
+#include "restore/receipts.h"
+#include "runner/backup_run.h"
+#include "runner/scratch_run.h"
+#include "upkeep/scratch.h"
+#include "upkeep/writing.h"
+
+namespace sheaf {
+namespace {
+
+// A restore in order has left one for each path.
+void removeReceipts(Repository& repository, const std::string& source, ByteView path) {
+  std::set<std::string> sources{source};
+  for (const SnapshotInfo& head : repository.heads()) {
+    if (head.extract_of == source) sources.insert(head.source);
+  }
+  std::set<std::string> snapshots;
+  for (const Listed& listed : repository.listing()) {
+    if (sources.contains(listed.source)) snapshots.insert(listed.id);
+  }
+  for (const std::string& key : listKeys(repository.store(), stored::kReceipts.folder())) {
+    Receipt receipt;
+    damageIn([&] { receipt = getSealed<Receipt>(repository.store(), repository.sealer(), key); });
+    if (snapshots.contains(receipt.snapshot) && pathWithin(receipt.path, path))
+      removeWithTwins(repository.store(), {key});
+  }
+}
+
+// Only the next backup that follows a list would remove that of one which was given up.
+void removeLeftList(Repository& repository, const std::string& source) {
+  Workspace workspace = workspaceOf(repository);
+  const std::optional<Run> run = findRun(workspace, backupRunName(source));
+  if (!run || run->state != Run::kAborted || !run->legible()) return;
+  const auto parameters = decode<BackupParameters>(loadParameters(workspace, *run));
+  for (const Segment& segment : parameters.changes ? parameters.changes->hints : Table()) {
+    if (!segment.object.empty()) repository.store().remove({segment.object});
+  }
+}
+
+}  // namespace
+
+RunReport runErase(Caller& caller, const EraseParameters& parameters, ByteView path, const RunnerOptions& options) {
+  Repository& repository = caller.repository();
+  if (parameters.dry_run)
+    return ScratchRun(caller, options, isSmallRepository(repository))
+        .drive({kEraseDryRunKind, kEraseDryRunKind, encode(parameters)});
+  beginDeleting(repository);
+  beginWriting(repository, Use::kWrite);
+  Runner runner(caller, options);
+  const RunRequest request{eraseRunName(parameters.source), kEraseKind, encode(parameters)};
+  OpenedRun opened;
+  RunReport report;
+  do {
+    opened = runner.open(request);
+    report = runner.drive(opened.run);
+  } while (opened.outdated && report.exit == Exit::kComplete);
+  if (report.exit != Exit::kComplete) return report;
+
+  // An earlier command may have been killed just here.
+  const auto result = decode<EraseResult>(report.run.result);
+  if (std::ranges::count(listErasures(repository, parameters.source), result.erasure.subject, &Erasure::subject) > 0) {
+    if (!path.empty()) removeReceipts(repository, parameters.source, path);
+    removeLeftList(repository, parameters.source);
+  }
+  return report;
+}
+
+bool finishErasure(Runner& runner, const std::string& source) {
+  const std::optional<Run> run = findRun(runner.workspace(), eraseRunName(source));
+  if (!run || run->state != Run::kDecided) return false;
+  const RunReport report = runner.join(withParameters(runner.workspace(), *run));
+  if (report.exit != Exit::kComplete)
+    fail(Fault::kUnavailable, "{} must be finished first: {}", run->name, report.failure);
+  return true;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,195 @@
+#include "upkeep/erase/erase.h"
+
+#include "backup/run/handover.h"
+#include "backup/run/parameters.h"
+#include "base/retry.h"
+#include "browse/snapshot_reader.h"
+#include "engine/partition.h"
+#include "engine/resume_points.h"
+#include "repository/holds.h"
+#include "repository/twins.h"
+#include "store/listing_lag.h"
+#include "upkeep/copy/copy.h"
+#include "upkeep/extract/extract.h"
+#include "upkeep/filter/filter.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+namespace {
+
+using filter::Counts;
+using filter::State;
+using Elsewhere = filter::Selection::Elsewhere;
+
+constexpr size_t kMostExamples = 8;
+// The result lies in the ledger.
+constexpr size_t kMostColdNamed = 1000;
+
+std::string whatIsInTheWay(Repository& repository, const std::string& source) {
+  Workspace workspace = workspaceOf(repository);
+  // Or it could come back later, and build on what is gone by then.
+  resumeFromPoint(workspace, "backup-" + source);
+  const std::optional<std::vector<Run>> runs = listRunsForCertain(workspace);
+  if (!runs) return "the ledger cannot show that no backup is open. If that lasts, run `sheaf rebuild-ledger`";
+  for (const Run& run : *runs) {
+    if (isOpenBackup(run, source) || (run.live() && (run.kind == kCopyKind || run.name == extractRunName(source))))
+      return fmt::format("the run {0} is open. Let it end, or give it up with `sheaf abort {0}`", run.name);
+  }
+  return "";
+}
+
+class Erase final : public filter::Filter {
+ public:
+  Erase(Repository& repository, EraseParameters parameters, Services& services)
+      : Filter(repository, services, parameters.selection), parameters_(std::move(parameters)) {}
+
+  Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
+    auto other = decode<EraseParameters>(begun);
+    other.by = parameters_.by;
+    // Nothing keeps the snapshots of a dry run as they are.
+    return {encode(other) == encode(parameters_) && !other.dry_run ? Resumption::kResume : Resumption::kReplace};
+  }
+
+  void begin(State& state) override {
+    if (!parameters_.dry_run) state.refusal = whatIsInTheWay(repository, parameters_.source);
+    if (!state.refusal.empty()) return;
+    const std::vector<SnapshotInfo> heads = repository.heads();
+    for (const Listed& listed : listingOf(heads)) {
+      std::optional<SnapshotInfo> info = readListed(repository.store(), repository.sealer(), listed);
+      if (!info) continue;
+      // An erasure may have been given up between the head and the entry. Readers go by the entry.
+      const auto head = std::ranges::find(heads, listed.id, &SnapshotInfo::id);
+      if (head != heads.end()) info->edition = std::max(info->edition, head->edition);
+      state.snapshots.push_back({.info = *info, .stays = !listed.holds.empty()});
+    }
+  }
+
+  bool approve(const Stage& stage, State& state) override {
+    const EraseResult found = judge(stage, state);
+    for (const Erasure::Share& share : found.erasure.shares) {
+      if (!share.is_left || share.elsewhere == 0 || !found.erasure.everywhere) continue;
+      state.refusal = fmt::format(
+          "snapshot {} is held, and has some of it under other names, which a later erasure could no longer find. "
+          "Release the hold, or erase each path with --keep-elsewhere",
+          share.snapshot);
+    }
+    return found.outcome == EraseResult::kErased && !parameters_.dry_run;
+  }
+
+  std::string idFor(const SnapshotInfo& original) override { return original.id; }
+
+  void describe(Snapshot& snapshot, const SnapshotInfo& /*original*/, const Counts& counts) override {
+    ++snapshot.info.edition;
+    addToSavedBytes(snapshot, counts.sums.bytes);
+  }
+
+  Bytes result(const Stage& stage, const State& state) override {
+    return encode(state.refusal.empty()
+                      ? judge(stage, state)
+                      : EraseResult{EraseResult::kRefused, state.refusal, {.snapshots = state.snapshots.size()}});
+  }
+
+  void conclude(const Stage& last) override {
+    auto result = decode<EraseResult>(last.state);
+    if (result.outcome != EraseResult::kErased || parameters_.dry_run) return;
+    Store& store = repository.store();
+    storeErasure(repository, result.erasure);
+    putWithTwin(store, unprunedKey(result.erasure), {});
+    std::map<std::string, SnapshotInfo> editions;
+    for (const SnapshotInfo& info : staged(last)) editions[info.id] = info;
+    for (const Listed& listed : listingOf(repository.heads())) {
+      if (editions.contains(listed.id) && listed.holds.empty()) repository.publishEdition(listed, editions[listed.id]);
+    }
+    outwaitListingLag(store, "so that nobody overlooks the new editions");
+    for (const Listed& listed : listingOf(repository.heads())) {
+      removeWithTwins(store, entriesBefore(listed, listed.edition()));
+      if (!editions.contains(listed.id) || listed.edition() < editions[listed.id].edition)
+        noteAsLeft(listed, result.erasure);
+    }
+    result.erasure.is_finished = true;
+    storeErasure(repository, result.erasure);
+  }
+
+ private:
+  // The source's snapshots and its extracts, as far as they are not forgotten.
+  std::vector<Listed> listingOf(std::vector<SnapshotInfo> heads) {
+    std::vector<Listed> listing = repository.listingUpTo(heads);
+    std::erase_if(heads, [&](const SnapshotInfo& head) { return head.extract_of != parameters_.source; });
+    std::erase_if(listing, [&](const Listed& listed) {
+      return listed.source != parameters_.source &&
+             std::ranges::count(heads, listed.source, &SnapshotInfo::source) == 0;
+    });
+    repository.addUnlistedTombstones(listing);
+    for (Listed& listed : listing) {
+      const std::vector<std::string> lapsed = takeLapsedHolds(repository, listed);
+      if (!parameters_.dry_run && !lapsed.empty()) releaseHolds(repository, {.holds = lapsed});
+    }
+    std::erase_if(listing, std::mem_fn(&Listed::forgotten));
+    return listing;
+  }
+
+  static void noteAsLeft(const Listed& listed, Erasure& erasure) {
+    auto share = std::ranges::find(erasure.shares, listed.id, &Erasure::Share::snapshot);
+    if (share == erasure.shares.end()) share = erasure.shares.insert(share, {listed.id, listed.source});
+    share->is_left = true;
+  }
+
+  Erasure receipt(const Stage& stage, const State& state) {
+    const Bytes subject = repository.sealer().digest("erasure " + encode(std::pair(selection.path, selection.owner)));
+    Erasure erasure{.id = services.run,
+                    .source = parameters_.source,
+                    .subject = toHex(subject.substr(0, 8)),
+                    .reason = parameters_.reason,
+                    .by = parameters_.by,
+                    .time = wallClock(),
+                    .everywhere = selection.elsewhere == Elsewhere::kChoose,
+                    .snapshots = state.snapshots.size()};
+    const std::vector<Counts> found = counts(stage, state);
+    for (size_t place = 0; place < found.size(); ++place) {
+      const filter::Subject& snapshot = state.snapshots[place];
+      const Sums gone = Sums{} - found[place].sums;
+      if (snapshot.info.source == parameters_.source) erasure.was_in_newest = gone != Sums{};
+      if (gone == Sums{} && found[place].elsewhere + found[place].spared + found[place].lost == 0 && !snapshot.stays)
+        continue;
+      erasure.shares.push_back({snapshot.info.id, snapshot.info.source, gone.files, gone.directories,
+                                gone.bytes.value(), found[place].elsewhere, found[place].spared, found[place].lost,
+                                snapshot.stays});
+    }
+    TableReader cold(services.cache, tableOf(stage.tables, filter::kColdBundles));
+    for (Cursor rows = cold.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
+      if (++erasure.cold_objects <= kMostColdNamed) erasure.cold.emplace_back(rows.row()->key);
+    }
+    return erasure;
+  }
+
+  EraseResult judge(const Stage& stage, const State& state) {
+    EraseResult result{.erasure = receipt(stage, state)};
+    TableReader examples(services.cache, tableOf(stage.tables, filter::kExamples));
+    for (Cursor rows = examples.scan({}); rows.row() && result.examples.size() < kMostExamples; rows.next()) {
+      const auto example = decode<filter::Example>(rows.row()->value);
+      result.examples.emplace_back(state.snapshots.at(example.place).info, example);
+    }
+    if (!result.examples.empty() && selection.elsewhere == Elsewhere::kRefuse) result.outcome = EraseResult::kElsewhere;
+    if (!hasRows(stage.tables, filter::kMet) && !parameters_.even_if_absent &&
+        !hasUnfinishedErasure(repository, parameters_.source, result.erasure.subject))
+      result.outcome = EraseResult::kAbsent;
+    return result;
+  }
+
+  EraseParameters parameters_;
+};
+
+}  // namespace
+
+filter::Selection selectionOfPath(Sealer& sealer, ByteView path) {
+  filter::Selection selection;
+  for (const ByteView name : splitPath(path)) selection.path.push_back(filter::digestOfName(sealer, name));
+  SHEAF_ASSERT(!selection.path.empty());
+  return selection;
+}
+
+std::unique_ptr<Program> makeErase(Repository& repository, ByteView parameters, Services& services) {
+  return std::make_unique<Erase>(repository, decode<EraseParameters>(parameters), services);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,107 @@
+#include "upkeep/erase/records.h"
+
+#include "base/retry.h"
+#include "base/warnings.h"
+#include "format/tagged.h"
+#include "repository/sealed_object.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+
+// format/schema.cpp says how to add a field.
+template <>
+struct tagged::Schema<Erasure> {
+  static void fields(const auto& visit) {
+    visit(required(1), &Erasure::id);
+    visit(required(2), &Erasure::source);
+    visit(required(3), &Erasure::subject);
+    visit(optional(4), &Erasure::reason);
+    visit(optional(5), &Erasure::by);
+    visit(optional(6), &Erasure::time);
+    visit(optional(7), &Erasure::everywhere);
+    visit(optional(8), &Erasure::shares);
+    visit(optional(9), &Erasure::snapshots);
+    visit(optional(10), &Erasure::was_in_newest);
+    visit(optional(11), &Erasure::cold_objects);
+    visit(optional(12), &Erasure::cold);
+    visit(required(13), &Erasure::is_finished);
+  }
+};
+
+void Erasure::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void Erasure::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+namespace {
+
+// A store that serves reads and blocks writes must not hold up a copy.
+constexpr Duration kNotePatience = 10s;
+
+template <typename Record>
+void forEachRecord(Repository& repository, const std::vector<std::string>& keys,
+                   const std::function<void(Record)>& visit) {
+  for (const std::string& key : keys) {
+    const auto read = [&] { visit(getSealed<Record>(repository.store(), repository.sealer(), key)); };
+    if (const auto damage = damageIn([&] { tolerate(Fault::kNotFound, read); })) warnUser(*damage);
+  }
+}
+
+}  // namespace
+
+void storeErasure(Repository& repository, const Erasure& erasure) {
+  const std::string start =
+      stored::kErasures.folder(erasure.source) + erasure.id + (erasure.is_finished ? "-finished-" : "-begun-");
+  for (const std::string& key : listKeys(repository.store(), stored::kErasures.folder(erasure.source))) {
+    if (key.starts_with(start)) return completePair(repository.store(), key);
+  }
+  putSealed(repository.store(), repository.sealer(), start + randomName(), erasure);
+}
+
+std::vector<Erasure> listErasures(Repository& repository, const std::string& source) {
+  std::vector<Erasure> all;
+  const std::string folder = source.empty() ? stored::kErasures.folder() : stored::kErasures.folder(source);
+  forEachRecord<Erasure>(repository, listKeys(repository.store(), folder), [&](Erasure erasure) {
+    if (!all.empty() && all.back().id == erasure.id) all.pop_back();
+    all.push_back(std::move(erasure));
+  });
+  std::ranges::sort(all, {}, &Erasure::time);
+  return all;
+}
+
+std::string unprunedKey(const Erasure& erasure) {
+  return stored::kUnprunedErasures.folder(erasure.source) + erasure.id;
+}
+
+std::string sourceOfUnpruned(std::string_view key) {
+  key.remove_prefix(stored::kUnprunedErasures.prefix.size());
+  return std::string(key.substr(0, key.find('/')));
+}
+
+bool hasUnfinishedErasure(Repository& repository, const std::string& source, const std::string& subject) {
+  bool is_unfinished = false;
+  for (const Erasure& erasure : listErasures(repository, source)) {
+    if (erasure.subject == subject)
+      is_unfinished = !erasure.is_finished || std::ranges::any_of(erasure.shares, &Erasure::Share::is_left);
+  }
+  return is_unfinished;
+}
+
+void noteCopy(Repository& origin, const RepositoryAccess& copy) try {
+  const std::string folder =
+      stored::kCopies.folder(toHex(origin.sealer().digest("copy " + copy.location).substr(0, 8)));
+  within(kNotePatience, [&] {
+    if (listKeys(origin.store(), folder).empty())
+      putSealed(origin.store(), origin.sealer(), folder + randomName(), copy.location);
+  });
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): a vault may only read its origin, and receipts say so
+}
+
+std::set<std::string> knownCopies(Repository& repository) {
+  std::vector<std::string> keys = listKeys(repository.store(), stored::kCopies.folder());
+  // Release 0.4.0 left empty objects here, in no folder.
+  std::erase_if(keys, [](const std::string& key) { return std::ranges::count(key, '/') < 2; });
+  std::set<std::string> locations;
+  forEachRecord<std::string>(repository, keys, [&](std::string location) { locations.insert(std::move(location)); });
+  return locations;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,90 @@
+// Once the names are chosen: an object stays in each snapshot in which one of its names does. That gives the new sums.
+
+#include "upkeep/filter/tasks.h"
+
+namespace sheaf::filter {
+namespace {
+
+constexpr size_t kClimbsAtOnce = 16;
+
+bool namesLost(ByteView backlink) { return keyId(backlink) == kLostId || isInLost(parseObjectKey(backlink).parent); }
+
+class SumsByDirectory {
+ public:
+  // It counts as backup/projects/sums.h does: the bytes go to the first name.
+  void post(const Versions<ObjectRecord>& records, const Versions<Bytes>& backlinks, bool adds) {
+    for (const auto& [record, versions] : records) {
+      if (record.data == ObjectRecord::kMissing) continue;
+      const bool is_directory = record.attributes.type == FileType::kDirectory;
+      SnapshotSet unnamed = versions;
+      for (const auto& [key, snapshots] : backlinks) {
+        if (namesLost(key)) continue;
+        const auto add = [&, parent = parseObjectKey(key).parent](const SnapshotSet& within, const Sums& sums) {
+          if (within.empty()) return;
+          Sums& posted = posted_[{parent, within}];
+          posted = adds ? posted + sums : posted - sums;
+        };
+        add(snapshots & versions, {.files = is_directory ? 0U : 1U, .directories = is_directory});
+        add(snapshots & unnamed, {.bytes = ByteSum::of(record.attributes.size)});
+        unnamed.remove(snapshots);
+      }
+    }
+  }
+
+  void write(History& history, Counting& counting, Step& step) const {
+    std::map<std::pair<ObjectId, SnapshotSet>, Sums> by_project;
+    const std::vector posted(posted_.begin(), posted_.end());
+    parallelFor(posted.size(), kClimbsAtOnce, [&](size_t i) {
+      const auto& [directory, snapshots] = posted[i].first;
+      counting.in(snapshots).add({.sums = posted[i].second});
+      history.climb(directory, snapshots, [&](ObjectId id, const SnapshotSet& come) {
+        const SnapshotSet arrived = come & history.asProject(id);
+        if (!arrived.empty()) by_project[{id, arrived}] = by_project[{id, arrived}] + posted[i].second;
+        return come - arrived;
+      });
+      step.noteProgress();
+    });
+    std::map<Bytes, Sums> rows;
+    for (const auto& [project, sums] : by_project) {
+      for (const size_t place : project.second.places()) {
+        Sums& row = rows[placeKey(place) + idKey(project.first)];
+        row = row + sums;
+      }
+    }
+    for (const auto& [key, sums] : rows) step.put(kProjectSums, key + randomBytes(kIdBytes), encode(sums));
+  }
+
+ private:
+  std::map<std::pair<ObjectId, SnapshotSet>, Sums> posted_;
+};
+
+void cut(Tools& tools, const Task& task, Step& step) {
+  const bool extracts = tools.selection.extracts();
+  SumsByDirectory sums;
+  Counting counting;
+  tools.visitObjects(kMet, task, step, [&](ObjectId id, MarkCursor& met, VersionCursor& objects) {
+    auto marks = met.takeObject();
+    const ObjectVersions object(objects, id);
+    Versions<Bytes> left;
+    SnapshotSet chosen;
+    SnapshotSet named;
+    for (const auto& [key, snapshots] : object.backlinks) {
+      mark(step, kChosenNames, key.substr(kIdBytes + 1), marks[key]);
+      chosen.add(marks[key]);
+      if (namesLost(key) && !isInLost(id)) ++counting.in(marks[key]).lost;
+      named.add(left.emplace_back(key, extracts ? snapshots & marks[key] : snapshots - marks[key]).second);
+    }
+    mark(step, kChosenObjects, idKey(id), extracts ? chosen : chosen - named);
+    if (chosen.empty()) return;
+    if (!extracts) sums.post(object.records, object.backlinks, /*adds=*/false);
+    sums.post(object.records, left, /*adds=*/true);
+  });
+  sums.write(tools.history(), counting, step);
+  counting.write(step);
+}
+
+}  // namespace
+
+void addCutting(TaskKinds& kinds, Tools& tools) { kinds.add(kCut, std::bind_front(cut, std::ref(tools))); }
+
+}  // namespace sheaf::filter

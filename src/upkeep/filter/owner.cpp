@@ -1,0 +1,81 @@
+// Chooses all names of one user's objects, but for the directories below which others own something.
+// The directories of `~lost` go by the same rule.
+
+#include "upkeep/filter/tasks.h"
+
+namespace sheaf::filter {
+namespace {
+
+Bytes staysKey(ObjectId directory) { return idKey(directory) + '\1'; }
+
+void findOwned(Tools& tools, const Task& task, Step& step) {
+  scanVersionRows(tools.cache, task, 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
+    if (parseObjectKey(row.key).part == ObjectPart::kRecord &&
+        decodeRecord(row.value).attributes.uid == tools.selection.owner)
+      mark(step, kOwned, row.key, snapshots);
+  });
+}
+
+// With all above them.
+void letStay(Tools& tools, const std::map<ObjectId, SnapshotSet>& directories, Step& step) {
+  std::map<ObjectId, SnapshotSet> marked;
+  for (const auto& [directory, snapshots] : directories) {
+    tools.history().climb(directory, snapshots, [&](ObjectId id, const SnapshotSet& come) {
+      const SnapshotSet unmarked = come - marked[id];
+      marked[id].add(come);
+      return unmarked;
+    });
+    step.noteProgress();
+  }
+  for (const auto& [directory, snapshots] : marked) mark(step, kOwned, staysKey(directory), snapshots);
+}
+
+void findOthers(Tools& tools, const Task& task, Step& step) {
+  TableReader& owned = tools.table(kOwned);
+  MarkCursor directories(owned, {});
+  std::map<ObjectId, SnapshotSet> shared;
+  scanVersionRows(tools.cache, task, 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
+    const SnapshotSet& own = directories.at(recordKey(keyId(row.key)));
+    if (!own.meets(snapshots)) return;
+    const NameRow entry = decodeName(row.value);
+    const SnapshotSet others = (own & snapshots) - marksAt(owned, recordKey(entry.id));
+    if (!entry.excluded && !others.empty()) shared[keyId(row.key)].add(others);
+  });
+  letStay(tools, shared, step);
+}
+
+// The directories of `~lost` are there only for its files, and bear the names of the real ones.
+void findLost(Tools& tools, const Task& task, Step& step) {
+  std::map<ObjectId, SnapshotSet> in_use;
+  scanVersionRows(tools.cache, task, 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
+    const ObjectId id = decodeName(row.value).id;
+    if (isInLost(id)) return mark(step, kOwned, recordKey(id), snapshots);
+    const auto [parent, name] = parseNameKey(row.key);
+    in_use[parent].add(snapshots - marksAt(tools.table(kMet), backlinkKey(id, parent, name)));
+  });
+  letStay(tools, in_use, step);
+}
+
+void chooseOwned(Tools& tools, const Task& task, Step& step) {
+  Counting counting;
+  tools.visitObjects(kOwned, task, step, [&](ObjectId id, MarkCursor& owned, VersionCursor& objects) {
+    auto marks = owned.takeObject();
+    for (const auto& [key, snapshots] : ObjectVersions(objects, id).backlinks) {
+      const SnapshotSet own = snapshots & marks[recordKey(id)];
+      mark(step, kMet, key, own - marks[staysKey(id)]);
+      if (!isInLost(id)) ++counting.in(own & marks[staysKey(id)]).spared;
+    }
+  });
+  counting.write(step);
+}
+
+}  // namespace
+
+void addChoosingByOwner(TaskKinds& kinds, Tools& tools) {
+  kinds.add(kFindOwned, std::bind_front(findOwned, std::ref(tools)));
+  kinds.add(kFindOthers, std::bind_front(findOthers, std::ref(tools)));
+  kinds.add(kFindLost, std::bind_front(findLost, std::ref(tools)));
+  kinds.add(kChooseOwned, std::bind_front(chooseOwned, std::ref(tools)));
+}
+
+}  // namespace sheaf::filter

@@ -1,0 +1,218 @@
+// A filter's lead.
+
+#include "backup/run/handover.h"
+#include "catalog/reach.h"
+#include "upkeep/check/audit.h"
+#include "upkeep/filter/filter.h"
+#include "upkeep/filter/tasks.h"
+
+namespace sheaf::filter {
+namespace {
+
+// Marks are looked up one by one.
+constexpr size_t kScratchDepth = 8;
+
+struct Lead {
+  Filter& filter;
+  Stage& stage;
+  State& state;
+  StageCursor& cursor = state.cursor;
+
+  static bool merge(std::span<const TableId> /*tables*/) { return false; }
+
+  void scan(TableId table, TaskKind kind) const {
+    if (hasRows(stage.tables, table)) stage.tasks.push_back(makeTask(kind, KeyRange(), kPackWeight));
+  }
+
+  void forEachToWrite(const std::function<void(uint32_t place)>& visit) const {
+    for (uint32_t place = 0; place < state.snapshots.size(); ++place) {
+      if (!state.snapshots[place].stays) visit(place);
+    }
+  }
+
+  Snapshot load(size_t place) const { return filter.repository.load(state.snapshots[place].info); }
+
+  void spawn(const VersionPlanner& versions, AnyKind kind) const {
+    for (const VersionRange& range : versions.finish()) stage.tasks.push_back(makeTask(kind.value, range, kScanWeight));
+  }
+
+  void scanTrees(TableId table, TaskKind kind) const {
+    VersionPlanner versions;
+    for (size_t place = 0; place < state.snapshots.size(); ++place)
+      versions.add(place, table == kLostNamesTable ? load(place) : withLost(load(place)), table);
+    spawn(versions, kind);
+  }
+};
+
+void begin(Lead& run) {
+  run.filter.begin(run.state);
+  std::map<Bytes, uint32_t> lineages;
+  for (uint32_t place = 0; place < run.state.snapshots.size() && run.state.refusal.empty(); ++place) {
+    const Snapshot snapshot = run.load(place);
+    const bool has_ids = snapshot.facts.trust.ids != Trust::Ids::kByPath;
+    run.state.snapshots[place].root = snapshot.root;
+    run.state.snapshots[place].lineage =
+        has_ids ? lineages.try_emplace(idKey(snapshot.root) + savedIdentity(snapshot), place).first->second : place;
+  }
+}
+
+void planDescent(Lead& run) {
+  std::map<ObjectId, SnapshotSet> roots;
+  for (size_t place = 0; place < run.state.snapshots.size(); ++place) roots[run.state.snapshots[place].root].add(place);
+  const Bytes state = Matcher(run.filter.selection, run.filter.repository.sealer()).rootState();
+  for (const auto& [root, snapshots] : roots)
+    run.stage.tasks.push_back(makeTask(kDescend, Descent{{{root, state, snapshots}}}));
+}
+
+void planChoosingOwned(Lead& run) { run.scan(kOwned, kChooseOwned); }
+
+void planRewriting(Lead& run) {
+  std::map<TableId, VersionPlanner> versions;
+  run.forEachToWrite([&](uint32_t place) {
+    const Snapshot snapshot = run.load(place);
+    for (const TreeTable table : kTreeTables) versions[table.id].add(place, snapshot, table.id);
+    run.stage.tasks.push_back(makeTask(kPlanSides, place));
+  });
+  for (const auto& [table, planner] : versions) run.spawn(planner, kRewrite + table);
+}
+
+void planAudit(Lead& run) {
+  constexpr std::array kAudits{std::pair{kNamesTable, kAuditNames}, std::pair{kObjectsTable, kAuditObjects},
+                               std::pair{kNotesTable, kAuditNotes}};
+  TableReader entries(run.filter.services.cache, tableOf(run.stage.tables, kEntries));
+  std::map<TableId, VersionPlanner> versions;
+  run.forEachToWrite([&](uint32_t place) {
+    const Snapshot snapshot{.info = run.state.snapshots[place].info, .tables = tablesOf(entries, place)};
+    for (const auto& [table, kind] : kAudits) {
+      versions[table].add(place, snapshot, table);
+      if (hasRows(snapshot.tables, kLostNamesTable))
+        versions[table].add(run.state.placeWithLost(place), withLost(snapshot), table);
+    }
+  });
+  for (const auto& [table, kind] : kAudits) run.spawn(versions[table], kind);
+}
+
+void planManifests(Lead& run) {
+  const std::vector<Counts> counts = run.filter.counts(run.stage, run.state);
+  auto totals = check::readTotals(run.filter.services.cache, run.stage.tables);
+  run.forEachToWrite([&](uint32_t place) {
+    const SnapshotInfo& original = run.state.snapshots[place].info;
+    SnapshotInfo expected = run.filter.selection.extracts() ? SnapshotInfo() : original;
+    expected.files += counts[place].sums.files;
+    expected.directories += counts[place].sums.directories;
+    std::string wrong = check::judgeTotals(totals[place], expected);
+    if (const auto lost = totals.find(run.state.placeWithLost(place)); lost != totals.end() && wrong.empty())
+      wrong = check::judgeTotals(lost->second, {.files = lost->second.files, .directories = lost->second.directories});
+    if (!wrong.empty()) fail(Fault::kDamaged, "what is left of snapshot {} {}", original.id, wrong);
+    run.stage.tasks.push_back(makeTask(kStage, place, kPackWeight));
+  });
+}
+
+bool byOwner(Lead& run) { return run.filter.selection.owner.has_value(); }
+bool erases(Lead& run) { return !run.filter.selection.extracts(); }
+
+bool hasWidened(Lead& run) {
+  return run.filter.selection.elsewhere == Selection::Elsewhere::kChoose &&
+         counter(run.stage.counters, kWidened) > counter(run.cursor.counted, kWidened);
+}
+
+std::span<const StageRow<Lead>> stages() {
+  static const std::vector<StageRow<Lead>> kRows{
+      {.id = "begin", .shown = "find", .plan = begin},
+      {.id = "descend", .shown = "find", .due = [](Lead& run) { return !byOwner(run); }, .plan = planDescent},
+      {.id = "owned",
+       .shown = "find",
+       .due = byOwner,
+       .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindOwned); }},
+      {.id = "others",
+       .shown = "find",
+       .due = byOwner,
+       .plan = [](Lead& run) { run.scanTrees(kNamesTable, kFindOthers); }},
+      {.id = "choose",
+       .shown = "find",
+       .plan = planChoosingOwned,
+       .finish = [](Lead& run) { run.stage.tables.erase(kOwned); }},
+      {.id = "contents", .shown = "find", .due = erases, .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
+      {.id = "sharers",
+       .shown = "find",
+       .due = [](Lead& run) { return hasRows(run.stage.tables, kContents); },
+       .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSharers); }},
+      {.id = "widen",
+       .shown = "find",
+       .due = erases,
+       .plan = [](Lead& run) { run.scan(kMet, kWiden); },
+       .jumps = {{hasWidened, "contents"}}},
+      {.id = "lost",
+       .shown = "find",
+       .due = erases,
+       .plan = [](Lead& run) { run.scanTrees(kLostNamesTable, kFindLost); }},
+      {.id = "emptied", .shown = "find", .plan = planChoosingOwned},
+      {.id = "cold", .shown = "find", .plan = [](Lead& run) { run.scan(kContents, kFindCold); }},
+      {.id = "cut",
+       .shown = "find",
+       .plan = [](Lead& run) { run.scan(kMet, kCut); },
+       .jumps = {{[](Lead& run) { return !run.filter.approve(run.stage, run.state); }, "end"}}},
+      {.id = "rewrite", .shown = "write", .plan = planRewriting},
+      {.id = "gather", .shown = "write", .plan = [](Lead& run) { run.scan(kOutput, kGather); }},
+      {.id = "audit", .shown = "seal", .plan = planAudit},
+      {.id = "reach",
+       .shown = "seal",
+       .plan = [](Lead& run) { planReach(run.filter.services.cache, run.stage); },
+       .repeats = true},
+      {.id = "manifests", .shown = "seal", .plan = planManifests},
+      {.id = "end", .shown = "publish", .plan = [](Lead& run) { run.stage.last = true; }},
+  };
+  return kRows;
+}
+
+void requireNoProblem(SegmentCache& cache, const Stage& stage, const State& state) {
+  TableReader problems(cache, tableOf(stage.tables, kProblems));
+  const Cursor first = problems.scan({});
+  if (first.row() == nullptr) return;
+  const auto [message, place] = check::parseProblemKey(first.row()->key);
+  if (place == check::kNoSnapshot) fail(Fault::kDamaged, "{}", message);
+  fail(Fault::kDamaged, "in what is left of snapshot {}, {}", state.snapshots[place % state.snapshots.size()].info.id,
+       message);
+}
+
+}  // namespace
+
+void Filter::advance(Stage& stage) {
+  State state = stage.state.empty() ? State() : decode<State>(stage.state);
+  for (TableId table = kMet; table < kTableEnd; ++table) planMerges(stage, {table}, kScratchDepth);
+  planMerges(stage, {kProblems, check::kTotals}, kMostScratchDepth);
+  if (!stage.tasks.empty()) return;
+  const auto damage = damageIn([&] {
+    requireNoProblem(services.cache, stage, state);
+    Lead run{*this, stage, state};
+    StageDriver(stages(), run).advance();
+  });
+  if (damage)
+    state.refusal = fmt::format("{}. `sheaf check` names the damaged snapshots: mend or forget them first", *damage);
+  if (!state.refusal.empty()) {
+    stage.tasks.clear();
+    stage.tables.erase(kStaged);
+    stage.last = true;
+  }
+  stage.state = stage.last ? result(stage, state) : encode(state);
+}
+
+std::string Filter::rowOf(const Stage& stage) const {
+  return stage.last ? stage.name : decode<State>(stage.state).cursor.row;
+}
+
+std::vector<Counts> Filter::counts(const Stage& stage, const State& state) {
+  TableReader table(services.cache, tableOf(stage.tables, kCounts));
+  std::vector<Counts> all(state.snapshots.size());
+  for (size_t place = 0; place < all.size(); ++place) all[place] = countsOf(table, place);
+  return all;
+}
+
+std::vector<SnapshotInfo> Filter::staged(const Stage& last) {
+  TableReader table(services.cache, tableOf(last.tables, kStaged));
+  std::vector<SnapshotInfo> infos;
+  for (Cursor rows = table.scan({}); rows.row(); rows.next()) infos.push_back(decode<SnapshotInfo>(rows.row()->value));
+  return infos;
+}
+
+}  // namespace sheaf::filter

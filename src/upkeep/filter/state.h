@@ -1,0 +1,144 @@
+#pragma once
+
+// What a filter's lead and its walkers share. A snapshot's place is that in State::snapshots.
+
+#include "backup/projects/sums.h"
+#include "engine/stage_table.h"
+#include "format/lack.h"
+#include "format/lost.h"
+#include "upkeep/check/state.h"
+#include "upkeep/versions.h"
+
+namespace sheaf::filter {
+
+// Which names are *chosen*. Only one of the first three is given.
+struct Selection {
+  // What becomes of an object that also has a name which is not chosen, or whose contents another has.
+  enum class Elsewhere : uint8_t { kRefuse, kChoose, kLeave };
+
+  std::vector<Bytes> path;  // digestOfName() of each part, since a run's parameters outlast it in the ledger
+  std::optional<uint32_t> owner;
+  std::vector<Bytes> projects;  // patterns
+  Elsewhere elsewhere = Elsewhere::kRefuse;
+
+  // Then what is chosen stays, and all else goes.
+  bool extracts() const { return !projects.empty(); }
+  // An extract has nothing of `~lost`.
+  Snapshot treeOf(Snapshot snapshot) const { return extracts() ? snapshot : withLost(std::move(snapshot)); }
+};
+
+inline Bytes digestOfName(Sealer& sealer, ByteView name) { return sealer.digest(Bytes("name ").append(name)); }
+
+// The audit of the new catalogs has those of check and of catalog/reach.h. "Marks" are as in marks.h.
+enum : TableId {
+  kMet = 32,       // marks: backlinkKey() of each chosen name, and recordKey() of a file with chosen contents
+  kOwned,          // marks: recordKey(); and staysKey() of a directory with others' objects below it
+  kContents,       // contentKey() -> (empty): those of the chosen files
+  kColdBundles,    // key -> (empty): those under "large/" that hold any of them
+  kChosenObjects,  // marks: idKey()
+  kChosenNames,    // marks: nameKey(); and idKey() of the directory in which the path ends
+  kExamples,       // a key -> Example
+  kCounts,         // placeKey(), a random number -> Counts
+  kProjectSums,    // placeKey(), the project's id, a random number -> Sums
+  kOutput,         // a table, a hash of the snapshots, a key -> Written
+  kEntries,        // placeKey(), a table, a random number -> some entries of that table
+  kStaged,         // placeKey() -> the SnapshotInfo of a manifest that is stored
+  kTableEnd
+};
+using check::kProblems;
+
+enum TaskKind : uint8_t {
+  kDescend,
+  kFindOwned,
+  kFindOthers,
+  kChooseOwned,
+  kFindLost,
+  kNoteContents,
+  kNoteChunks,
+  kFindSharers,
+  kWiden,
+  kFindCold,
+  kCut,
+  kRewriteSide,
+  kPlanSides,
+  kGather,
+  kAuditObjects,
+  kAuditNames,
+  kAuditNotes,
+  kStage,
+  kRewrite = 128,  // plus the table
+};
+
+struct TreeTable {
+  TableId id;
+  bool has_names;  // or else objects
+};
+constexpr std::array kTreeTables{TreeTable{kNamesTable, true}, TreeTable{kObjectsTable, false},
+                                 TreeTable{kLostNamesTable, true}, TreeTable{kLostObjectsTable, false}};
+
+// Counts the names that kWiden has found.
+constexpr std::string_view kWidened = "names_elsewhere";
+
+struct Counts {
+  Sums sums;               // of an extract; otherwise the difference to the snapshot's
+  uint64_t elsewhere = 0;  // names of chosen objects that the selection itself does not cover
+  uint64_t spared = 0;     // directories of the owner, that stay for what others have in them
+  uint64_t lost = 0;       // chosen files in `~lost`, which no sum counts
+  uint64_t dropped = 0;    // rows
+  std::vector<uint64_t> notes = std::vector<uint64_t>(Lack::kPending + 1);  // that are left, by Lack::Why
+
+  void add(const Counts& more);
+};
+
+// One of those names, by ids, since a run's result outlasts it too.
+struct Example {
+  uint32_t place = 0;
+  ObjectId id;
+  ObjectId parent;
+  Bytes name;  // digestOfName()
+};
+
+struct Written {
+  SnapshotSet snapshots;
+  Table segments;
+};
+
+// A directory to descend into.
+struct Way {
+  ObjectId id;
+  std::optional<Bytes> state;  // how far its path has come in the selection; unset if all below it is chosen
+  SnapshotSet snapshots;
+};
+
+struct Descent {
+  std::vector<Way> ways;  // by id
+  Bytes from;             // in the names
+};
+
+struct Subject {
+  SnapshotInfo info;
+  ObjectId root;
+  uint32_t lineage = 0;  // an id means the same object in all snapshots with the same number
+  bool stays = false;    // it is searched, and not written anew
+};
+
+struct State {
+  StageCursor cursor;
+  std::vector<Subject> snapshots;
+  std::string refusal;
+
+  // For the audit, which reads such a tree as one more snapshot.
+  uint32_t placeWithLost(uint32_t place) const { return place + snapshots.size(); }
+};
+
+inline Bytes placeKey(size_t place) {
+  Bytes key;
+  Encoder(key).fixed32(place);
+  return key;
+}
+
+// Of one snapshot, from kCounts and from kEntries.
+Counts countsOf(TableReader& counts, size_t place);
+Tables tablesOf(TableReader& entries, size_t place);
+
+}  // namespace sheaf::filter

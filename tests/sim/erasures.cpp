@@ -1,0 +1,289 @@
+// A site that erases paths and owners, and keeps one project for longer, beside nights, forgets, prunes and copies.
+
+#include <fmt/ranges.h>
+
+#include "backup/program.h"
+#include "backup/result.h"
+#include "browse/snapshot_reader.h"
+#include "engine/deadline.h"
+#include "engine/local.h"
+#include "repository/holds.h"
+#include "repository/sealed_object.h"
+#include "sim/false_answers.h"
+#include "sim/simulation.h"
+#include "store/forwarding.h"
+#include "support/erasure_model.h"
+#include "support/memory_source.h"
+#include "upkeep/copy/admission.h"
+#include "upkeep/copy/copy.h"
+#include "upkeep/extract/extract.h"
+#include "upkeep/forget/forget.h"
+#include "upkeep/prune/prune.h"
+
+namespace sheaf::sim {
+namespace {
+
+using Elsewhere = filter::Selection::Elsewhere;
+
+constexpr const char* kName = "site";
+
+class ErasingSite {
+ public:
+  explicit ErasingSite(Simulation& simulation)
+      : world_(simulation.world),
+        cluster_(simulation.cluster),
+        nemesis_(simulation.nemesis),
+        filesystem_(world_.below(UINT64_MAX), {.names = world_.between(3, 6),
+                                               .large_share = world_.chance(0.15) ? 0.1 : 0,
+                                               .logged = world_.chance(0.6),
+                                               .owners = 2}) {
+    for (uint64_t left = world_.between(20, 100); left > 0; --left) filesystem_.change(kGrowingMix);
+    filesystem_.before_call = [this](std::string_view) {
+      sleepFor(world_.spread(1ms, 20ms));
+      visit(world_, kSource);
+    };
+    if (world_.chance(0.5))
+      tableShape() = {.segment_bytes = size_t{128} << world_.below(3), .list_length = world_.between(2, 4)};
+  }
+
+  void live() {
+    for (uint64_t days = world_.between(2, 6); days > 0; --days) {
+      together({[this] { backUp(); }});
+      if (world_.chance(0.5)) together({[this] { expire(); }, maybe([this] { prune(cluster_); })});
+      if (copies_ && world_.chance(0.6)) together({[this] { copy(); }});
+      ChurnMix mix = kEvenMix;
+      mix.hold = 0;
+      for (uint64_t left = world_.below(25); left > 0; --left) filesystem_.change(mix);
+      if (days == 1 || world_.chance(0.3)) erase(cluster_);
+    }
+    if (!expected_[&cluster_.mirror].empty()) erase(cluster_.mirror);
+  }
+
+ private:
+  using Work = std::function<void()>;
+
+  Work maybe(const Work& work) { return world_.chance(0.35) ? work : Work(); }
+
+  void harass(const std::vector<Work>& all) {
+    nemesis_.harass([&] {
+      parallelFor(all.size(), all.size(), [&](size_t i) {
+        sleepFor(world_.spread(1ms, 20s));
+        if (all[i]) all[i]();
+      });
+    });
+  }
+
+  void together(const std::vector<Work>& all) {
+    harass(all);
+    checkSnapshots();
+  }
+
+  void checkSnapshots() {
+    for (Servers* servers : std::initializer_list<Servers*>{&cluster_, &cluster_.mirror}) {
+      const std::vector<SnapshotInfo> listed = servers->truth.snapshots();
+      if (listed.size() != expected_[servers].size())
+        fail(Fault::kFailed, "{} of {} snapshots are listed", listed.size(), expected_[servers].size());
+      for (const SnapshotInfo& info : listed) requireRows(servers->truth, info, expected_[servers].at(info.id));
+    }
+  }
+
+  // The planted bug: each of the two looks for the other under another name.
+  std::string runName(const char* kind) const {
+    return world_.plant == Plant::kErasureBesideBackup ? kind : fmt::format("{}-{}", kind, kName);
+  }
+
+  void backUp() {
+    Oracle oracle(filesystem_, excludes_);
+    BackupParameters parameters{.name = kName,
+                                .location = "/site",
+                                .identity = "memory",
+                                .excludes = excludes_,
+                                .reader = "sheaf",
+                                .started = wallClock()};
+    parameters.has_deadline = world_.chance(0.25);
+    Group deadline;
+    if (parameters.has_deadline) deadline.spawn([this] { closeSoon(); });
+    const Run run = cluster_.drive(
+        jobs_, runName(kBackupKind), encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
+          sources_.push_back(makeMemorySource(filesystem_));
+          return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services);
+        });
+    const SnapshotInfo info = backupResultOf(run.result).snapshot;
+    world_.trace("snapshot {} is {}, by {}", info.id, verdictName(info.verdict), modeName(info.mode));
+    oracle.lag_seconds = world_.most_lag_seconds;
+    // One that ends the look of an earlier night is as of that night, which this oracle has not watched.
+    const std::string broken = info.newest_time ? "" : oracle.check(cluster_.truth, info);
+    if (!broken.empty()) fail(Fault::kFailed, "{}", broken);
+    expected_[&cluster_].emplace(info.id, SnapshotRows(cluster_.truth, info));
+    if (world_.seen.contains("erased")) ++world_.seen["night after an erasure"];
+    deadline.wait();
+  }
+
+  void closeSoon() {
+    sleepFor(world_.spread(100ms, 5s));
+    cluster_.command([this](Repository&, Workspace& workspace) {
+      const std::optional<Run> run = findRun(workspace, runName(kBackupKind));
+      if (run && run->live())
+        changeDeadline(workspace, run->id, [](Deadline& deadline) { deadline.closes_at_once = true; });
+    });
+  }
+
+  void extract() {
+    ExtractParameters parameters{kName, class_.sourceFor(kName), class_.projects};
+    for (const SnapshotInfo& info : dueForExtract(cluster_.truth, kName, class_))
+      parameters.snapshots.push_back(info.id);
+    if (parameters.snapshots.empty()) return;
+    const Run run = cluster_.drive(jobs_, extractRunName(kName), encode(parameters), makeExtract);
+    RowsById& expected = expected_[&cluster_];
+    for (const SnapshotInfo& info : cluster_.truth.snapshots()) {
+      if (std::erase(parameters.snapshots, info.extracted_from) > 0)
+        expected.emplace(info.id, extractOf(expected.at(info.extracted_from), "a"));
+    }
+    if (!parameters.snapshots.empty())
+      fail(Fault::kFailed, "an extract is missing: {}", decode<ExtractResult>(run.result).refusal);
+    ++world_.seen["extract"];
+  }
+
+  void expire() {
+    if (has_class_) extract();
+    const ForgetOptions options{.policy = {{world_.between(1, 3)}}, .force = true};
+    cluster_.command([&](Repository& repository, Workspace&) { forget(repository, options); });
+    for (const std::string& id : forgottenIds(cluster_.truth, kName)) expected_[&cluster_].erase(id);
+    if (world_.chance(0.7)) prune(cluster_, "prune-again");
+  }
+
+  void prune(Servers& servers, const char* name = kPruneKind) {
+    const PruneParameters parameters{.most_unused_percent = world_.pick(std::array{0U, 22U, 100U})};
+    const auto result = decode<PruneResult>(
+        cluster_.driveIn(servers, jobs_, name, encode(parameters), makePruneAmongFalseAnswers(world_)).result);
+    if (!result.damage.empty()) fail(Fault::kFailed, "prune says: {}", result.damage);
+  }
+
+  void copy() {
+    const auto make = [this](Repository& destination, ByteView parameters, Services& services) {
+      origins_.push_back(std::make_unique<Repository>(cluster_.store, cluster_.ledger, cluster_.key));
+      return makeCopyFrom(*origins_.back(), destination, parameters, services);
+    };
+    const DueSnapshots due = admitSnapshots(cluster_.truth, cluster_.mirror.truth, "");
+    if (!due.refusals.empty()) fail(Fault::kFailed, "an honest origin is refused: {}", due.refusals.begin()->second);
+    cluster_.driveIn(cluster_.mirror, jobs_, kCopyKind, encode(CopyParameters{}), make);
+    for (const SnapshotInfo& info : due.snapshots)
+      expected_[&cluster_.mirror].emplace(info.id, expected_[&cluster_].at(info.id));
+    if (world_.seen.contains("erased")) ++world_.seen["copy after an erasure"];
+  }
+
+  std::vector<Bytes> drawPath(const SnapshotRows& rows) {
+    if (rows.names.empty()) return {"a"};
+    std::vector<Bytes> path;
+    for (Place place = world_.pick(rows.names).first;; place = *rows.backlinks.at(place.parent).begin()) {
+      path.insert(path.begin(), place.name);
+      if (place.parent == rows.root) break;
+    }
+    path.resize(world_.between(1, path.size()));
+    return path;
+  }
+
+  void erase(Servers& servers) {
+    Repository& truth = servers.truth;
+    const std::vector<Bytes> path = drawPath(world_.pick(expected_[&servers]).second);
+    EraseParameters parameters{.source = kName,
+                               .selection = selectionOfPath(truth.sealer(), fmt::to_string(fmt::join(path, "/")))};
+    if (world_.chance(0.25)) parameters.selection = {.owner = world_.below(2)};
+    parameters.selection.elsewhere = world_.pick(std::array{Elsewhere::kRefuse, Elsewhere::kChoose, Elsewhere::kLeave});
+    const SnapshotInfo held = world_.chance(0.15) ? world_.pick(truth.snapshots()) : SnapshotInfo();
+    if (!held.id.empty()) holdForRun(truth, held, "court", "");
+
+    world_.trace("erasing {}, owner {}, choice {}", fmt::join(path, "/"), parameters.selection.owner.has_value(),
+                 static_cast<int>(parameters.selection.elsewhere));
+    Run run;
+    const Work rival = maybe([&] { &servers == &cluster_ ? backUp() : copyNothing(); });
+    harass({[&] { run = cluster_.driveIn(servers, jobs_, runName(kEraseKind), encode(parameters), makeErase); }, rival,
+            maybe([&] { prune(servers); })});
+    const EraseResult result = run.state == Run::kClosed ? decode<EraseResult>(run.result)
+                                                         : EraseResult{EraseResult::kRefused, "it is open no more"};
+    // A prune that is just being opened has a name, and no record yet.
+    if (result.refusal.starts_with("the ledger cannot show") ||
+        (rival && result.refusal.find(" is open") != std::string::npos)) {
+      ++world_.seen[run.state == Run::kClosed ? "erasure refused for a run" : "erasure given up for a run"];
+    } else {
+      judge(servers, result, ModelledErasure(searched(servers, result), path, parameters.selection), held.id,
+            parameters.selection);
+    }
+    checkSnapshots();
+    releaseForRun(truth, "court");
+    const bool covers_all = held.id.empty() && result.erasure.snapshots == expected_[&servers].size();
+    if (result.outcome == EraseResult::kErased && covers_all && world_.chance(0.7)) requireGone(servers);
+  }
+
+  // A pull that brought what the copy alone has erased would be refused.
+  void copyNothing() {
+    const auto make = [this](Repository& destination, ByteView parameters, Services& services) {
+      return makeCopyFrom(cluster_.truth, destination, parameters, services);
+    };
+    cluster_.driveIn(cluster_.mirror, jobs_, kCopyKind, encode(CopyParameters{.source = "other"}), make);
+  }
+
+  // Without a night that has come after the erasure.
+  RowsById searched(Servers& servers, const EraseResult& result) {
+    RowsById rows = expected_[&servers];
+    if (rows.size() == result.erasure.snapshots + 1) rows.erase(servers.truth.head(kName)->id);
+    return rows;
+  }
+
+  void judge(Servers& servers, const EraseResult& result, const ModelledErasure& model, const std::string& held,
+             const filter::Selection& selection) {
+    // It takes up one that has left a held snapshot.
+    if (model.outcome == EraseResult::kAbsent && world_.seen.contains("erasure beside a hold")) return;
+    const bool is_hindered = selection.elsewhere == Elsewhere::kChoose && model.with_other_names.contains(held);
+    if (result.outcome != (is_hindered ? EraseResult::kRefused : model.outcome))
+      fail(Fault::kFailed, "the erasure has the outcome {}, not {}: {}", int{result.outcome}, int{model.outcome},
+           result.refusal);
+    if (result.outcome == EraseResult::kElsewhere) ++world_.seen["names elsewhere"];
+    if (result.outcome != EraseResult::kErased) return;
+    ++world_.seen["erased"];
+    if (selection.owner) ++world_.seen["owner erased"];
+    if (!held.empty()) ++world_.seen["erasure beside a hold"];
+    if (&servers != &cluster_) ++world_.seen["erasure in a copy"];
+    if (!model.with_other_names.empty())
+      ++world_.seen[selection.elsewhere == Elsewhere::kChoose ? "erased everywhere" : "kept elsewhere"];
+    for (const auto& [id, rows] : model.left) {
+      if (id != held) expected_[&servers].at(id) = rows;
+    }
+  }
+
+  // One prune, whose limit would have it rewrite nothing.
+  void requireGone(Servers& servers) {
+    // Paused walkers wake.
+    sleepFor(kLongestFault);
+    Repository& truth = servers.truth;
+    const auto unpruned = [&] { return listKeys(truth.store(), stored::kUnprunedErasures.folder()); };
+    if (world_.plant == Plant::kPruneOverlooksErasure) removeWithTwins(truth.store(), unpruned());
+    const std::unique_ptr<Store> scratch = makeMemoryStore();
+    SegmentCache cache(*scratch, truth.sealer());
+    Services services{randomName(), truth.sealer(), cache};
+    runLocally(*makePrune(truth, encode(PruneParameters{100}), services), {}, services, *scratch);
+    requireNothingElse(truth);
+    if (!unpruned().empty()) fail(Fault::kFailed, "the erasure still waits for a prune");
+    checkSnapshots();
+    ++world_.seen["every block opened"];
+  }
+
+  World& world_;
+  Cluster& cluster_;
+  Nemesis& nemesis_;
+  MemoryFilesystem filesystem_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  std::vector<std::unique_ptr<Repository>> origins_;
+  const std::vector<Bytes> excludes_ = world_.chance(0.3) ? std::vector<Bytes>{"c"} : std::vector<Bytes>();
+  const bool copies_ = world_.chance(0.4);
+  const bool has_class_ = world_.chance(0.5);
+  const RetentionClass class_{"long", {"/a"}, {{kUnlimited}}};
+  std::map<Servers*, RowsById> expected_;
+  Group jobs_;
+};
+
+}  // namespace
+
+void erasuresWorkload(Simulation& simulation) { ErasingSite(simulation).live(); }
+
+}  // namespace sheaf::sim

@@ -1,0 +1,225 @@
+#include "support/erasure_model.h"
+
+#include "browse/projects.h"
+#include "engine/partition.h"
+#include "repository/bundles.h"
+#include "repository/joined_bundle.h"
+#include "repository/pack.h"
+#include "repository/pack_tables.h"
+#include "repository/sealed_object.h"
+#include "table/lists.h"
+
+namespace sheaf {
+namespace {
+
+using Places = std::set<Place>;
+
+std::vector<Place> entriesOf(const SnapshotRows& rows, ObjectId directory) {
+  std::vector<Place> entries;
+  for (auto name = rows.names.lower_bound({directory}); name != rows.names.end() && name->first.parent == directory;
+       ++name)
+    entries.push_back(name->first);
+  return entries;
+}
+
+void addTree(const SnapshotRows& rows, const Place& top, Places& places) {
+  for (std::vector open{top}; !open.empty();) {
+    const Place place = open.back();
+    open.pop_back();
+    places.insert(place);
+    std::ranges::copy(entriesOf(rows, rows.names.at(place).id), std::back_inserter(open));
+  }
+}
+
+Places chosenIn(const SnapshotRows& rows, const std::vector<Bytes>& path, std::optional<uint32_t> owner) {
+  Places chosen;
+  if (!owner) {
+    const Place top{rows.at({path.begin(), path.end() - 1}), path.back()};
+    if (rows.names.contains(top)) addTree(rows, top, chosen);
+    return chosen;
+  }
+  for (const auto& [place, name] : rows.names) {
+    Places tree;
+    addTree(rows, place, tree);
+    const auto isOwned = [&](const Place& each) {
+      return rows.records.at(rows.names.at(each).id).attributes.uid == owner;
+    };
+    if (std::ranges::all_of(tree, isOwned)) chosen.insert(place);
+  }
+  return chosen;
+}
+
+SnapshotRows without(SnapshotRows rows, const Places& places) {
+  for (const Place& place : places) {
+    const ObjectId id = rows.names.extract(place).mapped().id;
+    rows.backlinks[id].erase(place);
+    if (!rows.backlinks[id].empty()) continue;
+    rows.backlinks.erase(id);
+    rows.records.erase(id);
+    rows.contents.erase(id);
+  }
+  return rows;
+}
+
+void requireSums(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows) {
+  const std::vector<Project> projects = readProjects(repository, info);
+  std::map<ObjectId, std::array<uint64_t, 3>> sums;
+  for (const Project& project : projects) sums[project.row.id];
+  uint64_t all_bytes = 0;
+  for (const auto& [id, places] : rows.backlinks) {
+    const ObjectRecord& record = rows.records.at(id);
+    if (record.data == ObjectRecord::kMissing) continue;
+    all_bytes += record.attributes.size;
+    for (const Place& place : places) {
+      ObjectId top = place.parent;
+      while (!sums.contains(top)) top = rows.backlinks.at(top).begin()->parent;
+      ++sums[top][record.attributes.type == FileType::kDirectory ? 1 : 0];
+      if (place == *places.begin()) sums[top][2] += record.attributes.size;
+    }
+  }
+  if (all_bytes != info.bytes) fail(Fault::kFailed, "snapshot {} has {} bytes, not {}", info.id, all_bytes, info.bytes);
+  for (const auto& [path, row] : projects) {
+    if (!rows.records.contains(row.id) || sums[row.id] != std::array{row.files, row.directories, row.bytes})
+      fail(Fault::kFailed, "snapshot {} has a wrong row for the project {:?}", info.id, path);
+  }
+}
+
+class Inventory {
+ public:
+  explicit Inventory(Repository& repository) : repository_(repository) {
+    for (const SnapshotInfo& info : repository.snapshots()) {
+      snapshots_.push_back(repository.load(info));
+      objects_.insert(info.manifest);
+      for (const auto& [id, table] : snapshots_.back().tables) addShown(id, table);
+    }
+  }
+
+  void judgeCatalogs() {
+    for (const Snapshot& snapshot : snapshots_) {
+      forEachObject(store_, sealer_, allEntries(snapshot.tables),
+                    [&](const Segment& each) { objects_.insert(each.object); });
+      for (const filter::TreeTable table : filter::kTreeTables)
+        forEachSegment(store_, sealer_, tableOf(snapshot.tables, table.id),
+                       [&](const Segment& each) { judgeRows(each); });
+    }
+    for (const ObjectKind& kind : {stored::kSegments, stored::kManifests, stored::kLogCopies, stored::kRunStates}) {
+      for (const std::string& key : listKeys(store_, kind.folder())) {
+        if (!objects_.contains(key)) fail(Fault::kFailed, "{} is left after an erasure", key);
+      }
+    }
+  }
+
+  void judgePacks() {
+    PackTables tables(store_, sealer_);
+    std::map<std::string, PlacedPacks> bundles;
+    for (const auto& [pack, blocks] : used_) {
+      const PackPlace place = tables.latest(pack).value();
+      bundles[place.bundle].emplace_back(pack, place);
+    }
+    for (const std::string& key : listKeys(store_, stored::kPacks.folder())) {
+      Bytes bytes = store_.get(key);
+      if (isJoinedBundle(key)) bundles[key] = readBundleIndex(store_, sealer_, {key, bytes.size()});
+      for (const auto& [pack, place] : bundles[key]) {
+        const size_t size = PackHeader(place).copySize();
+        judgeBlocks(pack, ByteView(bytes).substr(place.offset, size));
+        bytes.replace(place.offset, size, size, '\0');
+      }
+      if (!isJoinedBundle(key) && bytes.find_first_not_of('\0') != Bytes::npos)
+        fail(Fault::kFailed, "an unused pack in {} is left after an erasure", key);
+    }
+  }
+
+ private:
+  void addShown(TableId id, const Table& table) {
+    const auto* tree = std::ranges::find(filter::kTreeTables, id, &filter::TreeTable::id);
+    TableReader reader(cache_, table);
+    for (Cursor rows = reader.scan({}); rows.row(); rows.next()) {
+      shown_.emplace(rows.row()->key);
+      if (tree == filter::kTreeTables.end() || tree->has_names) continue;
+      if (const ContentRef ref = pieceOf(*rows.row()).content; ref.size > 0)
+        used_[ref.pack][ref.block][ref.offset] = ref.size;
+    }
+  }
+
+  void judgeRows(const Segment& segment) {
+    TableReader reader(cache_, {segment});
+    for (Cursor rows = reader.scan({}, Deletions::kShow); rows.row(); rows.next()) {
+      if (!shown_.contains(Bytes(rows.row()->key))) fail(Fault::kFailed, "a hidden row is left after an erasure");
+    }
+  }
+
+  void judgeBlocks(const PackId& pack, ByteView copy) {
+    const PackHeader header(sealer_, pack, copy);
+    for (uint32_t number = 0; number < header.slots.size(); ++number) {
+      const BlockSlot& slot = header.slots[number];
+      if (slot.stored_size == 0) continue;
+      const ContentBlock block(sealer_, pack, number, slot, copy.substr(slot.offset, slot.stored_size));
+      uint64_t unused = 0;
+      for (const Extent& extent : block.extents()) unused += extent.size;
+      for (const auto& [offset, size] : used_[pack][number]) unused -= size;
+      if (unused != 0) fail(Fault::kFailed, "an unused part of a block is left after an erasure");
+    }
+  }
+
+  Repository& repository_;
+  Store& store_ = repository_.store();
+  Sealer& sealer_ = repository_.sealer();
+  SegmentCache cache_{store_, sealer_};
+  std::vector<Snapshot> snapshots_;
+  std::set<std::string> objects_;
+  std::set<Bytes> shown_;
+  std::map<PackId, std::map<uint32_t, std::map<uint32_t, uint32_t>>> used_;  // sizes, by block and offset
+};
+
+}  // namespace
+
+ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<Bytes>& path,
+                                 const filter::Selection& selection) {
+  using Elsewhere = filter::Selection::Elsewhere;
+  std::map<std::string, Places> chosen;
+  for (const auto& [id, rows] : snapshots) chosen[id] = chosenIn(rows, path, selection.owner);
+  std::set<ObjectId> objects;
+  for (std::map<std::string, Places> before; before != chosen;) {
+    before = chosen;
+    for (const auto& [id, rows] : snapshots) {
+      for (const Place& place : chosen[id]) objects.insert(rows.names.at(place).id);
+    }
+    for (const auto& [id, rows] : snapshots) {
+      for (const auto& [place, name] : rows.names) {
+        if (!objects.contains(name.id) || before[id].contains(place) ||
+            (selection.owner && name.type == FileType::kDirectory))
+          continue;
+        with_other_names.insert(id);
+        if (selection.elsewhere == Elsewhere::kChoose) addTree(rows, place, chosen[id]);
+      }
+    }
+  }
+  if (!objects.empty()) outcome = EraseResult::kErased;
+  if (!with_other_names.empty() && selection.elsewhere == Elsewhere::kRefuse) outcome = EraseResult::kElsewhere;
+  for (const auto& [id, rows] : snapshots) left.emplace(id, without(rows, chosen[id]));
+}
+
+SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {
+  Places others;
+  for (const Place& top : entriesOf(rows, rows.root)) {
+    if (top.name != project || rows.names.at(top).type != FileType::kDirectory) addTree(rows, top, others);
+  }
+  return without(rows, others);
+}
+
+void requireRows(Repository& repository, const SnapshotInfo& info, const SnapshotRows& expected) {
+  const SnapshotRows rows(repository, info);
+  if (rows.names != expected.names || rows.backlinks != expected.backlinks || rows.records != expected.records ||
+      rows.contents != expected.contents)
+    fail(Fault::kFailed, "snapshot {} of {} has {} names, and not the {} expected", info.id, info.source,
+         rows.names.size(), expected.names.size());
+  requireSums(repository, info, rows);
+}
+
+void requireNothingElse(Repository& repository) {
+  Inventory inventory(repository);
+  inventory.judgeCatalogs();
+  inventory.judgePacks();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,30 @@
+#pragma once
+
+// What erasing and extracting must leave, by plain sets in memory.
+
+#include "support/oracle.h"
+#include "upkeep/erase/erase.h"
+
+namespace sheaf {
+
+using RowsById = std::map<std::string, SnapshotRows>;
+
+struct ModelledErasure {
+  ModelledErasure(const RowsById& snapshots, const std::vector<Bytes>& path, const filter::Selection& selection);
+
+  EraseResult::Outcome outcome = EraseResult::kAbsent;
+  RowsById left;
+  std::set<std::string> with_other_names;
+};
+
+// Only the directories in the root that have this name.
+SnapshotRows extractOf(const SnapshotRows& rows, ByteView project);
+
+// Throws unless the snapshot has just those names, attributes and contents, and its sums are right.
+void requireRows(Repository& repository, const SnapshotInfo& info, const SnapshotRows& expected);
+
+// Opens every block of every catalog and pack. Throws if the store has a name or a byte that no listed snapshot shows,
+// or an object that might hold one.
+void requireNothingElse(Repository& repository);
+
+}  // namespace sheaf

@@ -1,0 +1,176 @@
+#include "upkeep/erase/erase.h"
+
+#include "base/retry.h"
+#include "repository/holds.h"
+#include "upkeep/extract/extract.h"
+#include "upkeep/site.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kErased = 7;
+
+class ErasingSite : public Site {
+ public:
+  ErasingSite() {
+    bundled = true;
+    for (int night = 0; night < 3; ++night) {
+      for (uint64_t file = 0; file < 40; file += night == 0 ? 1 : kErased) write(file, 500);
+      publish();
+    }
+  }
+
+  Stage& drive(decltype(makeErase) make, const char* kind, const auto& parameters) {
+    const Run open = openRun(workspace, fmt::format("{}-home", kind), kind, {});
+    SegmentCache cache(store, repository.sealer());
+    Services services{open.id, repository.sealer(), cache};
+    Deciding program(make(repository, encode(parameters), services), decided_[open.id]);
+    decided_[open.id].last ? program.conclude(decided_[open.id]) : void(runLocally(program, {}, services, store));
+    abortRun(workspace, open.name);
+    return decided_[open.id];
+  }
+
+  EraseResult erase() {
+    return decode<EraseResult>(
+        drive(makeErase, kEraseKind, EraseParameters{"home", selectionOfPath(repository.sealer(), nameOf(kErased))})
+            .state);
+  }
+
+  void expectAllElseRestores() {
+    for (const SnapshotInfo& info : repository.snapshots()) {
+      Files files = read(info);
+      files.emplace(kErased, saved.at(info.id).at(kErased));
+      EXPECT_TRUE(files == saved.at(info.id));
+    }
+  }
+
+  void expectErasedAndPruned() {
+    EXPECT_EQ(counter(prune(100).counters, kBytesUnused), 0);
+    for (const SnapshotInfo& info : repository.snapshots()) EXPECT_FALSE(read(info).contains(kErased));
+    expectAllElseRestores();
+    EXPECT_THAT(check(), testing::IsEmpty());
+    EXPECT_THAT(listKeys(store, "unpruned/"), testing::IsEmpty());
+    EXPECT_EQ(std::ranges::count(listErasures(repository), true, &Erasure::is_finished), 1);
+  }
+
+  // Has `action` run before that call of the store, and tells whether `work` has come so far.
+  bool interrupt(uint64_t call, const std::function<void()>& action, const std::function<void()>& work) {
+    uint64_t calls = 0;
+    store.before = [&](auto, auto&) {
+      if (calls++ == call) action();
+    };
+    tolerate(Fault::kExpired, work);
+    store.before = [](auto, auto&) {};
+    return calls > call;
+  }
+
+ private:
+  // Keeps the last stage, as the ledger does.
+  struct Deciding final : Program {
+    Deciding(std::unique_ptr<Program> inner, Stage& decided) : inner(std::move(inner)), decided(decided) {}
+    Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
+    void advance(Stage& stage) override { inner->advance(stage); }
+    std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+      return inner->makeWorker(stage, sink);
+    }
+    void conclude(const Stage& last) override { inner->conclude(decided = last); }
+    std::unique_ptr<Program> inner;
+    Stage& decided;
+  };
+
+  std::map<std::string, Stage> decided_;
+};
+
+// For each call that the scene says it has reached.
+void sweep(const std::function<bool(ErasingSite&, uint64_t call)>& scene) {
+  uint64_t call = 0;
+  for (bool reached = true; reached && !testing::Test::HasFailure(); ++call) {
+    SCOPED_TRACE(call);
+    simulate(call, [&] {
+      ErasingSite site;
+      reached = scene(site, call);
+    });
+  }
+  EXPECT_GT(call, 20);
+}
+
+TEST(Erase, IsFinishedByTheSameCommandAfterAKillAtAnyCall) {
+  for (const bool loses_run : {false, true}) {
+    sweep([&](ErasingSite& site, uint64_t call) {
+      const bool killed = site.interrupt(call, [] { fail(Fault::kExpired, "killed"); }, [&] { site.erase(); });
+      if (loses_run) forgetRun(site.workspace, "erase-home");
+      site.prune(0);
+      EXPECT_EQ(site.repository.snapshots().size(), 3);
+      site.expectAllElseRestores();
+      EXPECT_EQ(site.erase().refusal, "");
+      site.expectErasedAndPruned();
+      return killed;
+    });
+  }
+}
+
+TEST(Erase, LeavesNoByteToAPruneThatWasPausedAtAnyCall) {
+  sweep([](ErasingSite& site, uint64_t call) {
+    site.keepLast(2);
+    const auto eraseAndPrune = [&] {
+      site.erase();
+      site.prune(100);
+    };
+    const bool paused =
+        site.interrupt(call, eraseAndPrune, [&] { tolerate(Fault::kUnavailable, [&] { site.prune(0); }); });
+    if (paused) site.expectErasedAndPruned();
+    return paused;
+  });
+}
+
+TEST(Erase, LeavesASnapshotThatIsHeldBeforeItPublishes) {
+  simulate(0, [] {
+    ErasingSite site;
+    const SnapshotInfo first = site.repository.snapshots().front();
+    const SnapshotInfo last = site.repository.snapshots().back();
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "put" && key.starts_with("unpruned/")) placeHold(site.repository, first, "court");
+    };
+    site.erase();
+    site.prune(0);
+    EXPECT_TRUE(site.read(first) == site.saved.at(first.id));
+    EXPECT_TRUE(listErasures(site.repository).at(0).shares.at(0).is_left);
+    EXPECT_THAT(errorOf([&] { placeHold(site.repository, last, "late"); }).what(), testing::HasSubstr("erase"));
+  });
+}
+
+TEST(Extract, KeepsItsContentsBesideAPruneThatWasPausedAtAnyCall) {
+  sweep([](ErasingSite& site, uint64_t call) {
+    const ObjectId project{1, 1};
+    site.put(kObjectsTable, recordKey(project), encodeRecord({{.type = FileType::kDirectory}}));
+    site.put(kObjectsTable, listedKey(project, 0, UINT64_MAX), {});
+    site.put(kObjectsTable, backlinkKey(project, Site::kRoot, "p"), {});
+    site.put(kNamesTable, nameKey(Site::kRoot, "p"), encodeName({project, FileType::kDirectory}));
+    site.directories = 1;
+    const auto name = [&](ObjectId parent, bool deleted) {
+      site.put(kObjectsTable, backlinkKey({2, 1}, parent, "1"), {}, deleted);
+      site.put(kNamesTable, nameKey(parent, "1"), encodeName({{2, 1}, FileType::kRegular}), deleted);
+    };
+    name(Site::kRoot, true);
+    name(project, false);
+    const std::string origin = site.publish();
+    name(project, true);
+    site.remove(1);
+    site.publish();
+
+    const auto extractAndForget = [&] {
+      site.drive(makeExtract, kExtractKind, ExtractParameters{"home", "home.long", {"/p"}, {origin}});
+      site.keepLast(1);
+      site.store.hides = [](const std::string& key) { return key.find("home.long") != std::string::npos; };
+    };
+    const bool paused = site.interrupt(call, extractAndForget, [&] { site.prune(0); });
+    site.store.hides = [](auto&) { return false; };
+    site.prune(0);
+    if (paused)
+      EXPECT_EQ(site.read(site.repository.findSnapshot("latest", "home.long")).at(1), site.saved.at(origin).at(1));
+    return paused;
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
