@@ -38,3 +38,6 @@ The further call for each status is also a further step for the users of `./dev 
 
 Of seeds 0 to 999, one more failed: 924, with three walkers, a kill with `abort --keep`, and a deadline. The oracle said that a file which never moved had lost its last copy.
 A script gets the same message with no filter and nothing lost: [the oracle takes an empty file for its successor](bugs/an-empty-file-taken-for-its-successor.md).
+
+**One tracer cannot serve many seeds.** With 16 seeds at a time under one `as_rhel8`, walkers were replaced as stuck, and seed 468 found no end in 300 s. The tracer had used 1,279 s of CPU in 1,947. With a tracer for each
+process, seeds 0 to 999 took 15 minutes on the same busy machine, and none hung. One failed, by [a fault](bugs/a-kept-name-taken-for-damage.md) that every kernel has.

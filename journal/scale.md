@@ -106,3 +106,17 @@ chosen paths takes a stage for each level, at 3 to 7 s, and does what is below l
 
 **What a fault touched** is known to nobody in Sheaf once the machine is gone: its work since the last checkpoint is simply done again. So simfs remembers
 what each connection opened last, and the connections that fall silent are the lost machine's. That gave 2.1 million files, its last 11 s or so.
+
+## The last two sides of the target
+
+`most_files` and `most_nights` ran once each, on a machine with a load of about 100, so their times say little. The judge agreed with both. That was before turns, `~lost` and the loose window.
+
+| 300 million files | Seconds | Read, GB | Written, GB | Job, MiB | Walker, MiB |
+|---|---|---|---|---|---|
+| Full run | 709 | 51 | 69 | 186 | 288 |
+| A night of 3 million changes | 37 | 9.6 | 1.0 | 137 | 196 |
+| Prune | 60 | 9.1 | 0 | 50 | 82 |
+| Check | 112 | 34 | 0 | 83 | 285 |
+
+Over the year, a default night went from 1,791 requests to 2,939, and from 163 MB read to 337. A prune went from 212 reads to 5,969, since it reads the catalog of every snapshot that is kept.
+That follows the policy and not the age, but it is the next limit: at 10 billion files it would be some 4 TB a prune.
