@@ -21,7 +21,8 @@ NOBODY = 65534
 WIDTH = ("--jobs", 1, "--walkers", 2)
 BUSY = 20
 NIGHTS_OF_WORK = 10.5
-CLOSING_SECONDS = 2.5
+# Of each night, closing takes 2.5 s and starting 0.5 s.
+IDLE_SECONDS = 3
 # A server's clock may be so far behind, so what is younger does not count as still.
 SLACK_SECONDS = 11
 
@@ -107,7 +108,7 @@ def first(folder: Path, window: float = 8) -> None:
     reference = drill.repository("reference")
     time.sleep(SLACK_SECONDS)
     whole = reference.backup(drill.source, *WIDTH)
-    cap = int(whole["source_operations"] / NIGHTS_OF_WORK / (window - CLOSING_SECONDS))
+    cap = int(whole["source_operations"] / NIGHTS_OF_WORK / (window - IDLE_SECONDS))
     for night in itertools.count(1):
         summary = drill.repo.backup(drill.source, *WIDTH, "--max-ops", cap, "--stop-at", f"{window}s", code=None)
         safe = sum(summary["projects"][state] for state in ("saved", "proved"))
