@@ -21,6 +21,16 @@ Tonight's notes climb the same way, as marks. The seal compares the root's sums 
 
 A join for each level of the tree would cost about 30 stages. Instead a task owns a range of ids, and climbs in memory for as long as the parent lies in its range. Once few postings are left, one task owns all ids. That task also writes the rows, and shares the stage in which the packs are checked. So a usual night has no new stage.
 
+**Its cost** was measured against a build without the table and the rows (`bench/run.py project_rows --scale 0.2`: 2 million files, a directory store, the mean of three nights from the log, on a busy machine).
+
+| Night | CPU s, without and with | Reads | Writes | MB written |
+|---|---|---|---|---|
+| 1% of the files change | 5.51, 5.60 | 2,902, 2,986 | 124, 135 | 5.6, 5.8 |
+| A directory of 200,000 files is renamed | 1.68, 1.68 | 44, 71 | 27, 31 | 0.05, 0.04 |
+| One file changes | 1.59, 1.72 | 33, 85 | 21, 27 | 0.03, 1.07 |
+
+So a night of real work pays under a tenth. A nearly idle one pays some dozens of requests, which is far more than a tenth of its own.
+
 ## Grades from the walk that there is
 
 The model gave each project a walk of its own, a *turn*, in batches, with a hidden directory for all that has lost its name. That replaces most of the machinery of short nights. The rows were built first, on the existing walk, and that gave nearly all that users see. [Turns and pins](turns.md) came later.

@@ -31,6 +31,19 @@ A first backup still goes before any rescan.
 
 A directory that fails the rescan's check of stillness is checked against the beginning of tonight too. If it passes that, it marks the whole rescan, but not a project whose turn began tonight. Marks are sums, so they cannot carry a time up the tree. A turn that spans nights is therefore saved as of its own beginning, but proved only against the rescan's.
 
+## What each gained
+
+From the scenes of `Turns`, in memory: 24 projects, of which one has a drop of six files that take a night each.
+
+| A rescan takes | Nights for the drop, before and after | Nights that read none of it | The others' greatest age, in nights |
+|---|---|---|---|
+| 0.3 nights | 9, 9 | 0, 0 | 0, 0 |
+| 0.8 | 12, 11 | 0, 0 | 1, 2 |
+| 1.8 | 11, 13 | 4, 1 | 6, 5 |
+
+So the halves alone gain little: equal shares give the same period however they are cut. They spread the work evenly. The age of 2 comes once, on the change from whole nights to halves.
+The gain is in a project's own time. Where all 24 change every day and a round takes four nights, 20 are proved as of the night of their turn, where 7 were.
+
 ## A pin for each project
 
 The whole tree's pin needs all restless directories to pause at once, so one frantic project spoiled it for all. After the last pass they are now grouped by project, and each group gets the same pin, sweep and check, up to three times. A sweep that fails has named more restless directories, and takes seconds where a pass takes the whole tree's time.
