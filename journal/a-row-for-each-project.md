@@ -44,7 +44,7 @@ The model gave each project a walk of its own, a *turn*, in batches, with a hidd
 | Drill, as a plain user (`bench/projects.py`) | Result |
 |---|---|
 | 600 projects, of which the 20 largest never rest; three nights | Each night 600 saved and 580 proved. The ten that had lost or renamed directories restored exactly, with exit code 0. |
-| A first backup of 10.5 nights under `--max-ops` and `--stop-at` | `complete` on night 13, with 25 of 100 projects safe after the first and 87 after the sixth |
+| A first backup of 10.5 nights under `--max-ops` and `--stop-at` | `complete` on night 12, with 28 of 100 projects safe after the first and 47 after the second. It was night 13 or 14 while the drill took the half second of each start for work. |
 
 **The first backup.** Its look now stays open while the nights find more files. In memory that alone gave 14 nights. The second night still rescanned what the first had saved, because a first walk kept no place; keeping it gave 13, for one more call for each directory in a first run with a deadline.
 With the real programs the 13th night then began a needless rescan, since every new file had counted as a change. The rest of the overhead is the finding of each night's place, in nights of five seconds.

@@ -137,6 +137,8 @@ class Pin {
   }
 
   bool list(Watched& each) {
+    // Many projects' pins can run at once, and each listing takes fibers.
+    const Budget::Lease permit = walk_.requests.take();
     std::unique_ptr<Directory> directory;
     const Handle handle = each.node.handle;
     if (!succeeded(walk_.source.openDirectory(handle, directory))) return false;
