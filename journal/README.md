@@ -21,7 +21,7 @@ written. The [manual](../README.md#manual) tells how they stand today.
 
 ## The rest, by subject
 
-- **The engine:** [fibers](fibers.md), [calls in flight](calls-in-flight.md), [caps](caps.md), [windows](windows.md), [the loose window](the-loose-window.md), [heats](heats.md), [speculation](speculation.md), [slow and lost jobs](slow-and-lost-jobs.md), [walker memory](walker-memory.md), [running short](running-short.md), [requests follow work](requests-follow-work.md), [merges and requests](merges-and-requests.md), [lists of segments](lists-of-segments.md), [folding by ranges](folding-by-ranges.md), [one rule for resuming](one-rule-for-resuming.md), [resume points](resume-points.md), [resuming across releases](resuming-across-releases.md), [the runs clock](the-runs-clock.md), [expected end](expected-end.md), [sources side by side](sources-side-by-side.md)
+- **The engine:** [fibers](fibers.md), [calls in flight](calls-in-flight.md), [caps](caps.md), [windows](windows.md), [the loose window](the-loose-window.md), [a slow data server](a-slow-data-server.md), [heats](heats.md), [speculation](speculation.md), [slow and lost jobs](slow-and-lost-jobs.md), [walker memory](walker-memory.md), [running short](running-short.md), [requests follow work](requests-follow-work.md), [merges and requests](merges-and-requests.md), [lists of segments](lists-of-segments.md), [folding by ranges](folding-by-ranges.md), [one rule for resuming](one-rule-for-resuming.md), [resume points](resume-points.md), [resuming across releases](resuming-across-releases.md), [the runs clock](the-runs-clock.md), [expected end](expected-end.md), [sources side by side](sources-side-by-side.md)
 - **The walk:** [one walk](one-walk.md), [rounds](rounds.md), [stage table](stage-table.md), [attributes by id](attributes-by-id.md), [rescans](rescans.md), [walking without a log](walking-without-a-log.md), [one instant](one-instant.md), [growing files](growing-files.md), [last copies](last-copies.md), [survivors](survivors.md), [listed and never found](listed-and-never-found.md), [one id at two places](one-id-at-two-places.md), [audit requests](audit-requests.md)
 - **Logs and lists:** [lustre logs](lustre-logs.md), [what lustre logs](what-lustre-logs.md), [counting open files](counting-open-files.md), [fanotify](fanotify.md), [catch up requests](catch-up-requests.md), [rolling rescan and lists](rolling-rescan-and-lists.md), [a late rolling rescan](a-late-rolling-rescan.md), [the rolling rescan as a sweep](rolling-rescan-as-a-sweep.md), [a night reads the catalog once](a-night-reads-the-catalog-once.md), [new bytes under a name that was left](new-bytes-under-a-name-that-was-left.md), [judging what is held back](judging-what-is-held-back.md)
 - **Short nights:** [closing](closing.md), [closing waits for no call](closing-waits-for-no-call.md), [silent servers](silent-servers.md), [rescans of several nights](rescans-of-several-nights.md), [partial without errors](partial-without-errors.md)

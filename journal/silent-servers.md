@@ -62,6 +62,15 @@ Lustre's own log goes the same way, but was not tried with a server down.
 - 4471091: a file with a name on the silent server gains a link. The night could not confirm the old name, and dropped it. That has since been mended.
 - 4470277, 4470627: the run takes over five minutes, with thousands of steals. The next part has the cause.
 
+## The root's server
+
+At first the root was the only sign that the source lives, so its server's outage cost the whole night. Yet a night from the log needs the root no more than any other directory: records name objects by id.
+Only opening needed it, to learn the other servers' addresses and the root's id. The handover now keeps those, and a night with a deadline falls back on them. Any metadata server that answers then counts as the sign of life.
+The catch-up needed no change: 1,500 seasons passed as soon as the tests drew that server too.
+
+Listing several addresses in the URL would have served a first run as well. But the source's name comes from its URL, and a first run without the root can save nothing.
+A mount is opened through its root, so there work still waits.
+
 ## One clock for the run
 
 At first each process counted the patience for itself, and began anew after 15 s without a silent call. A task that waits is offered to idle jobs, so among many walkers it seldom came back to one in time.
