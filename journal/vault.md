@@ -35,6 +35,11 @@ The failed run is given up first: it knows only the packs that were in use when 
 
 A vault writes nothing to its origin, not even a hold. Its `metrics` and `verify` also used to connect to the source's location, which the origin chooses.
 
+## Beside erasures
+
+An erasure in the vault alone is undone by a night that was still to be pulled, wherever the files lay in packs of their own. The receipts hold a keyed digest of the path, and both sides have one key.
+So such a night is refused until the origin has a receipt with that digest. To refuse every later night too would stop a vault for good whose origin has nothing left to erase.
+
 ## Checks
 
 `Vault.WhatHasArrivedStaysUnchangedAndLeavesOnlyByItsOwnClock` plays ten nights with pauses of up to two weeks. The origin reseals, replays, floods, forges and deletes, while pulls are killed and both sides prune.

@@ -93,6 +93,23 @@ TEST(Vault, OnlyTheChunksThatAreRestoredCount) {
   });
 }
 
+TEST(Vault, ExtractsRaiseNoAlarmAndNoSourceCanBecomeOne) {
+  for (const bool from_the_start : {true, false}) {
+    simulate(1, [&] {
+      Origin origin;
+      Vault vault;
+      for (const bool is_extract : {from_the_start, true}) {
+        origin.write(0, 500);
+        origin.amend = [&](Snapshot& snapshot) { snapshot.info.extract_of = is_extract ? "other" : ""; };
+        origin.publish();
+        vault.pull(origin);
+      }
+      EXPECT_THAT(vault.held(), IsEmpty());
+      EXPECT_EQ(vault.repository.snapshots().size(), from_the_start ? 2 : 1);
+    });
+  }
+}
+
 TEST(Vault, AFloodAfterWeeksOfSilenceCountsAsOneNight) {
   playWithOneNight([](Origin& origin, Vault& vault, const std::string&) {
     std::vector<std::string> good;

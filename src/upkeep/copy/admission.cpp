@@ -4,6 +4,7 @@
 
 #include "base/warnings.h"
 #include "store/listing_lag.h"
+#include "upkeep/erase/records.h"
 
 namespace sheaf {
 namespace {
@@ -65,6 +66,17 @@ std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source
   return wanted;
 }
 
+// Rule 6: the receipt of an erasure in the copy that a snapshot which began then would undo.
+std::optional<std::string> erasureUndone(Repository& origin, Repository& copy, const std::string& source, Time began) {
+  for (const Erasure& own : listErasures(copy, source)) {
+    if (!own.was_in_newest || own.time < began) continue;
+    if (std::ranges::count(listErasures(origin, source), own.subject, &Erasure::subject) == 0 ||
+        hasUnfinishedErasure(origin, source, own.subject))
+      return own.id;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 PackAdmission admitPack(const PackUse& wanted, const PackUse& present, bool all_read) {
@@ -109,6 +121,19 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
     const auto head = due.heads.find(info.source);
     if (head != due.heads.end() && !head->second.removed && head->second.extract_of != info.extract_of)
       refuse(info.source, "only some of its snapshots are extracts");
+  }
+  std::map<std::string, Time> earliest;
+  for (const SnapshotInfo& info : infos) {
+    Time& began =
+        earliest.try_emplace(info.extract_of.empty() ? info.source : info.extract_of, info.started).first->second;
+    began = std::min(began, info.started);
+  }
+  for (const auto& [name, began] : earliest) {
+    if (const auto receipt = erasureUndone(origin, copy, name, began)) {
+      due.refusals.try_emplace(name, fmt::format("that could bring back what the copy has erased with receipt {}. Run "
+                                                 "the same `sheaf erase` on the origin",
+                                                 *receipt));
+    }
   }
   std::erase_if(infos, [&](const SnapshotInfo& info) {
     if (info.extract_of.empty()) return false;

@@ -355,7 +355,8 @@ std::map<size_t, Comparison> comparisonsOf(const State& state) {
   std::map<size_t, Comparison> comparisons;
   size_t place = 0;
   for (const auto& [source, head] : state.bases) {
-    if (head.removed || !later.contains(source)) continue;
+    // Extracts lie months apart, and the nights that they are made of have been compared.
+    if (head.removed || !head.extract_of.empty() || !later.contains(source)) continue;
     comparisons[place] = {head, later[source]};
     place += 1 + later[source].size();
   }

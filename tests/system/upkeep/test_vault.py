@@ -108,6 +108,22 @@ def test_one_refused_source_stops_no_other_and_leaves_no_run_open(origin, vault,
     vault("check", "--read-data")
 
 
+def test_a_pull_undoes_no_erasure_and_goes_on_once_the_origin_has_erased_too(origin, vault, tmp_path):
+    home = fill(tmp_path / "home/leaver").parent
+    origin.backup(home, "--name", "home")
+    origin.backup(fill(home), "--name", "home")
+    pull(origin, vault, "--vault")
+    origin.backup(home, "--name", "home")
+    erase = ("erase", "--source", "home", "--path", "/leaver", "--reason", "gone", "--jobs", 1, "--walkers", 1)
+    vault(*erase)
+    assert "could bring back" in pull(origin, vault, code=1).stderr
+    origin(*erase)
+    assert pull(origin, vault).summary["snapshots"] == 1
+    assert len(vault.paths()) == 20
+    vault("prune")
+    vault("check", "--read-data")
+
+
 def test_max_rate_holds_a_copy_back(origin, vault, tmp_path):
     origin.backup(fill(tmp_path / "home", size=300_000))
     started = time.monotonic()
