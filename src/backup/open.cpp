@@ -145,6 +145,7 @@ void openBackupRun(Planner& run) {
   openWriters(run, predecessor(context, state));
   planNight(run);
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
+  if (hasRows(base.tables, kLostObjectsTable)) append(tables[kReusableTable], base.tables.at(kLostObjectsTable));
   startFromBase(run);
   openRolling(run);
   openRereading(run, state.mode == BackupMode::kFull);

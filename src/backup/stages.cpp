@@ -8,15 +8,13 @@
 #include "backup/catchup/new_rules.h"
 #include "backup/catchup/silent_logs.h"
 #include "backup/catchup/writers.h"
-#include "backup/keep/kept.h"
 #include "backup/keep/last_copies.h"
-#include "backup/keep/survivors.h"
+#include "backup/keep/lost.h"
 #include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/list/lost_links.h"
 #include "backup/list/unsaved_links.h"
 #include "backup/night/closing.h"
-#include "backup/night/kept_names.h"
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
@@ -30,6 +28,7 @@
 #include "backup/seal/blind_places.h"
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
+#include "backup/seal/lost_nights.h"
 #include "backup/seal/seal.h"
 #include "backup/seal/twins.h"
 #include "backup/walk/deferred.h"
@@ -95,8 +94,6 @@ const Row kPostponedWork[] = {
   {.id = "new names",        .due = has<kNewNamesTable>, .reads = {kCatalog, kArrivals}, .drains = {kNewNamesTable},
                              .plan = planNewNames},
   {.id = "owed",             .due = has<kOwedTable>, .reads = {kCatalog}, .drains = {kOwedTable}, .plan = planOwed},
-  {.id = "kept names",       .due = dropsKeptNames, .reads = {kCatalog}, .drains = {kLastKeptNamesTable},
-                             .plan = planAskingForKept},
   {.id = "files are due",    .plan = stopPostponing},
   {.id = "queue",            .due = has<kLargeFilesTable>, .reads = {kCatalog}, .drains = {kLargeFilesTable},
                              .plan = planQueueing},
@@ -141,7 +138,7 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying, .finish = endWalking,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {goesOnDisturbed, "relist/keep"},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {goesOnDisturbed, "relist/unproved"},
                                           {isFrozen, "reread"}, {goesOn, "reread"},
                                           {lacksLog, "relist/owed files"}}},
 
@@ -202,8 +199,7 @@ const Row kStages[] = {
                                 .plan = planArbitratingFiles, .repeats = true},
   {.id = "catch-up/guard",      .shown = "seal", .due = has<kLateHistory>, .reads = {kCatalog, kLateHistory},
                                 .plan = planJoin<BackupTask::kGuard>},
-  {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying},
-  {.id = "catch-up/keep",       .shown = "seal", .due = lostMovesOfWalk, .reads = {kCatalog}, .plan = planKeeping,
+  {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
                                 .jumps = {{nullptr, "reread"}}},
 
   // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).
@@ -289,8 +285,6 @@ const Row kStages[] = {
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
                                 .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
                                 .jumps = {{isRepairing, "seal/unproved"}}},
-  {.id = "relist/keep",         .shown = "settling", .due = mayKeepSubtrees, .reads = {kCatalog, kLossesTable},
-                                .plan = planKeeping},
   {.id = "relist/unproved",     .shown = "settling", .due = endsUnproved, .reads = {kCatalog, kRestlessTable},
                                 .plan = planListingRestless, .finish = endListingRestless},
   {.id = "relist/unproved root", .shown = "settling", .due = namedNoRestless, .plan = planListingRoot},
@@ -306,8 +300,6 @@ const Row kStages[] = {
   {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
                                 .plan = planLastCopies},
-  {.id = "seal/survivors",      .shown = "seal", .due = mayHaveSurvivors, .reads = {kCatalog, kNotesTable},
-                                .plan = planSurvivors},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .reads = {kStirsTable, kStillTable}, .drains = {kNotesTable},
                                 .plan = planAudit, .finish = endAudit,
@@ -326,9 +318,12 @@ const Row kStages[] = {
                                 .plan = planListingOlderPacks},
   {.id = "seal/older packs",    .shown = "seal", .due = has<kPackUsesTable>, .reads = {kNeededTable},
                                 .drains = {kPackUsesTable}, .plan = planOlderPackCheck, .finish = endOlderPackCheck,
-                                .jumps = {{foundAllPacks, "seal/fold"}}},
+                                .jumps = {{foundAllPacks, "seal/keep lost"}}},
   {.id = "seal/lost files",     .shown = "seal", .plan = planFindingLostFiles, .finish = endFindingLostFiles,
                                 .jumps = {{sealFailed, "open/after the seal"}, {nullptr, "seal/merge"}}},
+  {.id = "seal/keep lost",      .shown = "seal", .due = mayHaveMissedMoves, .reads = {kDeletedTable},
+                                .plan = planKeepingLost},
+  {.id = "seal/merge lost",     .shown = "seal", .plan = mergeLost, .repeats = true},
   {.id = "seal/fold",           .shown = "seal", .due = hasTimeToFold, .plan = foldCatalog},
   {.id = "seal/lists",          .shown = "seal", .plan = listFolded, .repeats = true},
   {.id = "seal/twins",          .shown = "publish", .plan = planTwins},

@@ -6,7 +6,7 @@
 #include "backup/catchup/silent_logs.h"
 #include "backup/catchup/writers.h"
 #include "backup/keep/last_copies.h"
-#include "backup/keep/survivors.h"
+#include "backup/keep/lost.h"
 #include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
@@ -46,7 +46,7 @@ class BackupWorker final : public Worker {
     addDamageTasks(kinds_, walk_);
     addDatingTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
-    addSurvivorTasks(kinds_, walk_);
+    addLostTasks(kinds_, walk_);
     addNewRuleTasks(kinds_, context, walk_);
     addRereadTasks(kinds_, walk_);
     addTwinTasks(kinds_, context);

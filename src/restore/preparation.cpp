@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/retry.h"
+#include "browse/lost.h"
 #include "restore/entering.h"
 #include "restore/worker.h"
 #include "target/xattrs.h"
@@ -22,7 +23,7 @@ SavedRoot savedRoot(Repository& repository, const RestoreParameters& parameters)
   SavedRoot saved;
   tolerate(Fault::kDamaged, [&] {
     SegmentCache cache(repository.store(), repository.sealer());
-    SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
+    SnapshotReader snapshot(cache, loadTree(repository, parameters.snapshot, parameters.wishes.with_lost));
     const Scope scope(parameters.wishes, parameters.places, parameters.target.layouts);
     saved.attributes = scope.wanted(snapshot.requireRecord(parameters.places.top).attributes);
     saved.stands_in = substituteFor(snapshot, parameters.places.top) == Substitute::kEmpty;
@@ -102,7 +103,7 @@ bool hasAnythingFor(Repository& repository, const RestoreParameters& parameters,
   bool has = true;
   tolerate(Fault::kDamaged, [&] {
     SegmentCache cache(repository.store(), repository.sealer());
-    SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
+    SnapshotReader snapshot(cache, loadTree(repository, parameters.snapshot, parameters.wishes.with_lost));
     const std::optional<SnapshotEntry> entry = snapshot.find(joinPath(parameters.wishes.top, path));
     has = entry && restoring::substituteFor(snapshot, entry->id) != restoring::Substitute::kEmpty;
   });

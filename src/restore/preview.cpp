@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "browse/difference.h"
+#include "browse/lost.h"
 #include "browse/tree_walk.h"
 #include "repository/contents.h"
 #include "restore/comparing.h"
@@ -290,7 +291,7 @@ void previewRestore(Repository& repository, SnapshotReader& snapshot, const Rest
 std::optional<PlannedAction> firstDifference(Repository& repository, const RestoreParameters& parameters,
                                              Target& target) {
   SegmentCache cache(repository.store(), repository.sealer());
-  SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
+  SnapshotReader snapshot(cache, loadTree(repository, parameters.snapshot, parameters.wishes.with_lost));
   try {
     previewRestore(repository, snapshot, parameters, &target, {}, [&](const PlannedAction& action) {
       const bool is_meant = action.kind == PlannedAction::kKeep && parameters.may_keep;

@@ -50,6 +50,7 @@ struct RestoreParameters {
   Bytes overwrites;  // equal for commands that differ only in their rule and snapshot; empty if the rule is kNever
   Handle veil;       // zero if there is none; set by prepareTarget()
   uint64_t recall_window = 0;  // in bytes; with none, it does not wait for what is offline
+  bool omits_lost = false;     // `~lost` has something of what was asked for, and is not restored
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {

@@ -6,25 +6,16 @@
 #include "base/codec.h"
 #include "base/retry.h"
 #include "browse/projects.h"
-#include "browse/skipped.h"
 
 namespace sheaf {
 namespace {
 
 void findProofs(SnapshotReader& snapshot, const RestoreWishes& wishes, RestorePlaces& places) {
-  std::vector<Bytes> with_lost;
   places.is_proved = true;
   for (const Bytes& path : wishes.projects.empty() ? std::vector{wishes.top} : wishes.projects) {
     const ProjectRow row = projectAt(snapshot, path).value_or(Project{}).row;
     places.is_proved &= row.proved;
-    if (row.proved && row.kept > 0) with_lost.push_back(path);
   }
-  if (wishes.projects.empty() || wishes.with_lost || with_lost.empty()) return;
-  forEachSkipped(snapshot, [&](const SkippedName& name) {
-    const auto holds = [&](const Bytes& project) { return pathWithin(name.path, project); };
-    if (lackOf(name.note).is_lost && std::ranges::any_of(with_lost, holds)) places.lost.push_back(name.place);
-    return true;
-  });
 }
 
 }  // namespace
@@ -32,7 +23,8 @@ void findProofs(SnapshotReader& snapshot, const RestoreWishes& wishes, RestorePl
 Bytes RestoreWishes::fingerprint() const {
   constexpr size_t kFields = 7;
   return encode(kFields) + encode(top) + encode(only_file) + encode(excludes) + encode(suffix) + encode(users.ids) +
-         encode(groups.ids) + encode(order) + (projects.empty() ? "" : encode(projects) + encode(with_lost));
+         encode(groups.ids) + encode(order) +
+         (projects.empty() && !with_lost ? "" : encode(projects) + encode(with_lost));
 }
 
 RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, const std::vector<Bytes>& spared) {
@@ -62,7 +54,6 @@ Scope::Scope(const RestoreWishes& wishes, const RestorePlaces& places, bool layo
     passed_.insert(above.begin(), above.end());
   }
   for (const Place& place : places.spared) spared_.insert(nameKey(place.parent, place.name));
-  for (const Place& place : places.lost) lost_.insert(nameKey(place.parent, place.name));
 }
 
 Attributes Scope::wanted(Attributes saved) const {
@@ -86,7 +77,7 @@ Bytes Scope::topState() const {
 }
 
 bool Scope::leavesOut(ByteView state, ByteView key, FileType type) const {
-  return handed_over_.contains(key) || lost_.contains(key) ||
+  return handed_over_.contains(key) ||
          (!excludes_.empty() && excludes_.match(state, key.substr(kIdBytes), type == FileType::kDirectory));
 }
 

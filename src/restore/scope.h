@@ -24,7 +24,7 @@ struct RestoreWishes {
   IdMap groups;
   std::vector<Bytes> order;     // each of these is finished before the next is begun, and then the rest
   std::vector<Bytes> projects;  // the paths of those that were asked for
-  bool with_lost = false;       // also what a proved one keeps only since it may have moved
+  bool with_lost = false;       // `~lost` is a part of the tree
 
   // Part of the restore's name. Receipts are filed under that, so it must stay the same in every release.
   Bytes fingerprint() const;
@@ -39,8 +39,7 @@ struct RestorePlaces {
   ObjectId top;
   std::vector<Ordered> order;
   std::vector<Place> spared;
-  bool is_proved = false;   // all that is restored lies in proved projects, so doubts about the tree do not concern it
-  std::vector<Place> lost;  // of those, and left out
+  bool is_proved = false;  // all that is restored lies in proved projects, so doubts about the tree do not concern it
 };
 
 // Throws Error(kNotFound) for a path of `wishes` that it lacks. `spared` are the paths at which the target holds the
@@ -65,15 +64,13 @@ class Scope {
   // A directory's state stands for its path, as far as the exclude patterns care.
   Bytes topState() const;
   Bytes stateBelow(ByteView state, ByteView name) const { return excludes_.descend(state, name); }
-  // Whether it is excluded or lost, or an earlier wave has handed it over. `key` is its nameKey().
+  // Whether it is excluded, or an earlier wave has handed it over. `key` is its nameKey().
   bool leavesOut(ByteView state, ByteView key, FileType type) const;
   bool spares(ByteView key) const { return spared_.contains(key); }
   // Whether an earlier wave has passed through the directory.
   bool wasPassed(ObjectId directory) const { return passed_.contains(directory); }
   // Whether a file may have names in the target that this wave does not restore.
-  bool mayOmitNames() const {
-    return !excludes_.empty() || !wishes_.order.empty() || !wishes_.top.empty() || !lost_.empty();
-  }
+  bool mayOmitNames() const { return !excludes_.empty() || !wishes_.order.empty() || !wishes_.top.empty(); }
 
  private:
   const RestoreWishes& wishes_;
@@ -82,7 +79,6 @@ class Scope {
   ExcludeRules excludes_;
   std::set<Bytes, std::less<>> handed_over_;
   std::set<Bytes, std::less<>> spared_;
-  std::set<Bytes, std::less<>> lost_;
   std::set<ObjectId> passed_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/retry.h"
+#include "browse/lost.h"
 #include "engine/merge.h"
 #include "repository/holds.h"
 #include "restore/awaiting.h"
@@ -316,7 +317,7 @@ class RestoreProgram final : public Program {
  private:
   const Snapshot& snapshot() {
     if (!snapshot_) {
-      Snapshot loaded = repository_.load(parameters_.snapshot);
+      Snapshot loaded = loadTree(repository_, parameters_.snapshot, parameters_.wishes.with_lost);
       if (!snapshot_) snapshot_ = std::move(loaded);
     }
     return *snapshot_;

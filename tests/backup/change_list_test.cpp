@@ -443,7 +443,7 @@ TEST(ChangeList, WhatKeepsMovingDuringTheNightIsNotLostUnderComplete) {
       const SnapshotInfo info = follow(site, "");
       ++verdicts[info.verdict];
       EXPECT_EQ(std::pair(info.mode, info.errors), std::pair(BackupMode::kList, uint64_t{0}));
-      EXPECT_GE(info.files, 6);
+      EXPECT_GE(SnapshotRows(site.repository, info).copies().size(), 6);
       if (info.verdict == Verdict::kComplete) EXPECT_EQ(info.files, 6);
     });
   }

@@ -2,6 +2,7 @@
 
 #include "backup/night.h"
 #include "backup/night/look.h"
+#include "support/lost_oracle.h"
 
 namespace sheaf {
 namespace {
@@ -46,21 +47,6 @@ class Untouched {
     }
   }
 
-  // Being pending excuses no file from having the copy that it had.
-  void checkCopies(const SnapshotRows& before, const SnapshotRows& rows, const SnapshotInfo& info, bool logged) const {
-    for (const auto& [id, file] : files_) {
-      if (!before.contents.contains(id) || rows.contents.contains(id)) continue;
-      const bool carried = file.ways.size() != file.first_ways;
-      if (!logged && carried) continue;
-      // A rescan takes a file that another has replaced for one that an editor has saved over, and leaves what moves
-      // behind it to the log. The snapshot must then have `forget` keep the one before.
-      const Place& last = *before.backlinks.at(id).begin();
-      const bool replaced = rows.names.contains(last) && rows.names.at(last).id != id;
-      EXPECT_TRUE((replaced || carried) && info.mode != BackupMode::kLog && !info.supersedes)
-          << "object " << id.low << " has lost its copy";
-    }
-  }
-
  private:
   struct File {
     MemoryFilesystem::Object was;
@@ -100,7 +86,7 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
   if (random() % 3 == 0) site.parameters.first = {"b/a"};
   change(filesystem, kGrowingMix, 20 + random() % 150);
   const uint64_t churn_percent = std::array{0, 3, 30}[random() % 3];
-  std::optional<SnapshotRows> before;
+  LostOracle lost;
   // Without a lasting log, the nights of one look are judged as one run.
   std::optional<Oracle> watcher;
   std::optional<Untouched> files;
@@ -112,7 +98,6 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     plan.hurry = plan.begin + random() % 60;
     const Oracle& oracle = goes_on ? *watcher : watcher.emplace(filesystem);
     Untouched& untouched = goes_on ? *files : files.emplace(filesystem);
-    Untouched tonight(filesystem);
     sleepFor(1s);
     if (!goes_on) look_began = wallClock();
     Night night(site, plan);
@@ -123,7 +108,6 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
       if (!night.opened) mix.hold = 0;
       filesystem.change(mix);
       untouched.look();
-      tonight.look();
     });
     // Only a snapshot that says that it is of an earlier night is judged so.
     EXPECT_EQ(info.newest_time.has_value(), goes_on);
@@ -135,9 +119,8 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
               std::ranges::any_of(rows.notes, [](const Note& note) { return lackOf(note).isPending(); }));
     const bool logged = filesystem.options.logged && !goes_on;
     untouched.check(rows, logged);
-    if (before) tonight.checkCopies(*before, rows, info, logged);
+    EXPECT_EQ(lost.check(site.repository, info, rows, oracle), "");
     goes_on = readHandover(site.repository.load(info)).look.open;
-    before = rows;
     incomplete += info.verdict == Verdict::kIncomplete;
     for (uint64_t changes = random() % 20; changes > 0; --changes) {
       filesystem.change(kEvenMix);

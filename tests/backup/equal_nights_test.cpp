@@ -5,6 +5,7 @@
 #include "backup/night.h"
 #include "backup/run/tables.h"
 #include "repository/damage.h"
+#include "support/lost_oracle.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"
 
@@ -63,7 +64,10 @@ class Season {
 
   void run() {
     change(filesystem_, kGrowingMix, 150 + random_() % 250);
-    if (random_() % 2 == 0) last_.emplace(site_.repository, backUp(site_).info);
+    if (random_() % 2 == 0) {
+      const SnapshotInfo first = backUp(site_).info;
+      lost_.check(site_.repository, first, last_.emplace(site_.repository, first), Oracle(filesystem_));
+    }
     const uint64_t churn_percent = std::array{0, 0, 2}[random_() % 3];
     for (int number = 0; number < kStormyNights && !testing::Test::HasFailure(); ++number) {
       SCOPED_TRACE(testing::Message() << "stormy night " << number);
@@ -97,6 +101,7 @@ class Season {
     if (!last_) return;
     if (random_() % 6 == 0 && !last_->contents.empty()) {
       std::optional damaged = std::next(last_->contents.begin(), random_() % last_->contents.size())->first;
+      lost_.excuse(*damaged);
       reportDamage(site_.repository, site_.parameters.name, [&] { return std::exchange(damaged, std::nullopt); });
     }
     if (random_() % 6 == 0) prune();
@@ -142,6 +147,7 @@ class Season {
     } else {
       EXPECT_EQ(oracle.check(site_.repository, info), "");
     }
+    EXPECT_EQ(lost_.check(site_.repository, info, rows, oracle), "");
     if (oracle.changes() == 0 && last_) checkNothingIsLost(evening, rows, info);
     // Young files are looked at again, which can fill a night until they are old.
     if (oracle.changes() == 0 && !filesystem_.options.all_recent) checkGain(snapshot, rows, night.counters);
@@ -184,10 +190,6 @@ class Season {
         EXPECT_TRUE(rows.names.contains(place) ? rows.names.at(place).id == row.id : came_back(place, row.id))
             << "object " << row.id.low << " has lost its name " << place.parent.low << '/' << place.name;
         EXPECT_TRUE(!had_copy || rows.contents.contains(row.id)) << "object " << row.id.low << " has lost its copy";
-      } else if (had_copy && info.verdict != Verdict::kComplete && tree.versions.contains(row.id) &&
-                 !rows.contents.contains(row.id)) {
-        // `forget` must then keep the snapshot before.
-        EXPECT_FALSE(info.supersedes) << "object " << row.id.low << " has moved, and lost its copy";
       }
     }
   }
@@ -215,6 +217,7 @@ class Season {
   const uint64_t calls_ = 40 + random_() % 120;
   std::map<Time, Tree> evenings_;
   std::optional<SnapshotRows> last_;
+  LostOracle lost_;
   std::set<Bytes> left_;
   int idle_ = 0;
   bool stormy_ = true;

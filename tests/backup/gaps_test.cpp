@@ -89,7 +89,7 @@ TEST(Gaps, ANightKeepsADirectoryThatHasMovedBehindItsWalk) {
           filesystem.dropReaders(0);
           night.closeNow();
         });
-        EXPECT_TRUE(SnapshotRows(site.repository, info).contents.contains(file));
+        EXPECT_TRUE(SnapshotRows(site.repository, info).copies().contains(file));
       });
     }
   }

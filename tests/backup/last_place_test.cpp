@@ -99,13 +99,11 @@ TEST(LastPlace, WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain) {
         const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
         verdict = info.verdict;
         const SnapshotRows rows(site.repository, info);
-        EXPECT_EQ(rows.contents.at(before.at({"loose", "0"})), before.contents.at(before.at({"loose", "0"})));
-        EXPECT_TRUE(rows.contents.contains(filesystem.at({tree, "2"})));
-        // No other directory has guarded it.
-        const ObjectId parent = rows.backlinks.at(tree).begin()->parent;
-        EXPECT_TRUE(parent == old_home || parent == new_home);
-        kept += rows.at({"loose", "0"}) && !rows.at({"new", "deep", "0"});
-        if (logged) EXPECT_FALSE(rows.at({"loose", "1"})) << "the log proves it deleted";
+        EXPECT_EQ(rows.copies().at(before.at({"loose", "0"})), before.contents.at(before.at({"loose", "0"})));
+        EXPECT_TRUE(rows.copies().contains(filesystem.at({tree, "2"})));
+        for (const auto& [id, file] : rows.lost) EXPECT_EQ(file.paths, before.pathsOf(id));
+        kept += rows.lostPaths().contains("loose/0");
+        if (logged) EXPECT_FALSE(rows.copies().contains(before.at({"loose", "1"}))) << "the log proves it deleted";
         EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
       });
     }
@@ -133,11 +131,15 @@ TEST(LastPlace, DirectoriesThatHaveMovedIntoOneAnotherStillGuardWhatIsKept) {
         verdict = info.verdict;
         const SnapshotRows rows(site.repository, info);
         for (ObjectId above : files) {
+          if (rows.lost.contains(above)) {
+            EXPECT_THAT(rows.lost.at(above).paths, testing::ElementsAre(testing::StartsWith("guard/inner/")));
+            ++kept;
+            continue;
+          }
           ASSERT_TRUE(rows.contents.contains(above));
           while (above != kRoot && above != guard && above != new_home)
             above = rows.backlinks.at(above).begin()->parent;
           EXPECT_NE(above, kRoot) << logged << ' ' << calls;
-          kept += above == guard;
         }
         const SnapshotRows next(site.repository, backUp(site).info);
         EXPECT_EQ(next.at({"new", "deep", "inner", "guard"}), guard);
@@ -167,9 +169,10 @@ TEST(LastPlace, WhatLeavesADirectoryThatHasMovedOutOfARemovedOneStaysInIt) {
 
         const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
         verdict = info.verdict;
-        const ObjectId parent = SnapshotRows(site.repository, info).backlinks.at(file).begin()->parent;
-        EXPECT_TRUE(parent == guard || parent == sorted) << logged << ' ' << calls;
-        kept += parent == guard;
+        const SnapshotRows rows(site.repository, info);
+        kept += rows.lost.contains(file);
+        EXPECT_THAT(rows.lost.contains(file) ? rows.lost.at(file).paths : rows.pathsOf(file),
+                    testing::ElementsAre(testing::HasSubstr("/private/")));
       });
     }
   }

@@ -1,6 +1,5 @@
 // Rescans of several nights on sources without a lasting log.
 
-#include "backup/keep/kept.h"
 #include "backup/night.h"
 #include "backup/night/look.h"
 #include "repository/damage.h"
@@ -87,7 +86,8 @@ TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
     ASSERT_TRUE(filesystem.rename(ahead, {behind, "moved"}));
     const SnapshotInfo info = Night(site, {.begin = kAmple}).run([] {});
     EXPECT_EQ(info.verdict, Verdict::kPartial);
-    EXPECT_EQ(info.files, 120);
+    EXPECT_EQ(info.files, 118);
+    EXPECT_EQ(SnapshotRows(site.repository, info).lost.size(), 2);
     backUp(site);
   });
 }
@@ -152,9 +152,10 @@ TEST(LongLook, KeepsAFileThatMovesBehindIt) {
         if (directory_goes) filesystem.remove(ahead);
         const SnapshotInfo info = nextNight(site, kAmple);
         EXPECT_EQ(info.verdict, Verdict::kPartial);
-        EXPECT_TRUE(SnapshotRows(site.repository, info).contents.contains(file));
-        EXPECT_EQ(info.files, ids == Trust::Ids::kOpenable && !directory_goes ? 119 : 120);
-        EXPECT_TRUE(SnapshotRows(site.repository, info).backlinks.at(file).contains({project, "0"}));
+        const SnapshotRows rows(site.repository, info);
+        EXPECT_THAT(rows.lost.at(file).paths, testing::ElementsAre(testing::EndsWith("/project/0")));
+        EXPECT_EQ(info.files, 118);
+        EXPECT_EQ(rows.lost.size(), ids == Trust::Ids::kOpenable ? 1 : 2);
         EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
       });
     }
@@ -169,12 +170,13 @@ TEST(LongLook, ThatIsNeverProvedStillDropsWhatIsGone) {
     filesystem.remove(ahead);
     filesystem.remove({ahead.parent, "0"});
     SnapshotInfo info;
-    for (uint32_t looks = 0; looks <= kMostKeptNights; looks += info.pending == 0) {
+    for (uint32_t looks = 0; looks < 3; looks += info.pending == 0) {
       for (const auto& [name, id] : filesystem.find(kRoot)->children) filesystem.chgrp(id);
       info = nextNight(site, 400);
       ASSERT_NE(info.verdict, Verdict::kComplete);
     }
     EXPECT_EQ(info.files, 117);
+    EXPECT_THAT(SnapshotRows(site.repository, info).lostPaths(), testing::IsEmpty());
   });
 }
 
@@ -231,7 +233,7 @@ TEST(LongLook, FindsWhatHasTheNameOfADirectoryThatHasMoved) {
   });
 }
 
-TEST(LongLook, KeepsAFileThatComesBackToANameThatItHasSeenGone) {
+TEST(LongLook, FindsAFileThatComesBackToANameThatItHasSeenGone) {
   int kept = 0;
   forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
     makeFiles(filesystem, {kRoot, "d"}, 3);
@@ -239,16 +241,19 @@ TEST(LongLook, KeepsAFileThatComesBackToANameThatItHasSeenGone) {
     backUp(site);
     filesystem.rename({kRoot, "file"}, {MemoryFilesystem::kTop, "away"});
     const SnapshotInfo cut = nextNight(site, calls);
-    if (!SnapshotRows(site.repository, cut).contents.contains(file)) return true;
-    ++kept;
+    if (cut.pending == 0) return true;
+    kept += SnapshotRows(site.repository, cut).lost.contains(file);
     filesystem.rename({MemoryFilesystem::kTop, "away"}, {kRoot, "file"});
+    const SnapshotInfo end = nextNight(site, kAmple);
+    const bool is_of_before = end.verdict == Verdict::kComplete && end.time() <= cut.time();
+    EXPECT_TRUE(is_of_before || SnapshotRows(site.repository, end).copies().contains(file));
     EXPECT_EQ(SnapshotRows(site.repository, nextNight(site, kAmple)).at({"file"}), file);
     return false;
   });
   EXPECT_GT(kept, 10);
 }
 
-// The night's log takes the name away, and closing gives it back. The look has not seen it gone.
+// The night's log takes the name away. The look has not seen it gone.
 TEST(LongLook, IsUnprovedIfItDropsANameThatWentAfterItsListing) {
   onSite(1, {.persistent = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const Place name{makeFiles(filesystem, {kRoot, "d"}, 50), "0"};
@@ -263,7 +268,7 @@ TEST(LongLook, IsUnprovedIfItDropsANameThatWentAfterItsListing) {
       filesystem.dropReaders(0);
       night.beginClosing();
     });
-    ASSERT_TRUE(SnapshotRows(site.repository, first).at({"d", "0"}));
+    ASSERT_THAT(SnapshotRows(site.repository, first).lostPaths(), testing::Each("d/0"));
     const SnapshotInfo last = nextNight(site, kAmple);
     EXPECT_LE(last.time(), first.time());
     EXPECT_EQ(last.verdict, Verdict::kPartial);
@@ -351,7 +356,7 @@ TEST(LongLook, OverPickedViewsIsProvedByRecordsAlone) {
       if (moves) filesystem.rename(ahead, {behind, "moved"});
       const SnapshotInfo info = nextNight(site, kAmple);
       EXPECT_EQ(info.verdict, moves ? Verdict::kPartial : Verdict::kComplete);
-      EXPECT_EQ(info.files, 120);
+      EXPECT_EQ(SnapshotRows(site.repository, info).copies().size(), 120);
     });
   }
 }

@@ -1,14 +1,11 @@
 // What a cut night has of things that moved.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/night.h"
 
 namespace sheaf {
 namespace {
 
 // The walk misses it and drops it. The catch-up meets it as new, and closes after each number of calls.
-// A stated limit, so this is expected to fail.
 TEST(MovedInACutNight, ADirectoryThatDodgesTheWalkKeepsItsFiles) {
   int cut = 0;
   int lacking = 0;
@@ -36,12 +33,12 @@ TEST(MovedInACutNight, ADirectoryThatDodgesTheWalkKeepsItsFiles) {
              verdict = info.verdict;
              const SnapshotRows rows(site.repository, info);
              cut += verdict == Verdict::kIncomplete && rows.at({"project"});
-             lacking += rows.contents != before.contents;
+             lacking += rows.copies() != before.contents;
              EXPECT_EQ(backUp(site).info.files, 9);
            });
   }
   EXPECT_GT(cut, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lacking, 0), "lacking");
+  EXPECT_EQ(lacking, 0);
 }
 
 // The same without a log, where a pass meets it. Returns the verdict of a night that closes after so many of its calls.
@@ -68,7 +65,7 @@ Verdict dodgeAndCloseInAPass(uint64_t calls, bool opens_ids) {
     });
     ASSERT_TRUE(moved);
     verdict = info.verdict;
-    EXPECT_TRUE(SnapshotRows(site.repository, info).contents == before.contents) << calls;
+    EXPECT_TRUE(SnapshotRows(site.repository, info).copies() == before.contents) << calls;
     EXPECT_EQ(info.errors, 0) << calls;
     const SnapshotInfo next = site.backUp().info;
     EXPECT_EQ(next.verdict, Verdict::kComplete) << calls;
@@ -86,10 +83,9 @@ TEST(MovedInACutNight, ADirectoryThatAPassFindsAgainKeepsItsFiles) {
   }
 }
 
-// A rescan by ids lists the inner directory, though the outer one is newly excluded. So one stage drops both, and gives
-// the file that has left them its last place.
-TEST(MovedInACutNight, WhatLeavesANewlyExcludedTreeKeepsItsLastPlace) {
-  int kept = 0;
+// A rescan by ids lists the inner directory, though the outer one is newly excluded. So one stage drops both.
+TEST(MovedInACutNight, NothingOfANewlyExcludedTreeIsLost) {
+  int dropped = 0;
   Verdict verdict = Verdict::kIncomplete;
   for (uint64_t calls = 0; verdict == Verdict::kIncomplete; ++calls) {
     onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -107,11 +103,12 @@ TEST(MovedInACutNight, WhatLeavesANewlyExcludedTreeKeepsItsLastPlace) {
       verdict = info.verdict;
       const SnapshotRows rows(site.repository, info);
       EXPECT_EQ(info.errors, 0) << calls;
-      kept += rows.at({"outer~" + formatId(outer), "inner", "0"}) == file;
+      EXPECT_THAT(rows.lostPaths(), testing::IsEmpty());
+      dropped += !rows.records.contains(file);
       EXPECT_EQ(backUp(site).info.files, 1) << calls;
     });
   }
-  EXPECT_GT(kept, 0);
+  EXPECT_GT(dropped, 0);
 }
 
 // A file and a directory move into a new tree, and are written there. Two nights close after so many calls.
@@ -137,7 +134,8 @@ int countOpenings(uint64_t calls, bool hurries, int& kept) {
       const bool has_new_file = rows.at({"project"}) == project && rows.contents.contains(added);
       // An old record would wait its turn, with a count of links that proves nothing.
       if (night == 0 && has_new_draft) EXPECT_FALSE(rows.records.at(file).old);
-      kept += has_new_draft && has_new_file;
+      kept += (has_new_draft && has_new_file) || rows.lost.contains(file);
+      if (night == 0 && rows.lost.contains(file)) EXPECT_EQ(rows.lost.at(file).contents, before.contents.at(file));
       open += (has_new_draft && is_open(file)) + (has_new_file && is_open(project));
     }
     site.parameters.rescan = calls % 2 == 0;
@@ -183,8 +181,8 @@ TEST(MovedInACutNight, WhatIsWrittenAfterTheCutIsClosedIfTheRunEndsWithoutItsLog
   });
 }
 
-// `inner` leaves the root in a gap of the log, and keeps its last place in `outer`, which then moves into it.
-TEST(MovedInACutNight, AMoveBelowALastPlaceClosesNoCycle) {
+// `inner` leaves the root in a gap of the log, and `outer`, which held it, then moves into it.
+TEST(MovedInACutNight, AMoveBelowALostDirectoryClosesNoCycle) {
   int kept = 0;
   for (uint64_t calls = 1; calls < 50; ++calls) {
     onSite(1, {.logged = true, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -200,7 +198,7 @@ TEST(MovedInACutNight, AMoveBelowALastPlaceClosesNoCycle) {
         if (++made == calls) filesystem.rename({kRoot, "outer"}, {inner, "outer"});
       });
       EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::Not(testing::HasSubstr("audit"))) << calls;
-      kept += SnapshotRows(site.repository, info).records.contains(inner);
+      kept += SnapshotRows(site.repository, info).lostPaths().contains("outer/inner/0");
       backUp(site);
     });
   }

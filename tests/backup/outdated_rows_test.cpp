@@ -66,7 +66,7 @@ ObjectId linkDuringAGap(MemorySite& site, MemoryFilesystem& filesystem) {
 }
 
 void expectItsCopyStays(MemorySite& site, const SnapshotInfo& info, ObjectId file) {
-  EXPECT_TRUE(SnapshotRows(site.repository, info).contents.contains(file) || !info.supersedes);
+  EXPECT_TRUE(SnapshotRows(site.repository, info).copies().contains(file));
 }
 
 TEST(OutdatedRows, AFileThatLosesItsKnownNameIsNotDeletedUntilTheRescanHasEnded) {

@@ -14,12 +14,10 @@ bool isReachable(const MemoryFilesystem& filesystem, ObjectId id) {
   return id == kRoot || std::ranges::any_of(filesystem.find(id)->places, leads);
 }
 
-void expectNoCopyLost(const MemoryFilesystem& filesystem, const SnapshotRows& before, const SnapshotRows& rows,
-                      const SnapshotInfo& info) {
-  for (const auto& [id, contents] : before.contents) {
-    if (filesystem.find(id) == nullptr || !filesystem.holds(kRoot, id) || rows.contents.contains(id)) continue;
-    // As in a night that is cut, `forget` must then keep the one before.
-    EXPECT_TRUE(info.mode != BackupMode::kLog && !info.supersedes) << "object " << id.low << " has lost its copy";
+void expectNoCopyLost(const MemoryFilesystem& filesystem, const SnapshotRows& before, const SnapshotRows& rows) {
+  for (const auto& [id, contents] : before.copies()) {
+    if (filesystem.find(id) == nullptr || !filesystem.holds(kRoot, id)) continue;
+    EXPECT_TRUE(rows.contents.contains(id) || rows.lost.contains(id)) << "object " << id.low << " has lost its copy";
   }
 }
 
@@ -63,7 +61,7 @@ void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
     const SnapshotRows rows(site.repository, night.info);
     EXPECT_TRUE(of_data || night.info.verdict == Verdict::kIncomplete);
     expectNoCopyOpened(before, rows);
-    if (!churns) expectNoCopyLost(filesystem, before, rows, night.info);
+    if (!churns) expectNoCopyLost(filesystem, before, rows);
     for (const auto& [id, record] : before.records) {
       const MemoryFilesystem::Object* file = filesystem.find(id);
       const bool stands = file != nullptr && id != kRoot && file->places == before.backlinks.at(id) && !churns;
@@ -197,15 +195,15 @@ TEST(SilentServers, NoNewBytesShowUnderANameThatOnlyTheSilentLogSaysWasLeft) {
     const ObjectId directory = filesystem.at(project);
     filesystem.chmod(directory, 0755);
     const ObjectId file = filesystem.at(make(directory, FileType::kRegular, false));
-    backUp(site);
+    const SnapshotRows before(site.repository, backUp(site).info);
     const size_t records = filesystem.logs[down].records.size();
     ASSERT_TRUE(filesystem.rename(project, {closed, "project"}));
     ASSERT_GT(filesystem.logs[down].records.size(), records);
     filesystem.write(file);
     filesystem.metadata_server_down = down;
     const SnapshotRows rows(site.repository, backUp(site, Verdict::kIncomplete).info);
-    EXPECT_EQ(rows.records.at(file).version, filesystem.find(file)->version);
-    EXPECT_EQ(rows.records.at(directory).attributes.mode, 0700);
+    EXPECT_FALSE(rows.records.contains(directory));
+    EXPECT_EQ(rows.lost.at(file).contents, before.contents.at(file));
   });
 }
 

@@ -24,7 +24,7 @@ the rescan that the last snapshot left incomplete. It must keep all that that on
 is unproved one move can hide something; but a directory that it stores is whole, unless it or what it lacks is listed.
 
 A line of `sheaf skipped` excuses its own object, or what lies below it, and only what its reason says. What is kept
-from before must be the last snapshot's copy.
+from before must be the last snapshot's copy. A saved file that lives and is not found waits in ~lost for two rounds.
 """
 
 import collections
@@ -37,7 +37,7 @@ from stored import Entry, Snapshot
 from truth import FIRST_GROUP, Night, Node, Place, first_version_with, held
 
 PASSES = 3
-KEPT_NIGHTS = 3
+ROUNDS_IN_LOST = 2
 # The reasons that say that the run could not look at something.
 FAILURES = {"unreadable", "unlisted", "lookup_failed", "pending"}
 
@@ -59,6 +59,12 @@ class Conditions:
 class Fault(NamedTuple):
     kind: str
     text: str
+
+
+class Rounds(NamedTuple):
+    """That have ended since a file was lost. A night that is cut short may have ended one."""
+    at_least: int = 0
+    at_most: int = 0
 
 
 def plain(name: str) -> str:
@@ -97,8 +103,11 @@ class Judgement:
             line["reason"] == "unproved" for line in snapshot.skipped))
         self.last_entries: dict[str, Entry] = last.snapshot.entries if last else {}
         self.last_skipped: list[dict[str, Any]] = last.snapshot.skipped if last else []
-        self.last_kept: dict[Node, int] = last.kept if last else {}
-        self.kept: dict[Node, int] = {}  # directories whose removal is unproved, and for how many nights
+        self.last_lost: dict[str, Entry] = last.snapshot.lost if last else {}
+        self.last_rounds: dict[Node, Rounds] = last.lost if last else {}
+        self.last_owners: dict[str, list[Node]] = last.owners if last else {}
+        self.lost_owners: dict[str, list[Node]] = dict(last.lost_owners) if last else {}
+        self.lost: dict[Node, Rounds] = {}
         self.old: set[Node] = set()  # listed as having an earlier version
         self.tally: collections.Counter[str] = collections.Counter()
         self.last_rows: dict[Place, list[Node]] = last.rows if last else {}
@@ -112,8 +121,8 @@ class Judgement:
         self.identify()
         self.read_list()
         self.tally[f"snapshots of several nights {snapshot.summary['verdict']}"] += bool(self.earlier)
-        self.faults = [*self.check_verdict(), *self.check_entries(), *self.check_names(), *self.check_objects(),
-                       *self.check_gains()]
+        self.faults = [*self.check_lost(last), *self.check_verdict(), *self.check_entries(), *self.check_names(),
+                       *self.check_objects(), *self.check_gains()]
 
     def record_so_far(self) -> Night:
         return self.earlier.followed_by(self.tonight) if self.earlier else self.tonight
@@ -184,9 +193,7 @@ class Judgement:
             path = "" if line["path"] in (".", "/") else line["path"]
             above, name = split(path)
             nodes = list(self.owners.get(path, ()))
-            if line["reason"] == "unproved" and line.get("kept") == "old":
-                self.kept |= {node: self.last_kept.get(node, 0) + 1 for node in nodes}
-            elif line.get("kept") == "old":
+            if line.get("kept") == "old":
                 self.old.update(nodes)
             if line["reason"] in ("unproved", "still_changing") and self.owners.get(path):
                 pass  # it is about what is stored there, and not about the name
@@ -231,34 +238,12 @@ class Judgement:
     def lies_unseen(self, path: str) -> bool:
         """Whether the verdict owns up to having kept this name, or one above it, without a look."""
         while not self.complete:
-            if any(self.behind_error(node) or node in self.kept for node in self.owners[path]):
+            if any(map(self.behind_error, self.owners[path])):
                 return True
             if not path:
                 break
             path = split(path)[0]
         return False
-
-    def may_have_survived(self, path: str) -> bool:
-        """Whether it is, or holds, something that a run with a failed listing may have no place for."""
-        for node in self.owners[path]:
-            has_been_outside = node.kind == "directory" and node.places and node not in self.night.always_inside
-            if node in self.old or self.behind_error(node) or has_been_outside:
-                return True
-        return any(map(self.may_have_survived, self.below.get(path, ())))
-
-    def was_put_back(self, path: str) -> bool:
-        """Whether it is kept as or for such a thing: at its last place, with its last mode and bytes, and listed."""
-        (above, name), entry = split(path), self.snapshot.entries[path]
-        last = [node for each in self.owners[above] for node in self.last_rows.get(Place(each, plain(name)), ())]
-        olds = [self.last_entries[old] for node in self.owners[path] if node in last
-                for old in self.last_paths.get(node, ())]
-        as_it_was = any((old.kind, old.mode, old.data) == (entry.kind, entry.mode, entry.data) for old in olds)
-        if not as_it_was or self.conditions.ids is not Ids.OPENED:
-            return False
-        lines = self.snapshot.skipped
-        failed = any(line["error"] and line["reason"] in ("unlisted", "lookup_failed") for line in lines)
-        listed = any(line["reason"] == "hidden" and f"{path}/".startswith(line["path"] + "/") for line in lines)
-        return self.conditions.errors and failed and listed and self.may_have_survived(path)
 
     def was_carried_off(self, path: str) -> bool:
         """Whether an earlier night left the name pending, and its directory has since moved, and is listed."""
@@ -270,7 +255,7 @@ class Judgement:
     def may_be_old(self, path: str) -> bool:
         """Whether the entry may be what the last snapshot had."""
         listed = any(node in self.old for node in self.owners[path])
-        return listed or self.lies_unseen(path) or self.was_put_back(path) or self.was_carried_off(path)
+        return listed or self.lies_unseen(path) or self.was_carried_off(path)
 
     def is_last_copy(self, entry: Entry, node: Node) -> bool:
         return any(self.last_entries[path].data == entry.data for path in self.last_paths.get(node, ()))
@@ -327,6 +312,38 @@ class Judgement:
         carried = self.cut_short and line in self.last_skipped  # by a night that has not come to it
         return (bool(self.earlier) and moved or carried) and line["reason"] == "unlisted" and not line["error"]
 
+    def has_copy(self, node: Node) -> bool:
+        return node in self.paths or node in self.lost
+
+    def check_lost(self, before: "Judgement | None") -> Iterator[Fault]:
+        """It also finds which files ~lost has."""
+        is_whole = not self.cut_short and not self.earlier and not self.snapshot.summary.get("errors")
+        ended = is_whole and before is not None and bool(before.lost) and (
+            self.snapshot.has_saved_all_since(before.snapshot))
+        for path, entry in self.snapshot.lost.items():
+            self.tally["lost files"] += 1
+            old_path = path.partition("/")[2]
+            last = self.last_lost.get(path) or self.last_entries.get(old_path)
+            if self.complete or not last or (last.kind, last.mode, last.data) != (entry.kind, entry.mode, entry.data):
+                yield Fault("misplaced", f"~lost/{path} is nothing that this night can have missed")
+            if path not in self.last_lost:
+                self.lost_owners[path] = self.last_owners.get(old_path, [])
+            for node in self.lost_owners[path]:
+                had = self.last_rounds.get(node) if path in self.last_lost else None
+                rounds = Rounds(had.at_least + ended, had.at_most + 1) if had else Rounds()
+                self.lost[node] = min(rounds, self.lost.get(node, rounds))
+        if overdue := [node for node, rounds in self.lost.items() if rounds.at_least >= ROUNDS_IN_LOST]:
+            yield Fault("misplaced", f"in ~lost after {ROUNDS_IN_LOST} rounds: {overdue}")
+        for node, rounds in self.last_rounds.items():
+            if not self.has_copy(node) and rounds.at_most + 1 < ROUNDS_IN_LOST and self.is_owed_its_copy(node):
+                yield Fault("deleted", f"the last snapshot's ~lost had {self.describe(node)}")
+
+    def is_owed_its_copy(self, node: Node) -> bool:
+        """An empty one may have been taken for another."""
+        was_told = any(self.author(entry) is node for entry in self.last_lost.values())
+        return was_told and bool(node.places) and not self.complete and all(
+            place.directory in self.night.always_inside for place in self.night.places.get(node, node.places))
+
     def check_verdict(self) -> Iterator[Fault]:
         verdict = self.snapshot.summary["verdict"]
         errors = [line for line in self.snapshot.skipped if line["error"]]
@@ -339,12 +356,8 @@ class Judgement:
         unproved = [line for line in errors if line["reason"] == "unproved"]
         if verdict == "partial" and not self.conditions.errors and errors != unproved:
             yield Fault("verdict", f"partial, with errors though nothing failed: {errors[:2]}")
-        # A run that closes without its log cannot tell a move from a removal, and keeps what it has not found.
-        only_keeps = self.cut_short and all(line.get("kept") == "old" for line in unproved)
-        if unproved and (self.logged and not only_keeps or not (self.night.changes or self.conditions.errors)):
+        if unproved and (self.logged or not (self.night.changes or self.conditions.errors)):
             yield Fault("verdict", f"unproved, though nothing can have hidden: {unproved[:2]}")
-        if overdue := [node for node, nights in self.kept.items() if nights > KEPT_NIGHTS]:
-            yield Fault("misplaced", f"kept for more than {KEPT_NIGHTS} nights: {overdue}")
         if self.complete and self.snapshot.skipped and not self.night.changes and not self.conditions.errors:
             yield Fault("verdict", f"nothing changed, yet this is listed: {self.snapshot.skipped[:2]}")
 
@@ -364,7 +377,7 @@ class Judgement:
             if self.owners[above] and not any(node in there for node in owners) and not self.may_be_old(path):
                 if not (self.conditions.ids is Ids.NONE and self.can_hide(owners[0])):
                     yield Fault("misplaced", f"{path} is {self.describe(owners[0])}")
-            if "~" in name and not renamed and not self.lies_unseen(path) and not self.was_put_back(path):
+            if "~" in name and not renamed and not self.lies_unseen(path):
                 yield Fault("misplaced", f"{path} is a made-up name, and is not listed")
             found = [self.check_version(path, entry, node) for node in owners]
             if all(found):
@@ -402,7 +415,7 @@ class Judgement:
             if carried_off or not self.must_be_listed_in_full(place.directory):
                 inside = place.directory in self.night.always_inside
                 self.tally["names hidden by moves"] += inside
-                if inside and untouched and node in self.last_rows.get(place, ()) and node not in self.paths:
+                if inside and untouched and node in self.last_rows.get(place, ()) and not self.has_copy(node):
                     yield Fault("deleted", f"it may only be hiding, and the last snapshot had {self.describe(node)}")
             elif self.may_be_missing(node):
                 if node in self.last_rows.get(place, ()) and len(nodes) == 1 and self.stood_still(node):
@@ -423,7 +436,7 @@ class Judgement:
             node = place.holder()
             if not node or nodes != [node] or node.kind == "directory" or node in self.tonight.touched:
                 continue
-            if node not in self.paths and place.directory in self.tonight.always_inside:
+            if not self.has_copy(node) and place.directory in self.tonight.always_inside:
                 yield Fault("deleted", f"an earlier night of the rescan had {self.describe(node)}")
             saved = min(first_version_with(node, self.last_entries[path].data) for path in self.last_paths[node])
             for path in self.paths.get(node, ()) if node.kind == "file" else ():
@@ -445,9 +458,7 @@ class Judgement:
             paths = self.paths.get(node, [])
             certain = [path for path in paths if len(self.owners[path]) == 1 and not self.is_inherited(path, node)]
             if len(certain) > night.most_links.get(node, len(node.places)):
-                last_names = {(above, plain(name)) for above, name in map(split, filter(self.was_put_back, certain))}
-                kept = any(map(self.lies_unseen, certain)) or len(last_names) == len(certain)
-                if (has_ids or not self.can_hide(node)) and not kept:
+                if (has_ids or not self.can_hide(node)) and not any(map(self.lies_unseen, certain)):
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
             if has_ids and node not in night.touched and node.kind != "directory":
                 if len({self.snapshot.entries[path] for path in certain}) > 1 and self.complete:

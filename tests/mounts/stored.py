@@ -29,6 +29,13 @@ class Snapshot:
     entries: dict[str, Entry]  # by path, without the root
     summary: Line
     skipped: list[Line] = field(default_factory=list)
+    lost: dict[str, Entry] = field(default_factory=dict)  # by their paths in ~lost, without the directories
+    projects: list[Line] = field(default_factory=list)
+
+    def has_saved_all_since(self, earlier: "Snapshot") -> bool:
+        times = [earlier.summary["time"], *filter(None, (row["saved"] for row in earlier.projects))]
+        last = max(map(datetime.fromisoformat, times))
+        return all(row["saved"] and datetime.fromisoformat(row["saved"]) > last for row in self.projects)
 
     def is_older_than(self, nanoseconds: int) -> bool:
         """By the time that `sheaf snapshots` gives it."""
@@ -49,6 +56,11 @@ def read_archive(archive: bytes) -> dict[str, Entry]:
             elif member.name != ".":
                 entries[member.name] = Entry("directory", member.mode, group=member.gid)
     return entries
+
+
+def take_lost(entries: dict[str, Entry]) -> dict[str, Entry]:
+    lost = {path: entries.pop(path) for path in list(entries) if path.partition("/")[0] == "~lost"}
+    return {path.partition("/")[2]: entry for path, entry in lost.items() if entry.kind != "directory"}
 
 
 def read_attributes(path: Path) -> tuple[object, ...]:

@@ -35,11 +35,12 @@ class Scene:
     def look(self):
         return read_directory(self.tree.source)
 
-    def judge(self, entries, proof="relisting", verdict="complete", listed=None, old=(), time=TUESDAY, **conditions):
+    def judge(self, entries, proof="relisting", verdict="complete", listed=None, old=(), time=TUESDAY, lost=None,
+              **conditions):
         skipped = [{"path": path, "reason": reason, "error": reason in ("unreadable", "unlisted", "unproved"),
                     "kept": "old" if path in old else "current"}
                    for path, reason in (listed or {}).items()]
-        snapshot = Snapshot(entries, {"proof": proof, "verdict": verdict, "time": time}, skipped)
+        snapshot = Snapshot(entries, {"proof": proof, "verdict": verdict, "time": time}, skipped, lost or {})
         return Judgement(self.tree.night, snapshot, Conditions(**conditions), self.last)
 
     def kinds(self, entries, **options):
@@ -142,29 +143,31 @@ def test_an_unproved_night_keeps_the_last_copy_of_what_may_hide(scene):
     assert scene.kinds(before, **UNPROVED) == set()
 
 
-def test_a_removed_tree_is_kept_only_if_listed_and_not_for_ever(scene):
+def test_a_removed_tree_is_kept_only_in_lost_and_not_for_ever(scene):
     before = scene.look()
-    kept = {"verdict": "partial", "listed": {"a/inner": "unproved"}, "old": ["a/inner"]}
+    lost = {"monday/a/inner/deep": before["a/inner/deep"]}
     scene.last = scene.judge(before)
     scene.tree.rename(Place(scene.a, "inner"), Place(scene.tree.outside, "inner"))
-    for kinds in (set(), set(), set(), {"misplaced"}):
+    for kinds in (set(), set(), {"misplaced"}):
         scene.tree.begin_night()
         scene.tree.write(scene.changed, 0, 32)
-        entries = before | scene.look()
-        entries["b/twin2"] = entries["a/twin"]
-        assert scene.kinds(entries, **UNPROVED) == {"misplaced"}
-        assert scene.kinds(entries, **kept) == kinds
-        scene.last = scene.judge(entries, **kept)
+        assert scene.kinds(before | scene.look(), **UNPROVED) == {"misplaced"}
+        assert scene.kinds(scene.look(), lost=lost) == {"misplaced"}
+        assert scene.kinds(scene.look(), lost={"monday/b/deep": before["a/inner/deep"]}, **UNPROVED) == {"misplaced"}
+        assert scene.kinds(scene.look(), lost=lost, **UNPROVED) == kinds
+        scene.last = scene.judge(scene.look(), lost=lost, **UNPROVED)
 
 
-def test_with_a_log_only_a_run_that_was_cut_short_keeps_what_it_has_not_found(scene):
-    before = scene.look()
+def test_a_file_that_hides_stays_in_lost(scene):
+    lost = {"monday/a/inner/deep": scene.look()["a/inner/deep"]}
     scene.next_night()
-    scene.move_inner(1)
-    kept = {"proof": "log", "listed": {"a/inner": "unproved"}}
-    assert scene.kinds(before, verdict="incomplete", old=["a/inner"], **kept) == set()
-    assert scene.kinds(before, verdict="incomplete", **kept) == {"verdict"}
-    assert scene.kinds(before, verdict="partial", old=["a/inner"], **kept) == {"verdict"}
+    for _ in range(2):
+        scene.move_inner(3)
+        entries = without(scene.look(), "a/inner")
+        assert scene.kinds(entries, **UNPROVED) == {"deleted"}
+        assert scene.kinds(entries, lost=lost, **UNPROVED) == set()
+        scene.last = scene.judge(entries, lost=lost, **UNPROVED)
+        scene.tree.begin_night()
 
 
 def test_a_still_tree_is_never_unproved(scene):

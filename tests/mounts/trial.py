@@ -16,7 +16,7 @@ from typing import IO, Any, NamedTuple
 from grades import check_grades
 from lockstep import Call, Lockstep, kill_session
 from oracle import Conditions, Fault, Ids, Judgement
-from stored import DAY_NS, Line, Snapshot, read_archive, read_attributes, read_directory
+from stored import DAY_NS, Line, Snapshot, read_archive, read_attributes, read_directory, take_lost
 from truth import Node, Tree
 from users import HARSH, ORDINARY, Users
 from volumes import LOCAL
@@ -199,14 +199,16 @@ class Trial:
 
     def judge_snapshot(self, run: "Run", summary: Line) -> None:
         self.judged.add(name := summary["snapshot"])
-        entries, skipped = read_archive(self.sheaf("dump", name, codes=(0, 3))), self.lines("skipped", "skipped", name)
+        entries = read_archive(self.sheaf("dump", name, "--with-lost", codes=(0, 3)))
+        skipped = self.lines("skipped", "skipped", name)
         self.note(f"== snapshot {name}, {summary['verdict']}, as of {summary['time']}")
         self.tree.trace += [f"stored {path} {entry.data[:31]!r}" for path, entry in entries.items()]
         self.tree.trace += [f"listed {json.dumps(line)}" for line in skipped]
-        snapshot = Snapshot(entries, summary, skipped)
-        self.last = Judgement(run.night, snapshot, self.conditions(summary, run.errors), self.last)
         rows = self.sheaf("projects", name, "--all", "--json", codes=(0, 3)).splitlines()
-        self.last.faults += check_grades(self.last, [row for row in map(json.loads, rows) if row["type"] == "project"])
+        projects = [row for row in map(json.loads, rows) if row["type"] == "project"]
+        snapshot = Snapshot(entries, summary, skipped, take_lost(entries), projects)
+        self.last = Judgement(run.night, snapshot, self.conditions(summary, run.errors), self.last)
+        self.last.faults += check_grades(self.last, projects)
         self.tally += self.last.tally + collections.Counter({f"snapshots {summary['verdict']}": 1})
         if self.last.faults:
             raise Failure(*self.last.faults)

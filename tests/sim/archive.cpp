@@ -76,7 +76,7 @@ void Archive::requireUnchanged(Repository& repository, const SnapshotInfo& info)
   const auto same = [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.attributes == other.second.attributes;
   };
-  if (rows.backlinks != first.backlinks || rows.contents != first.contents ||
+  if (rows.backlinks != first.backlinks || rows.contents != first.contents || rows.lost != first.lost ||
       !std::ranges::equal(rows.records, first.records, same))
     fail(Fault::kFailed, "snapshot {} has changed", info.id);
 }

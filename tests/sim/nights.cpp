@@ -12,6 +12,7 @@
 #include "sim/retention.h"
 #include "sim/target.h"
 #include "support/dropped_names.h"
+#include "support/lost_oracle.h"
 #include "support/memory_source.h"
 #include "table/lists.h"
 #include "upkeep/forget/forget.h"
@@ -279,6 +280,10 @@ class Site {
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
     checkExcuses(info);
+    // Where the rules go by paths, a file that lives may have left one that they exclude.
+    const std::string flaw = lost_.check(cluster_.truth, info, archive_.rowsOf(info), oracle);
+    if (!flaw.empty() && !(new_excludes_ && flaw.ends_with("its copy"))) fail(Fault::kFailed, "{}", flaw);
+    if (!archive_.rowsOf(info).lost.empty()) ++world_.seen["lost files"];
     const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
                           world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete ||
                           lacks_log_;
@@ -383,6 +388,7 @@ class Site {
   MemoryTarget target_;
   uint64_t changes_left_ = 0;
   std::vector<Bytes> excludes_;
+  LostOracle lost_;
   bool new_excludes_ = false;     // since the last complete night
   bool is_slow_ = false;          // a quarter of the source's answers
   bool lacks_log_ = false;        // the last night has walked, and perhaps could not register

@@ -5,7 +5,9 @@
 #include "backup/run/stand_ins.h"
 #include "base/codec.h"
 #include "base/fiber.h"
+#include "browse/snapshot_reader.h"
 #include "format/lack.h"
+#include "format/lost.h"
 #include "repository/contents.h"
 #include "support/project_oracle.h"
 #include "table/reader.h"
@@ -92,6 +94,7 @@ std::string checkInheritedCopies(Repository& repository, const SnapshotInfo& inf
       });
       if (before == all.end()) return about(id, "has a copy from no snapshot");
       last.emplace(repository, *before);
+      last->contents = last->copies();
     }
     std::set<ObjectId> owners{id};
     for (const Place& place : rows.backlinks.at(id)) {
@@ -150,9 +153,10 @@ std::string checkCounts(const SnapshotRows& rows) {
 
 }  // namespace
 
-SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info) {
-  Snapshot snapshot = repository.load(info);
-  root = snapshot.root;
+SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info)
+    : SnapshotRows(repository, repository.load(info)) {}
+
+SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot) : root(snapshot.root) {
   SegmentCache cache(repository.store(), repository.sealer());
   ContentReader reader(repository.store(), repository.sealer());
   const auto scan = [&](uint8_t table, const auto& visit) {
@@ -183,6 +187,47 @@ SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info) {
     }
   });
   scan(kNotesTable, [&](const Row& row) { notes.push_back(decode<Note>(row.value)); });
+  if (!snapshot.tables.contains(kLostObjectsTable)) return;
+  SnapshotRows aside(repository, Snapshot{.root = root,
+                                          .tables = {{kNamesTable, snapshot.tables[kLostNamesTable]},
+                                                     {kObjectsTable, snapshot.tables[kLostObjectsTable]}}});
+  SnapshotInfo counts;
+  for (const auto& [place, row] : aside.names) {
+    ++(isInLost(row.id) ? counts.directories : counts.files);
+    if (with_rows.contains(row.id) || names.contains(place)) fail(Fault::kFailed, "~lost overlaps the tree");
+  }
+  if (const std::string flaw = checkShape(aside, counts); !flaw.empty()) fail(Fault::kFailed, "in ~lost, {}", flaw);
+  for (const auto& [id, record] : aside.records) {
+    for (const Bytes& path : isInLost(id) ? std::set<Bytes>{} : aside.pathsOf(id)) {
+      const size_t night = path.find('/') + 1;
+      const size_t below = path.find('/', night);
+      lost[id].night = path.substr(night, below - night);
+      lost[id].paths.insert(path.substr(below + 1));
+      lost[id].contents = aside.contents[id];
+    }
+  }
+}
+
+std::set<Bytes> SnapshotRows::pathsOf(ObjectId id) const {
+  std::set<Bytes> paths;
+  for (const Place& place : backlinks.at(id)) {
+    Bytes path;
+    for (const Bytes& name : pathTo(*this, place)) path = joinPath(path, name);
+    paths.insert(std::move(path));
+  }
+  return paths;
+}
+
+std::map<ObjectId, Contents> SnapshotRows::copies() const {
+  std::map<ObjectId, Contents> all = contents;
+  for (const auto& [id, file] : lost) all[id] = file.contents;
+  return all;
+}
+
+std::set<Bytes> SnapshotRows::lostPaths() const {
+  std::set<Bytes> paths;
+  for (const auto& [id, file] : lost) paths.insert(file.paths.begin(), file.paths.end());
+  return paths;
 }
 
 ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
@@ -283,6 +328,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   if (complete == std::ranges::any_of(
                       rows.notes, [](const Note& note) { return lackOf(note).is_error || lackOf(note).isPending(); }))
     return "the verdict does not fit the notes";
+  if (complete && !rows.lost.empty()) return "a complete snapshot has lost files";
   std::string broken = checkShape(rows, info);
   if (broken.empty() && info.proof != Proof::kLog) broken = checkCounts(rows);
   if (broken.empty()) broken = checkInheritedCopies(repository, info, rows);

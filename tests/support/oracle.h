@@ -9,9 +9,21 @@ namespace sheaf {
 
 // A snapshot's tables, read whole.
 struct SnapshotRows {
+  struct LostFile {
+    Bytes night;
+    std::set<Bytes> paths;  // below that
+    Contents contents;
+    bool operator==(const LostFile&) const = default;
+  };
+
+  // Throws if `~lost` is no tree.
   SnapshotRows(Repository& repository, const SnapshotInfo& info);
   // The object at a path from the root, or zero.
   ObjectId at(const std::vector<Bytes>& path) const;
+  std::set<Bytes> pathsOf(ObjectId id) const;
+  // The contents, with those in `~lost`.
+  std::map<ObjectId, Contents> copies() const;
+  std::set<Bytes> lostPaths() const;
 
   ObjectId root;
   std::map<Place, NameRow> names;  // without the stubs
@@ -21,6 +33,10 @@ struct SnapshotRows {
   std::vector<Note> notes;
   std::set<ObjectId> with_rows;  // every id that a key of the names or objects starts with
   std::set<ObjectId> with_unused_chunks;
+  std::map<ObjectId, LostFile> lost;  // none of the above has these
+
+ private:
+  SnapshotRows(Repository& repository, Snapshot snapshot);
 };
 
 // Watches a filesystem through one run, and then checks the snapshot against the promises. Make it
@@ -38,6 +54,7 @@ class Oracle {
   std::string check(Repository& repository, const SnapshotInfo& info) const;
 
   uint64_t changes() const { return changes_; }
+  bool stayedInside(ObjectId id) const { return always_.contains(id); }
 
   // The most by which a clock of the backup has been behind the filesystem's.
   int64_t lag_seconds = 0;

@@ -20,8 +20,6 @@ bool isListed(const SnapshotRows& rows, ObjectId id, const Place& place, bool pe
 void countNames(const SnapshotRows& rows, ObjectId directory, std::map<ObjectId, size_t>& names) {
   for (auto name = rows.names.lower_bound({directory}); name != rows.names.end() && name->first.parent == directory;
        ++name) {
-    const auto keeps = [&](const Note& note) { return lackOf(note).is_lost && note.id == name->second.id; };
-    if (std::ranges::any_of(rows.notes, keeps)) continue;
     ++names[name->second.id];
     if (name->second.type == FileType::kDirectory) countNames(rows, name->second.id, names);
   }

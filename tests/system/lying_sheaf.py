@@ -66,7 +66,6 @@ def double_stand_in(rows: list[Row]) -> None:
 
 LIES = {
     "lose_file": lose_file,
-    "pending": lose_file,
     "lose_all": lose_all,
     "lose_link": lose_link,
     "double_object": double_object,
@@ -107,7 +106,8 @@ def ask(*arguments: str) -> str:
 
 def main() -> None:
     lie, command = os.environ["LIE"], sys.argv[1]
-    printed = ask(*sys.argv[1:])
+    hides_lost = lie == "no_lost" and os.environ["LIE_ABOUT"] in sys.argv
+    printed = ask(*(word for word in sys.argv[1:] if not (hides_lost and word == "--with-lost")))
     if command == "ls" and lie in LIES and os.environ.get("LIE_ABOUT", "") in " ".join(sys.argv):
         rows = [line.split("\t") for line in printed.splitlines()[:-1]]
         LIES[lie](rows)
@@ -120,8 +120,6 @@ def main() -> None:
         printed += claim_an_unreadable(os.environ["LIE_ABOUT"])
     elif command == "skipped" and lie in ("busy", "lacks_attributes"):
         printed += claim_a_guard(lie, os.environ["LIE_ABOUT"])
-    elif (command, lie) == ("skipped", "pending"):
-        printed = printed.replace('"reason":"lookup_failed"', '"reason":"pending"')
     elif (command, lie) == ("skipped", "silence"):
         printed = "".join(line for line in printed.splitlines(True) if os.environ["LIE_ABOUT"] not in line)
     elif (command, lie) == ("snapshots", "proof"):

@@ -8,7 +8,6 @@
 #include <ranges>
 
 #include "backup/catchup/worker.h"
-#include "backup/keep/last_places.h"
 #include "backup/run/orphans.h"
 #include "backup/run/rights.h"
 #include "backup/walk/predecessors.h"
@@ -172,6 +171,26 @@ void keepLastVersion(CatchUpTools& tools, ObjectId id, const ObjectRecord& recor
   step.erase(kNotesTable, noteKey({.reason = Note::kPrefix, .id = id}));
   putNote(step, {.reason = Note::kBusy, .id = id});
   oweVisit(step, id, FileType::kRegular);
+}
+
+// A run that opens ids reads it, and what lies in it, wherever it is now.
+bool mayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record) {
+  if (!walk.source.info().trust.opensById() || keepsPlace(walk.state)) return false;
+  if (record.attributes.type == FileType::kDirectory) return true;
+  if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
+  const ObjectRecord last = walk.base().record(id).value_or(ObjectRecord{});
+  // The mode differs if the night before has closed it.
+  return last.version != record.version || last.attributes.mode != record.attributes.mode;
+}
+
+// For an object that the snapshot shows at a place which it has left. The directories that guard it now are not known.
+// The next run reads its true attributes.
+void closeIfItMayHoldNews(Walk& walk, ObjectId id, ObjectRecord record, Step& step) {
+  if (!mayHoldNews(walk, id, record)) return;
+  closeToOthers(record.attributes);
+  record.settled = false;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  oweVisit(step, id, record.attributes.type);
 }
 
 // Whether it came there after the second cut, and was not in the tree before, so that the snapshot may as well lack

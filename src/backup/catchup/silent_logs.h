@@ -3,8 +3,8 @@
 // A catch-up that lacks the log of a server which is down. The next night reads that from where this one would have.
 //
 // The catalog may then have names that only this log could correct. So the way to each object that the other logs
-// mention is looked up again: nothing new is shown under a name that is seen to be left. What loses its name keeps its
-// last place, and the root is pending.
+// mention is looked up again: nothing new is shown under a name that is seen to be left. What loses its name goes to
+// `~lost`, and the root is pending.
 
 #include "backup/run/planner.h"
 #include "backup/walk/walk.h"

@@ -92,7 +92,7 @@ void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& st
   const ObjectId former = predecessors.directoryFor(id);
   // One that lives on elsewhere has its entries there.
   if (!former || (walk.state.base && walk.catalog.record(former))) return;
-  // What a short night has not come to keeps its last place, if its id may still turn up (backup/keep/last_places.h).
+  // What a short night has not come to waits in `~lost`, if its id may still turn up (backup/keep/lost.h).
   if (lackOf(note).isPending() && walk.state.base && !isStandIn(former)) return;
   const Bytes from = one_name ? nameKey(former, note.place.name) : idKey(former);
   const KeyRange names = one_name ? KeyRange{from, from + '\0'} : prefixRange(from);
@@ -130,18 +130,16 @@ ObjectId heirOf(Walk& walk, ObjectId former) {
 
 }  // namespace
 
-bool wasInherited(Walk& walk, ObjectId id, FileType type) {
-  if (isStandIn(id) || type != FileType::kDirectory) return isStandIn(id);
-  return std::ranges::any_of(walk.base().places(id, 1), isStandIn, &Place::parent);
+bool wasInherited(Walk& walk, ObjectId directory) {
+  return isStandIn(directory) || std::ranges::any_of(walk.base().places(directory, 1), isStandIn, &Place::parent);
 }
 
-bool passOnToHeir(Walk& walk, ObjectId id, FileType type, Step& step) {
-  // A file costs no more to inherit again.
-  const std::vector<Place> before = type == FileType::kDirectory ? walk.base().places(id, 1) : std::vector<Place>{};
+bool passOnToHeir(Walk& walk, ObjectId directory, Step& step) {
+  const std::vector<Place> before = walk.base().places(directory, 1);
   if (before.empty()) return false;
   const Place place{heirOf(walk, before[0].parent), before[0].name};
   if (!place.parent || walk.catalog.name(place) || walk.catalog.fullyListed(place.parent)) return false;
-  putName(step, place, {id, type});
+  putName(step, place, {directory, FileType::kDirectory});
   step.put(kUnseenTable, idKey(place.parent), {});
   return true;
 }

@@ -11,11 +11,11 @@
 
 namespace sheaf {
 
-// Whether an object of the last snapshot only stands for its path.
-bool wasInherited(Walk& walk, ObjectId id, FileType type);
-// For one that has lost its name while names are pending. A directory goes on to the heir of the one that held it, if
-// that has not been listed, so that no night copies all below it again. False if it is to be dropped.
-bool passOnToHeir(Walk& walk, ObjectId id, FileType type, Step& step);
+// Whether a directory of the last snapshot only stands for its path.
+bool wasInherited(Walk& walk, ObjectId directory);
+// For one that has lost its name while names are pending. It goes on to the heir of the one that held it, if that has
+// not been listed, so that no night copies all below it again. False if it is to be dropped.
+bool passOnToHeir(Walk& walk, ObjectId directory, Step& step);
 
 // A part of planLastCopies().
 void planLastEntries(Planner& run);

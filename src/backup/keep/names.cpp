@@ -70,7 +70,7 @@ bool NameJudge::liesUnseen(ObjectId directory) {
     if (directory == catalog_.root) return hasNote({.reason = Note::kPending, .id = directory});
     const std::multimap<Cost, Place> above = rank(directory);
     if (above.empty()) break;
-    // It may only have kept its last place.
+    // It may have left that name.
     if (hasNote({.reason = Note::kLookupFailed, .place = above.begin()->second})) return true;
     directory = above.begin()->second.parent;
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "backup/keep/last_entries.h"
+#include "backup/night/closing.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "base/fiber.h"
@@ -22,7 +24,7 @@ struct DropTask {
   KeyRange range;
   ObjectId id;
   std::vector<uint64_t> keep_attempts;
-  bool may_keep = false;  // the entries, at their last places
+  bool may_pass_on = false;  // the entries, to an heir
 };
 
 Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
@@ -66,7 +68,7 @@ Tidier::Tidier(Walk& walk, const Stage& stage)
       catalog_(walk.catalog),
       width_(walk.source.info().width),
       judge_(walk.cache, stage.tables, catalog_, state_.base_stamp),
-      last_places_(walk, stage),
+      leaves_pending_(state_.base && leftNamesPending(stage.counters, state_)),
       orphans_(walk.cache, tableOf(stage.tables, inputOf(kOrphanTable))),
       changed_(walk.cache, newerThan(tableOf(stage.tables, kObjectsTable), state_.base_stamp)),
       summaries_(walk.cache, stage.tables),
@@ -86,9 +88,12 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   for (Cursor rows = orphans_.scan(range); rows.row(); rows.next()) {
     if (!rows.row()->value.empty()) continue;  // it has a name again
     const ByteView key = rows.row()->key;
-    if (key.substr(kIdBytes) == OrphanRow::kDead) continue;
-    const bool may_only_drop = key.size() == kIdBytes && !mayKeep(keyId(key));
-    const std::optional<ObjectSummary> summary = may_only_drop ? summaries.seek(keyId(key)) : std::nullopt;
+    if (key.substr(kIdBytes) == OrphanRow::kDead) {
+      // Any other run can ask.
+      if (isCutShort(walk_)) step.put(kDeletedTable, key.substr(0, kIdBytes), {});
+      continue;
+    }
+    const std::optional<ObjectSummary> summary = key.size() == kIdBytes ? summaries.seek(keyId(key)) : std::nullopt;
     if (!tidyBySummary(keyId(key), summary, step)) {
       keys.emplace_back(key);
     } else if (summary->places.empty() && !summary->missing) {
@@ -120,7 +125,9 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   });
 }
 
-bool Tidier::mayKeep(ObjectId id) { return last_places_.active() && !orphans_.get(deathKey(id)); }
+bool Tidier::mayPassOn(ObjectId directory) {
+  return leaves_pending_ && wasInherited(walk_, directory) && !orphans_.get(deathKey(directory));
+}
 
 void Tidier::countDropped(ObjectId id, Step& step) {
   if (!orphans_.get(deathKey(id))) step.count(kDroppedObjectsCounter);
@@ -131,21 +138,18 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const bool file = record && record->attributes.type != FileType::kDirectory;
   const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
   if (places.empty()) {
-    if (record && mayKeep(id) && last_places_.keep(id, *record, step)) return;
+    const bool may_pass_on = record && !file && mayPassOn(id);
+    if (may_pass_on && passOnToHeir(walk_, id, step)) return;
     dropRows(id, prefixRange(idKey(id)), {}, step);
     if (record && record->data != ObjectRecord::kMissing) countDropped(id, step);
     if (record && record->old) dropNote(id, step);
     if (file) return;
-    const DropTask entries{
-        .entries = true, .range = prefixRange(idKey(id)), .may_keep = last_places_.mayKeepEntries(id)};
+    const DropTask entries{.entries = true, .range = prefixRange(idKey(id)), .may_pass_on = may_pass_on};
     return step.spawn(makeTask(BackupTask::kDrop, entries, shareOf(width_, 64)));
   }
   // Directories that were listed at different times can hold one another.
   if (file || isReached(id)) return;
-  for (const Place& place : places) {
-    takeName(id, place, step);
-    if (last_places_.active()) last_places_.list(place, step);  // its directory may be kept
-  }
+  for (const Place& place : places) takeName(id, place, step);
   dropIfNameless(step, id);
 }
 
@@ -176,7 +180,7 @@ void Tidier::takeName(ObjectId id, const Place& place, Step& step) {
 void Tidier::drop(ByteView task, Step& step) {
   const auto what = decode<DropTask>(task);
   if (what.id) dropRows(what.id, what.entries ? prefixRange(idKey(what.id)) : what.range, what.keep_attempts, step);
-  if (what.entries) dropEntries(what.range, what.may_keep, step);
+  if (what.entries) dropEntries(what.range, what.may_pass_on, step);
 }
 
 void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step) {
@@ -196,11 +200,11 @@ void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint
   }
 }
 
-void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
+void Tidier::dropEntries(const KeyRange& range, bool may_pass_on, Step& step) {
   const std::vector<KeyRange> parts = catalog_.names.divide(range, kRowsPerDrop, 256, 0);
   if (parts.size() > 1) {
     for (const KeyRange& part : parts) {
-      const DropTask entries{.entries = true, .range = part, .may_keep = may_keep};
+      const DropTask entries{.entries = true, .range = part, .may_pass_on = may_pass_on};
       step.spawn(makeTask(BackupTask::kDrop, entries, shareOf(width_, 16)));
     }
     return;
@@ -211,14 +215,13 @@ void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
     eraseName(step, place, row);
     if (row.excluded) continue;
     // Going down within the stage saves a deep tree one stage for each level.
-    if (!may_keep && row.type == FileType::kDirectory && row.id != catalog_.root &&
+    if (!may_pass_on && row.type == FileType::kDirectory && row.id != catalog_.root &&
         catalog_.places(row.id, 2) == std::vector{place}) {
       step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
-      // This stage takes it for one that stays, and may give something its last place in it.
-      if (last_places_.active()) dropIfNameless(step, row.id);
+      // This stage takes it for one that stays, and may pass something on to it.
+      if (leaves_pending_) dropIfNameless(step, row.id);
     } else {
       dropIfNameless(step, row.id);
-      if (last_places_.active() && !may_keep) step.put(kOrphanTable, deathKey(row.id), {});
     }
   }
 }

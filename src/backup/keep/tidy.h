@@ -5,7 +5,6 @@
 
 #include <set>
 
-#include "backup/keep/last_places.h"
 #include "backup/keep/names.h"
 #include "backup/run/orphans.h"
 #include "backup/run/planner.h"
@@ -35,12 +34,12 @@ class Tidier {
   void drop(ByteView task, Step& step);
   void mendBacklinks(const KeyRange& range, Step& step);
   void dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step);
-  bool mayKeep(ObjectId id);
+  bool mayPassOn(ObjectId directory);
   void countDropped(ObjectId id, Step& step);
   void dropIfDetached(ObjectId id, Step& step);
   bool isReached(ObjectId directory);
   void takeName(ObjectId id, const Place& place, Step& step);
-  void dropEntries(const KeyRange& range, bool may_keep, Step& step);
+  void dropEntries(const KeyRange& range, bool may_pass_on, Step& step);
   void dropFormerEntries(ObjectId id, Step& step);
   void salvage(ObjectId id, Step& step);
   void salvageNames(const KeyRange& range, Step& step);
@@ -51,7 +50,7 @@ class Tidier {
   CatalogView& catalog_;
   size_t width_;
   NameJudge judge_;
-  LastPlaces last_places_;
+  const bool leaves_pending_;
   TableReader orphans_;
   TableReader changed_;
   Summaries summaries_;

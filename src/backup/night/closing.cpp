@@ -1,11 +1,9 @@
 #include "backup/night/closing.h"
 
-#include "backup/night/kept_names.h"
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
 #include "backup/night/turns.h"
-#include "backup/run/orphans.h"
 
 namespace sheaf {
 namespace {
@@ -15,8 +13,6 @@ using Calls = ClosingSource::Calls;
 constexpr std::string_view kClosingCounter = "closing";
 constexpr std::string_view kHurriedCounter = "closing_at_once";
 constexpr std::string_view kCutWalkCounter = "closing_in_walk";
-constexpr std::string_view kUnwalkedCounter = "closing_kept_unwalked";
-constexpr std::string_view kLastPlacesCounter = "closing_last_places_in_walk";
 constexpr std::string_view kCutWorkCounter = "closing_in_work";
 constexpr std::string_view kDroppedCounter = "closing_dropped";
 
@@ -72,11 +68,10 @@ bool leftNamesPending(const Counters& counters, const BackupState& state) {
 Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
     : source_(source),
       state_(state),
-      // A pass would take the names that a look keeps for changes, and leave it unproved.
+      // A pass would take the names that a look has left pending for changes, and leave it unproved.
       lacks_listings_(hasRows(stage.tables, kUnlistedTable) ||
                       (keepsPlace(state) && counter(stage.counters, kPendingNamesCounter) > 0)),
-      keeps_old_names_((state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) ||
-                       counter(stage.counters, kLastPlacesCounter) > 0) {
+      keeps_old_names_(state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) {
   source_.hideLog(state.closing.lost_log);
   source_.allow(Calls::kAll);
   windDown(source_.gone() ? WindDown::kAtOnce : windDownOf(stage.counters));
@@ -86,9 +81,9 @@ void Closer::windDown(WindDown level) {
   if (level <= level_) return;
   level_ = level;
   // What puts names in their places goes on for as long as there is time. Passes prove nothing of a tree in part,
-  // and a move among the old names of an unfinished rescan, or below a last place, could close a cycle.
+  // and a move among the old names of an unfinished rescan could close a cycle.
   const bool names =
-      (state_.in("catch-up") && !takesPostponedWork(state_) && !keeps_old_names_) || state_.in("seal/survivors");
+      (state_.in("catch-up") && !takesPostponedWork(state_) && !keeps_old_names_) || state_.in("seal/keep lost");
   const bool passes = state_.in("relist") && !lacks_listings_;
   if (level == WindDown::kAtOnce || (!names && !passes)) return source_.allow(Calls::kNone);
   source_.allow(passes ? Calls::kListings : Calls::kNames);
@@ -112,20 +107,8 @@ void Closer::account(const Task& task, Step& step) const {
 
 bool isClosing(const Planner& run) { return windDownOf(run.stage.counters) != WindDown::kNone; }
 
-bool lostMovesOfWalk(Planner& run) {
-  return run.state.closing.lost_log && run.state.base && run.state.mode != BackupMode::kLog &&
-         counter(run.stage.counters, kDroppedObjectsCounter) > 0;
-}
-
 bool cutRescanShort(const Planner& run) {
-  const Counters& counters = run.stage.counters;
-  return run.state.walksOverRows() && counter(counters, kCutWalkCounter) + counter(counters, kUnwalkedCounter) > 0;
-}
-
-void countUnwalked(Step& step) { step.count(kUnwalkedCounter); }
-
-void countLastPlace(const BackupState& state, Step& step) {
-  if (state.in("walk")) step.count(kLastPlacesCounter);
+  return run.state.walksOverRows() && counter(run.stage.counters, kCutWalkCounter) > 0;
 }
 
 bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkCounter) > 0; }
@@ -143,7 +126,6 @@ void addClosingTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kMarkTree, walk, markTree);
   addTurnTasks(kinds, walk);
   addLookTasks(kinds, walk);
-  kinds.add(BackupTask::kAskForKept, walk, runAskingForKept);
   kinds.add(BackupTask::kFirst, walk, runFirst);
   kinds.add(BackupTask::kPostponed, walk, runPostponed);
   kinds.add(BackupTask::kQueue, walk, runQueueing);

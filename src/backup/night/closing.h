@@ -39,13 +39,7 @@ class Closer {
 
 // For the table of stages.
 
-// What a rescan has dropped may have moved behind it, which only the log would have told.
-bool lostMovesOfWalk(Planner& run);
 bool cutRescanShort(const Planner& run);
-// For what a rescan keeps, though its walk has not come to it.
-void countUnwalked(Step& step);
-// For a directory that is given back a name which it has left.
-void countLastPlace(const BackupState& state, Step& step);
 // Whether it began to close before it had come to the end of what is owed.
 bool leftWork(const Planner& run);
 // Whether it has left out work that could concern any object.

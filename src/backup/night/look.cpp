@@ -82,11 +82,7 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
     const auto note = decode<Note>(rows.row()->value);
     const Lack lack = lackOf(note);
-    const bool kept = !note.id && hasRow(walk, kLastKeptNamesTable, nameKey(note.place.parent, note.place.name));
-    if (const std::optional<NameRow> row = kept ? walk.catalog.name(note.place) : std::nullopt) {
-      // The look has seen it gone. It is given back while names are pending.
-      removeName(kRescan, note.place, *row, step);
-    } else if (!note.id && (lack.isPending() || note.reason == Note::kSlipped)) {
+    if (!note.id && (lack.isPending() || note.reason == Note::kSlipped)) {
       // A name that was given up for another may be a true one.
       owe(note.place.parent);
     } else if (!lack.isPending()) {
@@ -186,7 +182,6 @@ void planLookingOn(Planner& run) { run.partition(kLastUnlookedTable, lookingOn(r
 void planFindingOwed(Planner& run) {
   const Tables& last = run.context.base(run.state).tables;
   run.stage.tables[kLastNotesTable] = tableOf(last, kNotesTable);
-  run.stage.tables[kLastKeptNamesTable] = run.handover().tables.kept_names;
   run.partition(kLastNotesTable, findingOwed(run.width));
   run.partition(kDamagedTable, owingDamaged(run.width));
 }
@@ -200,10 +195,6 @@ void endFollowingChanges(Planner& run) {
   if (!keepsPlace(run.state) || !hasFollowedChanges(run)) return;
   run.state.closing.look.disturbed = true;
   run.state.closing.look.followed_log |= run.state.logged;
-}
-
-bool closesAfterStillLook(Planner& run) {
-  return keepsPlace(run.state) && isClosing(run) && !isDisturbed(run) && !hasFollowedChanges(run);
 }
 
 bool goesOnDisturbed(Planner& run) { return goesOn(run) && isDisturbed(run); }
@@ -266,15 +257,6 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   look.open = isClosing(run) && (!looked_at_all || explores || is_in_debt || has_stalled);
   next.first_round &= look.open;
   next.rescan_cut_short |= closing.goes_on || !looked_at_all;
-}
-
-void carryKeptCounts(Planner& run, const Look& next) {
-  if (!keepsPlace(run.state) || !run.state.base) return;
-  Table earlier = run.handover().tables.kept;
-  // What earlier looks kept has now been found, dropped, or kept again.
-  if (!next.open && !leftNamesPending(run.stage.counters, run.state))
-    earlier = run.state.closing.goes_on ? newerThan(earlier, run.state.closing.look.stamp) : Table{};
-  addTables(run.stage.tables, {{kKeptTable, earlier}});
 }
 
 void spawnDirectory(Walk& walk, const DirectoryTask& task, Step& step) {

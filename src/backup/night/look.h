@@ -30,8 +30,6 @@ void planFindingOwed(Planner& run);
 bool mayHavePassedUnseen(Planner& run);
 void endWalking(Planner& run);
 void endFollowingChanges(Planner& run);
-// Whether the run has no time for a proof, and needs none of removals: no directory had changed before its listing.
-bool closesAfterStillLook(Planner& run);
 // A directory that it has dropped may have moved behind it.
 bool goesOnDisturbed(Planner& run);
 bool mayLeaveLookUnproved(Planner& run);
@@ -40,8 +38,6 @@ void addLookTasks(TaskKinds& kinds, Walk& walk);
 // Once the audit has passed.
 void describeLook(const Planner& run, Snapshot& snapshot);
 void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next);
-// The whole look counts as one night for what is kept unproved (backup/keep/kept.h).
-void carryKeptCounts(Planner& run, const Look& next);
 
 // Finds a directory by its path in the catalog, and has it listed.
 struct DirectoryTask {

@@ -96,14 +96,6 @@ bool mayHaveOtherNames(Walk& walk, ObjectId id) {
   return record->attributes.links != 1 || walk.catalog.places(id, 2).size() > 1;
 }
 
-// A look has seen the name gone. It is pending only as a place for what may have moved (backup/keep/last_places.h).
-bool isAtKeptName(Walk& walk, const Note& note) {
-  if (!hasRows(walk.tables, kKeptNamesTable)) return false;
-  if (note.id && note.reason != Note::kUnlisted) return false;
-  const Place place = note.id ? walk.catalog.placeOf(note.id).value_or(Place{}) : note.place;
-  return hasRow(walk, kKeptNamesTable, nameKey(place.parent, place.name));
-}
-
 }  // namespace
 
 NightClaim claimOf(Planner& run, Time tonight) {
@@ -132,8 +124,7 @@ Marks marksOf(Walk& walk, const Note& note) {
   // The night's claim answers for these.
   if (note.id == walk.catalog.root && lack.extent == Lack::kAnywhere) return {};
   if (lack.is_lost) return {.kept = 1};
-  if (lack.isPending())
-    return isAtKeptName(walk, note) ? Marks{.kept = 1, .restless = 1, .disturbed = 1, .moved = 1} : Marks{.pending = 1};
+  if (lack.isPending()) return {.pending = 1};
   // A pass is a proof whatever came before it. A look is not (backup/night/look.cpp).
   if (lack.why == Lack::kUnproved || note.reason == Note::kSlipped) return {.disturbed = 1};
   // It was sought under one name. Only passes that have their time try the others, which may have stood still.

@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "backup/keep/kept.h"
 #include "backup/night/closing.h"
 #include "backup/relist/project_proofs.h"
 #include "backup/relist/proof.h"
@@ -88,7 +87,6 @@ void addRelistTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kNameClaims, walk, runClaims);
   addProofTasks(kinds, walk);
   addProjectProofTasks(kinds, walk);
-  addKeepingTasks(kinds, walk);
 }
 
 void dropSuperseded(std::vector<DirectoryVisit>& visits) {

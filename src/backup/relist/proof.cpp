@@ -13,7 +13,6 @@ bool readsThroughCache(const Planner& run) { return counter(run.stage.counters, 
 void runListRestless(Walk& walk, const KeyRange& range, Step& step) {
   forEachId(walk, walk.table(kRestlessTable), BackupTask::kListRestless, range, step, [&](ObjectId id, auto rows) {
     if (static_cast<Unrest>(rows.back().key[kIdBytes]) == Unrest::kYoung || !walk.catalog.record(id)) return;
-    if (walk.table(kKeptTable).get(idKey(id))) return;  // its note says more
     putNote(step, {.reason = Note::kUnproved, .id = id});
     step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id}));
     step.count(kListedRestlessCounter);

@@ -25,6 +25,7 @@ struct tagged::Schema<Handover> {
     visit(required(14), &Handover::rota);
     visit(required(20), &Handover::projects);
     visit(required(21), &Handover::first_round);
+    visit(required(25), &Handover::lost);
     visit(optional(30), &Handover::bearings);
   }
 };
@@ -63,9 +64,7 @@ constexpr CarriedTable kCarriedTables[] = {
     {kPendingTable, &Handover::Carried::pending, CarriedTable::kAll},
     {kCarriedPlaces, &Handover::Carried::places, CarriedTable::kLog},
     {kCarriedWriters, &Handover::Carried::writers, CarriedTable::kLog},
-    {kKeptNamesTable, &Handover::Carried::kept_names, CarriedTable::kAll},
     {kUnlookedTable, &Handover::Carried::unlooked, CarriedTable::kAll},
-    {kKeptTable, &Handover::Carried::kept, CarriedTable::kAll},
     {kNeededTable, &Handover::Carried::needed, CarriedTable::kAll},
     {kSumsTable, &Handover::Carried::sums, CarriedTable::kAll},
 };

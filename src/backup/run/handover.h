@@ -47,6 +47,7 @@ struct Handover {
   uint64_t reread_until = 0;
   uint64_t holes_until = 0;   // if it has holes
   bool stores_again = false;  // and stored again, for --full
+  std::vector<LostNight> lost;
 
   // What single objects and names are owed. backup/run/table_ids.h describes the rows.
   struct Carried {
@@ -56,9 +57,7 @@ struct Handover {
     Table pending;
     Table places;
     Table writers;
-    Table kept_names;
     Table unlooked;
-    Table kept;
     Table needed;
     Table sums;
   };

@@ -114,13 +114,10 @@ enum class BackupTask : uint8_t {
   kFindPartlySaved,
   kFindLostLinks,
 
-  // keep/kept and keep/survivors
+  // keep/lost
   kKeepDropped = 184,
-  kKeepLost,
-  kKeepEntries,
-  kKeepChunks,
-  kFindHidingError,
-  kFindSurvivors,
+  kCarryLost,
+  kLostChunks,
 
   // night/reread
   kVerifyBase = 192,
@@ -144,7 +141,6 @@ enum class BackupTask : uint8_t {
   kOweDamaged,
   kFindSlipped,
   kLoseOwed,
-  kAskForKept,
 
   // relist/proof
   kRest = 220,

@@ -21,7 +21,7 @@ constexpr std::string_view kDroppedObjectsCounter = "objects_dropped";
 
 // After this stage, if the object has no backlink, drops it with all that only it leads to.
 void dropIfNameless(Step& step, ObjectId id);
-// The key of kOrphanTable that says that the object is not to keep its last place (backup/keep/last_places.h).
+// The key of kOrphanTable that says that the object is known to be deleted (backup/keep/lost.h).
 Bytes deathKey(ObjectId id);
 // Drops the chunks of every attempt but those that the record names.
 void dropUnusedChunks(Step& step, ObjectId id);

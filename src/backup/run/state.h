@@ -5,6 +5,7 @@
 #include "backup/run/catchup_state.h"
 #include "backup/run/closing_state.h"
 #include "backup/run/list_state.h"
+#include "backup/run/lost_night.h"
 #include "backup/run/parameters.h"
 #include "backup/run/relist_state.h"
 #include "backup/run/rota.h"
@@ -48,7 +49,8 @@ struct BackupState {
   Counters before_audit;
   uint32_t climbs = 0;  // stages that have passed the sums on, since the last audit
   ProjectCounts projects;
-  SnapshotInfo result;  // in the last stage
+  std::vector<LostNight> lost;  // while `~lost` is written; the last is tonight
+  SnapshotInfo result;          // in the last stage
 
   // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
   bool in(std::string_view part) const { return cursor.row.starts_with(part); }

@@ -5,6 +5,7 @@
 
 #include "catalog/reach.h"
 #include "engine/stage_table.h"
+#include "format/lost.h"
 #include "format/projects.h"
 #include "repository/bundles.h"
 
@@ -31,14 +32,13 @@ enum : TableId {
   // The rows of format/projects.h.
   kTakenByProjects,
   kFreeTable11,
-  // nameKey() -> (empty): the names that a look without a lasting log has seen gone, and that objects have kept
-  // (keep/last_places.h).
-  kKeptNamesTable,
-  // What such a look has left (night/look.h): the id of a directory, for all below it, or the nameKey() of any other
+  // Up to release 0.4.0, this one and kRetiredTable14 told what was kept at its old name.
+  kRetiredTable12,
+  // What a look without a lasting log has left (night/look.h): the id of a directory, for all below it, or the
+  // nameKey() of any other
   // entry. The values are empty.
   kUnlookedTable,
-  // id -> encode(uint32_t): directories that are kept though no listing showed them, and for how many nights so far.
-  kKeptTable,
+  kRetiredTable14,
   // An object's key -> encode(its size): where the snapshot's packs were found (seal/needed_objects.h).
   kNeededTable,
 
@@ -107,7 +107,8 @@ enum : TableId {
   kWaysTable,
   // The last snapshot's, in a run that goes on with its look. So is kLastUnlookedTable.
   kLastNotesTable,
-  kLastKeptNamesTable,
+  // id -> (empty): what a run that is cut short has dropped, and knows to be deleted (keep/lost.h).
+  kDeletedTable,
   // The search for one instant at which every directory's entries are known (relist/proof.h).
   kRestlessTable,
   kRestedTable,
@@ -195,6 +196,6 @@ static_assert(kDeferredTable == kFirstScratchTable);
 static_assert(kTakenByParents == kParentsTable && kTakenByParentsInput == kParentsInput);
 static_assert(kTakenByProjects == kProjectsTable);
 static_assert(kTakenByPackPlaces == kPackPlacesTable);
-static_assert(kEndOfTables <= kFirstInputTable);
+static_assert(kEndOfTables <= kLostNamesTable && kLostObjectsTable < kFirstInputTable);
 
 }  // namespace sheaf

@@ -4,6 +4,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/writers.h"
+#include "backup/keep/lost.h"
 #include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
@@ -77,13 +78,13 @@ Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupStat
 
 AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
 
-// What it has dropped may have moved to where it has not looked, or be a pending file under a new id.
+// A file that is deleted may be a pending one under a new id.
 // Where ids go by path, a new file takes the id of one that has moved, and nothing counts as dropped.
 bool supersedesBase(const Planner& run) {
   const Counters& counters = run.stage.counters;
   const bool by_path =
       run.context.source.info().trust.ids == Trust::Ids::kByPath || counter(counters, kByPathCounter) > 0;
-  return run.state.base && !by_path && counter(counters, kDroppedObjectsCounter) == 0;
+  return run.state.base && !by_path && keepsAllItDropped(run);
 }
 
 ByteSum bytesAfter(const Planner& run) { return run.handover().bytes + totalsOf(run).bytes; }
@@ -106,7 +107,7 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
   if (next.logs) next.bearings = run.context.source.info().bearings;
   handOnRereads(run, next);
   handOnLook(run, info, next);
-  carryKeptCounts(run, next.look);
+  next.lost = nightsInLost(run);
   carryTables(run.stage.tables, parameters.changes.has_value(), next);
   handOnWriters(run, next);
   return next;
@@ -220,6 +221,9 @@ void stageSnapshot(Planner& run) {
   takeProjectRows(run, {snapshot.info.files, snapshot.info.directories, bytesAfter(run)});
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable, kProjectsTable})
     snapshot.tables[id] = tableOf(stage.tables, id);
+  for (const TableId id : {kLostNamesTable, kLostObjectsTable}) {
+    if (run.has(id)) snapshot.tables[id] = stage.tables[id];
+  }
   const Handover next = handoverAfter(run, snapshot.info);
   snapshot.facts.oldest_review = next.rota.oldestReview();
   snapshot.facts.rescan_is_late = state.rolling.is_late;
@@ -294,7 +298,7 @@ void Sealing::audit(const Task& task, Step& step) {
 
 // Whether a note that some stage wrote is still true of the catalog.
 bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record) {
-  // An earlier night of the look kept it, and this one has found it.
+  // Release 0.4.0 kept it in an earlier night of the look, and this one has found it.
   if (record && lackOf(note).is_lost && !record->old && hasRow(walk_, kLastNotesTable, noteKey(note)) &&
       catalog_.placeOf(note.id) != walk_.base().placeOf(note.id))
     return false;

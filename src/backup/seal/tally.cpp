@@ -11,6 +11,7 @@ constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
 constexpr std::string_view kErrors = "audit_errors";
+constexpr std::string_view kHidingErrors = "audit_hiding_errors";
 constexpr std::string_view kOutOfReach = "audit_out_of_reach";
 constexpr std::string_view kUnproved = "audit_unproved";
 constexpr std::string_view kUnprovedRoot = "audit_unproved_root";  // several notes can become the root's one
@@ -27,7 +28,10 @@ NoteCounter::NoteCounter(BackupContext& context, const Stage& stage)
       run_began_(context.parameters.date.value_or(context.parameters.started)) {}
 
 void NoteCounter::add(const Note& note, uint64_t bytes, Step& step) {
-  switch (lackOf(note).why) {
+  const Lack lack = lackOf(note);
+  if (lack.extent == Lack::kBelow && (lack.why == Lack::kError || lack.why == Lack::kOutOfReach))
+    step.count(kHidingErrors);
+  switch (lack.why) {
     case Lack::kSkipped:
       return step.count(kSkipped);
     case Lack::kError:
@@ -59,6 +63,10 @@ void countSkippedBytes(const ObjectRecord& record, Step& step) {
   const ByteSum size = ByteSum::of(record.attributes.size);
   step.count(kSkippedBytes, size.low);
   step.count(kSkippedBytesHigh, size.high);
+}
+
+bool errorsHideNames(const Planner& run) {
+  return counter(run.stage.counters, kHidingErrors) > counter(run.state.before_audit, kHidingErrors);
 }
 
 void describeLacks(const Planner& run, SnapshotInfo& info) {

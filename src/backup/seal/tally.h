@@ -29,5 +29,7 @@ void countSkippedBytes(const ObjectRecord& record, Step& step);
 
 // Once the audit has passed: sets the verdict, and all that `info` says of what is skipped or pending.
 void describeLacks(const Planner& run, SnapshotInfo& info);
+// Whether a listing or a lookup is among its errors.
+bool errorsHideNames(const Planner& run);
 
 }  // namespace sheaf

@@ -36,6 +36,11 @@ Table tonightsNotes(const Tables& tables, const BackupState& state) {
 
 bool isCopyOfAnother(const ObjectRecord& record) { return record.version == kNoVersion; }
 
+void forgetVersion(ObjectRecord& record) {
+  record.settled = false;
+  if (record.attributes.type == FileType::kRegular) record.version = kNoVersion;
+}
+
 ObjectId Predecessors::entryOf(ObjectId directory, ByteView name, FileType type) {
   const std::optional<NameRow> row = directory ? last_.name({directory, Bytes(name)}) : std::nullopt;
   return row && !row->excluded && row->type == type ? row->id : ObjectId{};
@@ -71,8 +76,7 @@ std::optional<ObjectRecord> Predecessors::copyOf(ObjectId former) {
 }
 
 void Predecessors::put(ObjectId id, ObjectId former, ObjectRecord copy, Step& step) {
-  copy.settled = false;
-  if (copy.attributes.type == FileType::kRegular) copy.version = kNoVersion;
+  forgetVersion(copy);
   step.put(kObjectsTable, recordKey(id), encodeRecord(copy));
   putChunks(id, former, copy, step);
 }

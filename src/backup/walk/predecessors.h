@@ -11,6 +11,8 @@ Table tonightsNotes(const Tables& tables, const BackupState& state);
 
 // Whether Predecessors::put() has made the record of this regular file.
 bool isCopyOfAnother(const ObjectRecord& record);
+// Then no file passes for unchanged beside that record.
+void forgetVersion(ObjectRecord& record);
 
 class Predecessors {
  public:

@@ -11,7 +11,8 @@
 
 namespace sheaf {
 
-// The key of kUnseenTable for an object that counts as unseen wherever its name is, until it is read.
+// The key of kUnseenTable for an object that counts as unseen wherever its name is, until it is read. Only
+// releases up to 0.4.0 wrote it, for what they kept at an old name.
 inline Bytes unseenObjectKey(ObjectId id) { return idKey(id) + 'k'; }
 // For an object that has been read, or dropped.
 void forgetUnseenObject(Walk& walk, ObjectId id, Step& step);

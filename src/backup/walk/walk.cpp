@@ -163,6 +163,12 @@ std::optional<Previous> Walk::reusableRecord(ObjectId id) {
   if (record->data == ObjectRecord::kChunked && !table(kReusableTable).get(chunkKey(id, record->attempt, 0))) return {};
   Previous previous = asPrevious(id, std::move(*record));
   previous.detached = true;
+  // Its new record would pass for one that has been read again.
+  if (state.reread.until > 0 &&
+      table(kReusableTable).scan(partRange(id, ObjectPart::kRecord)).row()->stamp <= state.reread.until) {
+    previous.reread = previous.contents_valid;
+    previous.superseded |= state.reread.stores;
+  }
   return previous;
 }
 

@@ -73,6 +73,7 @@ class Walk {
   bool hasOldHoles(ObjectId id, const ObjectRecord& record);
   // The last snapshot's catalog.
   CatalogView& base();
+  const Snapshot& baseSnapshot() { return context_.base(state); }
   // The same, also in a run that does not build on it.
   CatalogView& last();
   const Handover& handover() { return context_.handover(state); }

@@ -110,9 +110,10 @@ void chooseOneFile(const Bytes& path, const std::string& typed_target, bool name
 }
 
 // Throws if none of a few paths is there, so that a mistyped one makes no target.
-bool isSmall(SnapshotReader& snapshot, const Bytes& top, PathList& paths) {
+bool isSmall(SnapshotReader& snapshot, const Bytes& top, PathList& paths, bool with_lost) {
   const SnapshotInfo& info = snapshot.snapshot().info;
-  if (paths.everything() && top.empty()) return ScratchRun::isSmall(info.files + info.directories, info.bytes);
+  if (paths.everything() && top.empty() && !with_lost)
+    return ScratchRun::isSmall(info.files + info.directories, info.bytes);
   if (paths.size() > kMostPathsSized) return false;
   uint64_t entries = 0;
   uint64_t bytes = 0;
@@ -157,6 +158,43 @@ void checkChoice(Session& session, const RestoreRequest& request, ByteView hint)
   }
 }
 
+// Those of the paths that `~lost` has, at each of their places there.
+std::vector<Bytes> lostPaths(SnapshotReader& with_lost, const std::vector<Bytes>& nights, ByteView path) {
+  std::vector<Bytes> found;
+  for (const Bytes& night : nights) {
+    if (Bytes lost = joinPath(night, path); with_lost.find(lost)) found.push_back(std::move(lost));
+  }
+  return found;
+}
+
+// A path that only `~lost` has is no failure.
+PathList withLostPaths(SnapshotReader& with_lost, PathList& paths) {
+  const std::vector<Bytes> nights = lostNights(with_lost);
+  PathList all;
+  paths.forEach([&](ByteView path) {
+    const std::vector<Bytes> lost = lostPaths(with_lost, nights, path);
+    if (lost.empty() || with_lost.find(path)) all.add(path);
+    for (const Bytes& each : lost) all.add(each);
+  });
+  return all;
+}
+
+// Of a long list, it asks only for the first paths.
+bool hasLost(Session& session, const SnapshotInfo& info, const Bytes& top, PathList& paths) {
+  if (info.verdict == Verdict::kComplete) return false;
+  bool found = false;
+  tolerate(Fault::kDamaged, [&] {
+    OpenSnapshot open(session.repository(), info, /*with_lost=*/true);
+    const std::vector<Bytes> nights = lostNights(open.reader);
+    size_t asked = 0;
+    const auto ask = [&](ByteView path) {
+      found = found || (++asked <= kMostPathsSized && !lostPaths(open.reader, nights, joinPath(top, path)).empty());
+    };
+    paths.everything() ? ask("") : paths.forEach(ask);
+  });
+  return found;
+}
+
 }  // namespace
 
 RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& options) {
@@ -195,18 +233,27 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
     parameters.overwrites =
         session.repository().sealer().digest(encode(location) + wishes.fingerprint() + encode(paths->fingerprint()));
   }
-  request.for_each_path = [paths](const std::function<void(ByteView)>& visit) { paths->forEach(visit); };
-  request.locate = [&options, names_link, paths](SnapshotReader& snapshot, RestoreParameters& found) {
+  const auto widened = std::make_shared<std::optional<PathList>>();
+  request.for_each_path = [paths, widened](const std::function<void(ByteView)>& visit) {
+    (*widened ? **widened : *paths).forEach(visit);
+  };
+  request.locate = [&session, &options, names_link, paths, widened](SnapshotReader& snapshot,
+                                                                    RestoreParameters& found) {
     const RestoreWishes& wished = found.wishes;
     if (!wished.top.empty() && !wished.only_file && !snapshot.resolve(wished.top).isDirectory()) {
       chooseOneFile(Bytes(wished.top), options.target, names_link, *paths, found);
     }
     found.selective = !paths->everything();
     if (!wished.only_file) checkExcludes(snapshot, options, found);
-    return isSmall(snapshot, wished.top, *paths);
+    const bool has_place_for_lost = wished.with_lost && wished.top.empty();
+    found.omits_lost = !has_place_for_lost && hasLost(session, found.snapshot, wished.top, *paths);
+    if (found.omits_lost && wished.with_lost)
+      fail(Fault::kUsage, "with SNAPSHOT:PATH the target has no place for ~lost: give the path with --path");
+    if (has_place_for_lost && found.selective) *widened = withLostPaths(snapshot, *paths);
+    return isSmall(snapshot, wished.top, *widened ? **widened : *paths, wished.with_lost);
   };
-  request.open_snapshot = [&session](const SnapshotInfo& info) {
-    const auto open = std::make_shared<OpenSnapshot>(session.repository(), info);
+  request.open_snapshot = [&session, &options](const SnapshotInfo& info) {
+    const auto open = std::make_shared<OpenSnapshot>(session.repository(), info, options.with_lost);
     return std::shared_ptr<SnapshotReader>(open, &open->reader);
   };
   request.runner = options.runner;

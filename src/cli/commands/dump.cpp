@@ -20,6 +20,7 @@ struct DumpOptions {
   std::string path;
   std::string target;
   bool tar = false;
+  bool with_lost = false;
 };
 
 // A new file that gets its name only once it is whole.
@@ -151,7 +152,7 @@ Exit dump(Session& session, DumpOptions options) {
   if (session.json && options.target.empty()) fail(Fault::kUsage, "with --json, give --target for the bytes");
   const ChosenPath chosen = options.snapshot.find(session, options.path);
   options.path = chosen.path;
-  OpenSnapshot open(session.repository(), chosen.snapshot);
+  OpenSnapshot open(session.repository(), chosen.snapshot, options.with_lost);
   const SnapshotEntry top = open.reader.resolve(options.path);
   const FileType type = top.record.attributes.type;
   options.tar |= type == FileType::kDirectory;
@@ -182,6 +183,7 @@ const Command kCommand("dump", "Write a file, or a directory as a tar archive", 
   app.add_option("PATH", options->path, "Absolute, or from the snapshot's root");
   app.add_flag("--tar", options->tar, "Write an archive even of a single file");
   app.add_option("-t,--target", options->target, "Write to this new file, in place of standard output");
+  addWithLost(app, options->with_lost);
   return [options](Session& session) { return dump(session, *options); };
 });
 

@@ -17,6 +17,7 @@ struct LsOptions {
   EntryStyle style;
   bool recursive = false;
   bool by_id = false;
+  bool with_lost = false;
   std::string part = "1/1";
 };
 
@@ -80,7 +81,7 @@ Exit list(Session& session, LsOptions options) {
   const auto [index, count] = parsePart(options.part);
   const ChosenPath chosen =
       options.by_id ? ChosenPath{options.snapshot.find(session)} : options.snapshot.find(session, options.path);
-  OpenSnapshot open(session.repository(), chosen.snapshot);
+  OpenSnapshot open(session.repository(), chosen.snapshot, options.with_lost);
   if (!options.by_id) {
     listPath(session, open, chosen.path, options);
     return Exit::kComplete;
@@ -99,6 +100,7 @@ const Command kCommand("ls", "List the entries of a snapshot", [](CLI::App& app)
   addSnapshotChoice(app, options->snapshot);
   CLI::Option* path = app.add_option("PATH", options->path, "Absolute, or from the snapshot's root");
   app.add_flag("-R,--recursive", options->recursive, "Also list the directories below");
+  addWithLost(app, options->with_lost);
   addEntryStyle(app, options->style);
   CLI::Option* by_id = app.add_flag("--by-id", options->by_id, "List every object with all its attributes and names");
   by_id->excludes(path);

@@ -1,6 +1,7 @@
 #include "cli/arguments/criteria.h"
 #include "cli/arguments/restore_request.h"
 #include "cli/arguments/runner_options.h"
+#include "cli/output/browsing.h"
 #include "cli/output/restore_output.h"
 
 namespace sheaf {
@@ -8,11 +9,11 @@ namespace {
 
 void warnIfLacking(const RestoreParameters& parameters) {
   const SnapshotInfo& snapshot = parameters.snapshot;
-  if (const size_t lost = parameters.places.lost.size(); lost > 0) {
-    warn(
-        fmt::format("{} names are left out, which had gone from the project, and are kept only since they may have "
-                    "moved. --with-lost restores them too",
-                    lost));
+  if (parameters.omits_lost) {
+    warn(fmt::format(
+        "files are left out that the backup did not find any more, and that may only have moved. `sheaf ls -R "
+        "--with-lost {} '~lost'` lists them, and --with-lost restores them too",
+        snapshot.id));
   }
   if (snapshot.verdict == Verdict::kComplete || parameters.places.is_proved) return;
   warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks", verdictName(snapshot.verdict),
@@ -82,8 +83,7 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
   CLI::Option* project =
       add_list("--project", options->projects, "NAME", "Likewise this project; SNAPSHOT may then be 'last-proved'")
           ->excludes(path, paths);
-  app.add_flag("--with-lost", options->with_lost, "Also what had gone from a proved project, and may only have moved")
-      ->needs(project);
+  addWithLost(app, options->with_lost);
   app.add_option("--in-order", options->order_file, "Finish and open each listed path in turn, and then the rest")
       ->type_name("FILE")
       ->excludes(path, paths, project);

@@ -68,6 +68,11 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report, bool resc
     fmt::print("{} pending, {}: the next run goes on. See `sheaf skipped {}`\n", info.pending,
                pendingSize(info.pending_bytes), info.id);
   }
+  if (const uint64_t lost = counter(report.run.counters, kLostFilesCounter); lost > 0) {
+    fmt::print(
+        "{} files were not found, and are kept since they may only have moved: `sheaf ls -R --with-lost {} '~lost'`\n",
+        lost, info.id);
+  }
   if (info.skipped + info.errors > 0) {
     fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);
   }
@@ -136,6 +141,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
       line[name] = counter(report.counters, name);
     }
+    line["lost"] = counter(report.run.counters, kLostFilesCounter);
     line["leads"] = counter(report.run.counters, kLeadsCounter);
     if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
     if (finished) line["projects"] = countsJson(result.projects);

@@ -77,6 +77,10 @@ void LinePrinter::flush() {
   held_.clear();
 }
 
+void addWithLost(CLI::App& app, bool& with_lost) {
+  app.add_flag("--with-lost", with_lost, "Also ~lost: the files that were not found, and may only have moved");
+}
+
 void addEntryStyle(CLI::App& app, EntryStyle& style) {
   CLI::Option* detailed = app.add_flag("-l,--long", style.detailed, "Also show mode, owner, group, size and time");
   app.add_flag("-0,--null", style.zero, "Print the exact paths, each ended by a NUL")->excludes(detailed);

@@ -2,6 +2,7 @@
 
 // What the commands that read a snapshot share.
 
+#include "browse/lost.h"
 #include "browse/parallel_scan.h"
 #include "cli/arguments/snapshot_choice.h"
 #include "cli/command.h"
@@ -10,8 +11,10 @@
 namespace sheaf {
 
 struct OpenSnapshot {
-  OpenSnapshot(Repository& repository, const SnapshotInfo& info)
-      : store(copy.over(repository.store())), cache(*store, repository.sealer()), reader(cache, repository.load(info)) {
+  OpenSnapshot(Repository& repository, const SnapshotInfo& info, bool with_lost = false)
+      : store(copy.over(repository.store())),
+        cache(*store, repository.sealer()),
+        reader(cache, loadTree(repository, info, with_lost)) {
     copy.add(reader.snapshot());
   }
 
@@ -34,6 +37,7 @@ struct EntryStyle {
   bool needsRecords() const { return detailed || json; }
 };
 
+void addWithLost(CLI::App& app, bool& with_lost);
 // -l and -0.
 void addEntryStyle(CLI::App& app, EntryStyle& style);
 // Appends the entry's line.

@@ -5,19 +5,33 @@
 namespace sheaf::simfs {
 
 LastCopies::LastCopies(const Trial& trial, const Testimony& testimony, const SnapshotFacts& facts)
-    : trial_(trial), since_{facts.predecessor_began, trial.window.to}, saved_(trial.history) {
+    : trial_(trial),
+      since_{facts.predecessor_began, trial.window.to},
+      saved_(trial.history),
+      saved_files_(trial.history),
+      lost_(trial.history) {
   if (trial.sawAll() || facts.predecessor.empty()) return;
   testimony.listAll(facts.predecessor, trial.threads, [&](const Listed& object) {
     if (object.id.high != trial.filesystem || !object.hasContents()) return;
     const std::optional<uint64_t> number = trial.history.numberOf(object.id.low);
     if (!number) return;
     saved_.add(*number);
+    if (object.attributes.type != FileType::kDirectory) saved_files_.add(*number);
     const auto was_true = [&](const Tenure& tenure) {
       return std::ranges::count(object.names, Place{{trial.filesystem, tenure.parent}, tenure.name}) > 0;
     };
     if (!object.names.empty() && std::ranges::none_of(trial.history.tenures(object.id.low, since_), was_true))
       kept_at_[object.id.low] = object.names;
   });
+  const auto add_lost = [&](const std::string& snapshot, Census& census) {
+    testimony.listLost(snapshot, [&](const Listed& object) {
+      const auto number = object.id.high == trial.filesystem ? trial.history.numberOf(object.id.low) : std::nullopt;
+      if (number) census.add(*number);
+    });
+  };
+  add_lost(facts.id, lost_);
+  // A failed listing holds up the rounds.
+  if (facts.verdict == "partial") add_lost(facts.predecessor, saved_files_);
 }
 
 bool LastCopies::mayHaveLeft(Id id, absl::flat_hash_set<Id>& asked) const {
@@ -28,22 +42,21 @@ bool LastCopies::mayHaveLeft(Id id, absl::flat_hash_set<Id>& asked) const {
     return place.parent.high == trial_.filesystem && history.wasFailing(parent, trial_.window) &&
            asked.insert(parent).second && !mayHaveLeft(parent, asked);
   };
-  // Then a short night owes it its last place.
-  const auto is_pending = [&](Id object) {
-    return history.anyAbove(object, trial_.root, since_, [this](Id above) { return trial_.pending(above); });
-  };
   return history.anyAbove(id, trial_.root, since_, [&](Id above) {
     if (above == trial_.root) return false;
     const Tenures tenures = history.tenures(above, since_);
     if (tenures.empty() || !std::ranges::all_of(tenures, stayed)) return true;
     const auto kept = kept_at_.find(above);
-    return kept != kept_at_.end() && std::ranges::none_of(kept->second, still_hidden) && !is_pending(above);
+    return kept != kept_at_.end() && std::ranges::none_of(kept->second, still_hidden);
   });
 }
 
 void LastCopies::checkMissing(Id id, uint64_t number) const {
   absl::flat_hash_set<Id> asked;
-  if (!saved_.has(number) || !trial_.unseen(id) || mayHaveLeft(id, asked)) return;
+  if (!(saved_.has(number) || saved_files_.has(number)) || !trial_.unseen(id)) return;
+  // A file that has only moved out of sight is owed a place in `~lost`.
+  const bool has_left = !saved_.has(number) || mayHaveLeft(id, asked);
+  if (has_left && (lost_.has(number) || !saved_files_.has(number) || !trial_.owed(id))) return;
   trial_.findings.add(
       "lost", trial_.history.pathOf(id, trial_.window),
       fmt::format("the snapshot before had a copy, and this has none; id {:016x}{:016x}", trial_.filesystem, id));

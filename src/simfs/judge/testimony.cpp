@@ -238,6 +238,16 @@ ListedRange Testimony::list(const std::string& snapshot, uint64_t part, uint64_t
   return parser.finish();
 }
 
+void Testimony::listLost(const std::string& snapshot, const std::function<void(const Listed&)>& visit) const {
+  const std::function<void(const Listed&)> visit_lost = [&](const Listed& object) {
+    const bool is_lost = !object.names.empty() && object.names[0].parent.high >> 24 == (UINT64_MAX >> 24) - 1;
+    if (is_lost && object.attributes.type != FileType::kDirectory) visit(object);
+  };
+  ListingParser parser(visit_lost);
+  ask({"ls", snapshot, "--by-id", "--with-lost"}, [&](ByteView line) { parser.add(line); });
+  parser.finish();
+}
+
 void Testimony::listAll(const std::string& snapshot, unsigned threads,
                         const std::function<void(const Listed&)>& visit) const {
   std::mutex mutex;

@@ -71,6 +71,8 @@ class Testimony {
                    const std::function<void(const Listed&)>& visit) const;
   // The same in `threads` parts side by side. `visit` gets one object at a time.
   void listAll(const std::string& snapshot, unsigned threads, const std::function<void(const Listed&)>& visit) const;
+  // The files in its `~lost`.
+  void listLost(const std::string& snapshot, const std::function<void(const Listed&)>& visit) const;
   // Restores the paths in that file, each ended by a NUL, as far as Sheaf can. What it left tells how far that is.
   void restore(const std::string& snapshot, const std::string& paths_file, const std::string& target) const;
 

@@ -77,8 +77,6 @@ class Trial : public Circumstances {
   bool mayBeClosed(Id id) const;
   // Whether it was hidden as it changed, and is listed so.
   bool mayHaveEarlierXattrs(Id id) const { return guarded_.contains(id) && mayHideXattrs(id); }
-  // Whether the run lists it, or a name in it, as pending.
-  bool pending(Id id) const { return pending_.contains(id); }
   bool sawAll() const { return failed_.empty(); }
   bool readAll() const { return sawAll() && skipped_.empty(); }
 
@@ -141,6 +139,8 @@ class LastCopies {
   const Trial& trial_;
   Window since_;
   Census saved_;
+  Census saved_files_;
+  Census lost_;  // what the snapshot has in `~lost`
   // The names of what that snapshot had only kept at places that it had left.
   absl::flat_hash_map<Id, std::vector<Place>> kept_at_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/retry.h"
 #include "engine/merge.h"
+#include "format/lost.h"
 #include "upkeep/check/audit.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/check/records.h"
@@ -41,7 +42,7 @@ class Planner {
       if (hasRows(stage_.tables, kPacks)) stage_.tasks.push_back(makeTask(kCheckPacks, KeyRange(), kPackWeight));
     } else if (state_.phase == Phase::kPacks && hasRows(stage_.tables, kLostBlocks)) {
       enter(Phase::kBlame, "find damaged files");
-      scanVersions({{kBlame, kObjectsTable}});
+      scanVersions({{kBlame, kObjectsTable}, {kBlame, kLostObjectsTable}});
     } else {
       for (const TableId table : {kProblems, kLostBlocks, kAffected})
         state_.findings[table] = tableOf(stage_.tables, table);
@@ -101,7 +102,10 @@ class Planner {
   // The same pass lists the contents that are in use.
   void audit() {
     enter(Phase::kAudit, "audit");
-    scanVersions({{kAuditNames, kNamesTable}, {kAuditNotes, kNotesTable}, {kAuditObjects, kObjectsTable}});
+    scanVersions({{kAuditNames, kNamesTable},
+                  {kAuditNotes, kNotesTable},
+                  {kAuditObjects, kObjectsTable},
+                  {kMarkLost, kLostObjectsTable}});
     for (const ObjectKind& kind : {stored::kPacks, stored::kLargeBundles})
       stage_.tasks.push_back(makeTask(kListBundles, FolderPart{kind.folder()}, kPackWeight));
   }
@@ -120,7 +124,7 @@ class Planner {
     stage_.tables.erase(kTotals);
   }
 
-  void scanVersions(const std::map<TaskKind, TableId>& tables) {
+  void scanVersions(const std::multimap<TaskKind, TableId>& tables) {
     std::map<TaskKind, VersionPlanner> planners;
     forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) {
       state_.roots[place] = snapshot.root;

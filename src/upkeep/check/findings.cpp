@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "browse/snapshot_reader.h"
+#include "format/lost.h"
 #include "repository/damage.h"
 #include "repository/listing.h"
 #include "upkeep/check/state.h"
@@ -58,7 +59,7 @@ struct CheckFindings::State {
     if (readers.size() == kMostReaders && !readers.contains(place)) readers.clear();
     auto reader = readers.find(place);
     if (reader == readers.end())
-      reader = readers.try_emplace(place, catalog_cache, repository.load(run.snapshots[place])).first;
+      reader = readers.try_emplace(place, catalog_cache, withLost(repository.load(run.snapshots[place]))).first;
     return reader->second.pathOf(id);
   }
 

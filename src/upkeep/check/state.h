@@ -25,6 +25,7 @@ enum TaskKind : uint8_t {
   kVerifySegments = 128,
   kFindSegments,
   kAuditObjects,
+  kMarkLost,
   kAuditNames,
   kAuditNotes,
   kCheckPacks,

@@ -65,6 +65,8 @@ class CheckWorker final : public Worker {
         return findSegments(task, step);
       case kAuditObjects:
         return scanning(task, step, [&] { auditAndMark(task, step); });
+      case kMarkLost:
+        return scanning(task, step, [&] { mark(task, step, {}); });
       case kAuditNames:
         return scanning(task, step, [&] { auditNames(catalog_cache_, task, step); });
       case kAuditNotes:
@@ -181,6 +183,12 @@ class CheckWorker final : public Worker {
 
   // A repair may read any pack.
   void auditAndMark(const Task& task, Step& step) {
+    ObjectsAudit audit(state_, step);
+    mark(task, step, std::bind_front(&ObjectsAudit::add, &audit));
+    audit.finish();
+  }
+
+  void mark(const Task& task, Step& step, const RowVisitor& every_row) {
     std::map<PackId, PackDigests> packs;
     std::optional<PackId> last;
     bool wanted = false;
@@ -189,9 +197,7 @@ class CheckWorker final : public Worker {
       if (std::exchange(last, pack) != pack) wanted = copy_ || isToBeRead(pack);
       if (wanted && !piece.digest.empty()) packs[pack][piece.content.block].push_back(piece);
     };
-    ObjectsAudit audit(state_, step);
-    markUses(catalog_cache_, task, step, kPacks, keepDigest, std::bind_front(&ObjectsAudit::add, &audit));
-    audit.finish();
+    markUses(catalog_cache_, task, step, kPacks, keepDigest, every_row);
     for (const auto& [pack, digests] : packs) {
       for (const auto& [number, pieces] : digests) {
         Bytes key = blockKey(pack, number);

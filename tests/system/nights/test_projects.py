@@ -56,14 +56,15 @@ def test_a_quiet_project_is_proved_and_restored_exactly_beside_a_busy_one(repo, 
     assert (summary["projects"]["proved"], summary["projects"]["saved"]) == (2, 1)
     found = rows(repo)
     assert (found["p/busy"]["state"], found["p/busy"]["last_proved_in"]) == ("saved", first["snapshot"])
-    assert (found["p/quiet"]["state"], found["p/quiet"]["kept"]) == ("proved", 1)
+    assert (found["p/quiet"]["state"], summary["lost"]) == ("proved", 1)
     assert "3 projects are saved, 2 with proof" in repo("status").stdout
     assert "The project p/quiet is saved and proved" in repo("explain", site / "p/quiet/d1").stdout
 
     assert "--with-lost" in repo("restore", "latest", tmp_path / "a", "--project", "quiet").stderr
     assert names(tmp_path / "a/p") == sorted(["quiet", *(f"quiet/{name}" for name in names(site / "p/quiet"))])
-    repo("restore", "latest", tmp_path / "b", "--project", site / "p/quiet", "--with-lost", code=3)
-    assert (tmp_path / "b/p/quiet/d0/file").exists()
+    repo("restore", "latest", tmp_path / "b", "--project", site / "p/quiet", "--with-lost")
+    (night,) = (tmp_path / "b/~lost").iterdir()
+    assert night.name.endswith(first["snapshot"]) and names(night / "p") == ["quiet", "quiet/d0", "quiet/d0/file"]
     repo("restore", "latest:/p/quiet/d1", tmp_path / "c")
     repo("restore", "latest", tmp_path / "d", "--project", "busy", code=3)
     proved = repo("restore", "last-proved", tmp_path / "e", "--project", "busy", "--json")

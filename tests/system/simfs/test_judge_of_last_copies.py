@@ -55,9 +55,9 @@ def test_what_was_kept_at_a_place_that_it_had_left_stays_until_its_new_one_can_b
     for _ in range(2):
         assert f"from/{file}" in site.night(directories=["from", "to"])
     assert site.caught("lose_file") == {"lost"}
-    assert site.night(directories=["to"]) == {"from", "from/moved", f"from/{file}", "to"}
-    # The judge demands that of a night that has only run out of time.
-    assert "lost" in site.caught("pending")
+    for _ in range(2):
+        assert site.night(directories=["to"]) == {"from", "to"}
+        assert site.caught("no_lost") == {"lost"}
     assert f"to/{file}" in site.night()
 
 

@@ -143,7 +143,7 @@ def test_a_name_that_was_only_kept_shows_no_damage(repo, owned, moved):
     fault = {"LD_PRELOAD": str(BIN / "listing_faults.so"), "LISTING_FAULT": "fail",
              "LISTING_FAULT_AT": str(tree / "wide"), "ASAN_OPTIONS": "verify_asan_link_order=0"}
     repo.backup(tree, *FEW, env=fault, code=3)
-    assert moved.encode() in repo.paths()
+    assert f"/{moved}" in repo("ls", "-R", "--with-lost", "latest", "~lost").stdout
     assert repo.backup(tree, *FEW)["verdict"] == "complete" and moved.encode() not in repo.paths()
 
 

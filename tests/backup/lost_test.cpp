@@ -1,16 +1,20 @@
-// What an unproved night keeps of the last snapshot (backup/keep/kept.h, strays.cpp).
-
-#include <gtest/gtest-spi.h>
+// What an unproved night keeps of the last snapshot (backup/keep/lost.h, backup/relist/strays.cpp).
 
 #include "backup/night.h"
 #include "backup/watch.h"
+#include "support/lost_oracle.h"
+#include "upkeep/forget/forget.h"
 
 namespace sheaf {
 namespace {
 
-class KeptSubtrees : public testing::TestWithParam<Ids> {
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Lost : public testing::TestWithParam<Ids> {
  protected:
   SnapshotRows backUpUnproved(MemorySite& site) {
+    sleepFor(24h);
     site.filesystem.before_call = [&](std::string_view) { site.filesystem.chgrp(kRoot); };
     const SnapshotInfo info = site.backUp().info;
     site.filesystem.before_call = [](std::string_view) {};
@@ -19,27 +23,26 @@ class KeptSubtrees : public testing::TestWithParam<Ids> {
     return {site.repository, info};
   }
 };
-INSTANTIATE_TEST_SUITE_P(Ids, KeptSubtrees, testing::Values(Ids::kByPath, Ids::kStable));
+INSTANTIATE_TEST_SUITE_P(Ids, Lost, testing::Values(Ids::kByPath, Ids::kStable));
 
-TEST_P(KeptSubtrees, StayForThreeUnprovedNights) {
+TEST_P(Lost, StayForTwoMoreRounds) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId below = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "tree"}, 1), "below"}, 1);
     filesystem.make({below, "large"}, FileType::kRegular, true);
     mount(site, GetParam());
     const SnapshotRows first(site.repository, site.backUp().info);
     filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
-    for (int night = 0; night < 3; ++night) {
+    for (int night = 0; night < 2; ++night) {
       const SnapshotRows rows = backUpUnproved(site);
-      EXPECT_EQ(rows.names, first.names);
-      EXPECT_EQ(rows.contents, first.contents);
-      const auto keeps = [&](const Note& note) { return note.id == rows.at({"tree"}) && note.error == ENOENT; };
-      EXPECT_EQ(std::ranges::count_if(rows.notes, keeps), 1);
+      EXPECT_THAT(rows.names, IsEmpty());
+      EXPECT_THAT(rows.lostPaths(), ElementsAre("tree/0", "tree/below/0", "tree/below/large"));
+      EXPECT_EQ(rows.copies(), first.contents);
     }
-    EXPECT_THAT(backUpUnproved(site).names, testing::IsEmpty());
+    EXPECT_THAT(backUpUnproved(site).lostPaths(), IsEmpty());
   });
 }
 
-TEST_P(KeptSubtrees, IncludeTheFilesOfADirectoryThatLeftBeforeItWasListed) {
+TEST_P(Lost, IncludeTheFilesOfADirectoryThatLeftBeforeItWasListed) {
   for (int call = 0; call < 12; ++call) {
     onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       makeFiles(filesystem, {kRoot, "tree"}, 2);
@@ -50,12 +53,12 @@ TEST_P(KeptSubtrees, IncludeTheFilesOfADirectoryThatLeftBeforeItWasListed) {
         filesystem.chgrp(kRoot);
         if (calls++ == call) filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
       };
-      EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).contents, first.contents) << call;
+      EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).copies(), first.contents) << call;
     });
   }
 }
 
-TEST(KeptSubtree, NoRenameCostsALastCopyWhereverTheRunCloses) {
+TEST(LostFiles, NoRenameCostsALastCopyWhereverTheRunCloses) {
   for (const uint64_t seed : seeds(400)) {
     onSite(seed, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       const std::vector<ObjectId> directories = growTree(filesystem, kRoot, 8, 16);
@@ -73,26 +76,27 @@ TEST(KeptSubtree, NoRenameCostsALastCopyWhereverTheRunCloses) {
         filesystem.rename(place, {place.parent, fmt::format("r{}", ++renames)});
       });
       const SnapshotRows rows(site.repository, info);
-      for (const auto& [id, contents] : first.contents) EXPECT_TRUE(rows.contents.contains(id)) << id.low;
+      for (const auto& [id, contents] : first.contents)
+        EXPECT_TRUE(rows.contents.contains(id) || rows.lost.contains(id)) << id.low;
     });
     if (HasFailure()) return;
   }
 }
 
-TEST_P(KeptSubtrees, GoOnTheFirstProvedNight) {
+TEST_P(Lost, GoOnTheFirstProvedNight) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     makeFiles(filesystem, {kRoot, "tree"}, 1);
     mount(site, GetParam());
     site.backUp();
     filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
-    EXPECT_TRUE(backUpUnproved(site).at({"tree", "0"}));
+    EXPECT_THAT(backUpUnproved(site).lostPaths(), ElementsAre("tree/0"));
     const SnapshotRows rows(site.repository, site.backUp().info);
-    EXPECT_THAT(rows.names, testing::IsEmpty());
+    EXPECT_THAT(rows.copies(), IsEmpty());
     EXPECT_THAT(rows.notes, testing::IsEmpty());
   });
 }
 
-TEST_P(KeptSubtrees, LackWhatIsExcludedOrSeenElsewhere) {
+TEST_P(Lost, LackWhatIsExcludedOrSeenElsewhere) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId tree = makeFiles(filesystem, {kRoot, "tree"}, 3);
     makeFiles(filesystem, {kRoot, "private"}, 1);
@@ -102,52 +106,73 @@ TEST_P(KeptSubtrees, LackWhatIsExcludedOrSeenElsewhere) {
     filesystem.rename({tree, "2"}, {kRoot, "moved"});
     for (const char* name : {"tree", "private"}) filesystem.rename({kRoot, name}, {MemoryFilesystem::kTop, name});
     const SnapshotRows rows = backUpUnproved(site);
-    EXPECT_TRUE(rows.at({"tree", "0"}));
-    EXPECT_FALSE(rows.at({"tree", "1"}));
-    EXPECT_EQ(static_cast<bool>(rows.at({"tree", "2"})), GetParam() == Ids::kByPath);
-    EXPECT_FALSE(rows.at({"private"}));
+    EXPECT_EQ(rows.lostPaths(),
+              (GetParam() == Ids::kByPath ? std::set<Bytes>{"tree/0", "tree/2"} : std::set<Bytes>{"tree/0"}));
   });
 }
 
-TEST_P(KeptSubtrees, HaveTheLinksThatAFileHasNotBeenSeenToLose) {
+TEST_P(Lost, KeepAllTheirLinks) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    const ObjectId tree = makeFiles(filesystem, {kRoot, "tree"}, 2);
-    const ObjectId other = makeFiles(filesystem, {kRoot, "other"}, 0);
-    filesystem.link(filesystem.at({tree, "0"}), {kRoot, "0"});
-    filesystem.link(filesystem.at({tree, "0"}), {other, "0"});
-    filesystem.link(filesystem.at({tree, "1"}), {kRoot, "1"});
+    const ObjectId tree = makeFiles(filesystem, {kRoot, "tree"}, 1);
+    filesystem.link(filesystem.at({tree, "0"}), {makeFiles(filesystem, {tree, "other"}, 0), "link"});
     mount(site, GetParam());
     site.backUp();
-    filesystem.rename({tree, "1"}, {kRoot, "moved"});
-    for (const char* name : {"tree", "other"}) filesystem.rename({kRoot, name}, {MemoryFilesystem::kTop, name});
-    for (int night = 0; night < 2; ++night) {
-      const SnapshotRows rows = backUpUnproved(site);
-      for (const char* name : {"tree", "other"}) EXPECT_TRUE(rows.contents.contains(rows.at({name, "0"})));
-      EXPECT_EQ(static_cast<bool>(rows.at({"tree", "1"})), GetParam() == Ids::kByPath);
-    }
-    EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).names.size(), 3);
+    filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
+    // The source's own does not get in the way.
+    makeFiles(filesystem, {kRoot, "~lost"}, 1);
+    EXPECT_THAT(backUpUnproved(site).lostPaths(), ElementsAre("tree/0", "tree/other/link"));
   });
 }
 
-TEST_P(KeptSubtrees, ShowNothingThatALinkedFileHasGotElsewhere) {
+TEST_P(Lost, NeitherHideAFallNorFeignOne) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    const ObjectId open = makeFiles(filesystem, {kRoot, "open"}, 1);
-    const ObjectId file = filesystem.at({open, "0"});
-    filesystem.link(file, {MemoryFilesystem::kTop, "outside"});
+    const auto problems = [&] { return forget(site.repository, {.policy = {{1}}}).problems; };
     mount(site, GetParam());
-    const SnapshotRows first(site.repository, site.backUp().info);
-    filesystem.rename({open, "0"}, {makeFiles(filesystem, {kRoot, "private"}, 0), "0"});
-    filesystem.remove({kRoot, "open"});
-    filesystem.write(file);
-    const SnapshotRows rows = backUpUnproved(site);
-    ASSERT_TRUE(rows.at({"open"}));
-    const ObjectId kept = rows.at({"open", "0"});
-    EXPECT_TRUE(!kept || rows.contents.at(kept) == first.contents.at(kept));
+    makeFiles(filesystem, {kRoot, "a"}, 10);
+    site.backUp();
+    for (const auto& [from, to] : {std::pair("a", "b"), std::pair("b", "c")}) {
+      filesystem.rename({kRoot, from}, {kRoot, to});
+      backUpUnproved(site);
+    }
+    EXPECT_EQ(site.backUp().info.files, 10);
+    EXPECT_THAT(problems(), IsEmpty());
+    filesystem.rename({kRoot, "c"}, {MemoryFilesystem::kTop, "away"});
+    backUpUnproved(site);
+    problems();
+    EXPECT_EQ(site.backUp().info.files, 0);
+    EXPECT_THAT(problems(), ElementsAre(testing::HasSubstr("sharp fall")));
   });
 }
 
-// A stated limit where ids cannot be opened. survivors_test.cpp has the other sources.
-TEST(KeptSubtree, StaysIfItHasMovedIntoADirectoryThatCannotBeListed) {
+// A file moves into a directory that cannot be listed. `plant` changes the second night after that.
+std::string judgeWith(const std::function<void(SnapshotRows::LostFile&, SnapshotRows&)>& plant) {
+  std::string flaw;
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.make({kRoot, "file"}, FileType::kRegular);
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+    filesystem.failing = [&](ObjectId id) { return id == closed; };
+    LostOracle oracle;
+    for (int night = 0; night < 3 && flaw.empty(); ++night) {
+      sleepFor(24h);
+      if (night == 1) filesystem.rename({kRoot, "file"}, {closed, "file"});
+      const SnapshotInfo info = site.backUp().info;
+      SnapshotRows rows(site.repository, info);
+      if (night == 2) plant(rows.lost.at(file), rows);
+      flaw = oracle.check(site.repository, info, rows, Oracle(filesystem));
+    }
+  });
+  return flaw;
+}
+
+TEST(LostFiles, TheOracleCatchesPlantedMistakes) {
+  using testing::HasSubstr;
+  EXPECT_EQ(judgeWith([](auto&, auto&) {}), "");
+  EXPECT_THAT(judgeWith([](auto&, auto& rows) { rows.lost.clear(); }), HasSubstr("lost its copy"));
+  EXPECT_THAT(judgeWith([](auto& file, auto&) { file.paths = {"closed/file"}; }), HasSubstr("has changed"));
+  EXPECT_THAT(judgeWith([](auto& file, auto&) { file.contents = {}; }), HasSubstr("has changed"));
+}
+
+TEST(LostFiles, StayIfTheyHaveMovedIntoADirectoryThatCannotBeListed) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "project"}, 1), "0"});
     const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
@@ -158,8 +183,7 @@ TEST(KeptSubtree, StaysIfItHasMovedIntoADirectoryThatCannotBeListed) {
     sleepFor(1h);
     const SnapshotInfo info = site.backUp().info;
     EXPECT_EQ(info.verdict, Verdict::kPartial);
-    const bool kept = SnapshotRows(site.repository, info).contents.contains(file);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+    EXPECT_TRUE(SnapshotRows(site.repository, info).lost.contains(file));
   });
 }
 

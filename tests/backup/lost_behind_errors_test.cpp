@@ -1,4 +1,4 @@
-// What has moved into a directory that cannot be listed (backup/keep/survivors.h).
+// What has moved into a directory that cannot be listed (backup/keep/lost.h).
 
 #include "backup/night.h"
 #include "backup/watch.h"
@@ -8,7 +8,7 @@ namespace {
 
 enum class Way { kLog, kRescanWithLog, kFull, kFanotify, kNoLog };
 
-class Survivors : public testing::TestWithParam<Way> {
+class LostBehindErrors : public testing::TestWithParam<Way> {
  protected:
   // `closed` cannot be listed from the first night on, or from the second.
   void afterFirstNight(const std::function<void(MemorySite&, MemoryFilesystem&, const SnapshotRows&)>& test) {
@@ -46,30 +46,28 @@ class Survivors : public testing::TestWithParam<Way> {
 
   ObjectId project, below, large, closed;
 };
-INSTANTIATE_TEST_SUITE_P(Ways, Survivors,
+INSTANTIATE_TEST_SUITE_P(Ways, LostBehindErrors,
                          testing::Values(Way::kLog, Way::kRescanWithLog, Way::kFull, Way::kFanotify, Way::kNoLog));
 
-TEST_P(Survivors, StayAsTheyWereUntilTheyAreSeenOrDeleted) {
+TEST_P(LostBehindErrors, StayAsTheyWereUntilTheyAreSeenOrDeleted) {
   afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
     filesystem.rename({kRoot, "project"}, {closed, "project"});
     for (int number = 0; number < 5; ++number) {
       filesystem.write(large);
       filesystem.make({below, fmt::format("secret{}", number)}, FileType::kRegular);
       const SnapshotRows rows = night(site);
-      EXPECT_EQ(rows.names, first.names);
-      EXPECT_TRUE(rows.contents == first.contents);
-      const auto lists = [&](const Note& note) { return note.id == project && note.reason == Note::kHidden; };
-      EXPECT_TRUE(std::ranges::any_of(rows.notes, lists));
+      EXPECT_EQ(rows.lost.size(), 6);
+      EXPECT_TRUE(rows.copies() == first.contents);
     }
     filesystem.remove({below, "0"});
     filesystem.rename({below, "1"}, {kRoot, "back"});
     const SnapshotRows rows = night(site);
-    EXPECT_EQ(rows.names.size(), first.names.size() - 1);
+    EXPECT_EQ(rows.lost.size(), 4);
     EXPECT_TRUE(rows.at({"back"}));
   });
 }
 
-TEST_P(Survivors, KeepTheirRemovedDirectoriesEvenIfTheNameIsTaken) {
+TEST_P(LostBehindErrors, KeepTheirRemovedDirectoriesEvenIfTheNameIsTaken) {
   afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
     filesystem.rename({below, "large"}, {closed, "large"});
     for (const ObjectId directory : {below, project}) {
@@ -80,35 +78,42 @@ TEST_P(Survivors, KeepTheirRemovedDirectoriesEvenIfTheNameIsTaken) {
     makeFiles(filesystem, {kRoot, "project"}, 0);
     for (int number = 0; number < 2; ++number) {
       const SnapshotRows rows = night(site);
-      ASSERT_EQ(rows.contents.size(), 1);
-      EXPECT_TRUE(rows.contents.at(large) == first.contents.at(large));
-      EXPECT_EQ(rows.at({"project~" + formatId(project), "below", "large"}), large);
+      EXPECT_THAT(rows.lostPaths(), testing::ElementsAre("project/below/large"));
+      EXPECT_TRUE(rows.copies().at(large) == first.contents.at(large));
     }
     filesystem.remove({closed, "large"});
-    EXPECT_EQ(night(site).names.size(), 2);
+    EXPECT_THAT(night(site).lostPaths(), testing::IsEmpty());
   });
 }
 
-TEST_P(Survivors, LackWhatIsExcludedOrSeenToBeOutside) {
+TEST_P(LostBehindErrors, LackWhatIsExcluded) {
   afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows&) {
     filesystem.rename({kRoot, "project"}, {closed, "project"});
     site.parameters.excludes = {"/project/1"};
-    // Only this source tells a directory's parent.
-    if (GetParam() == Way::kNoLog) filesystem.rename({project, "below"}, {MemoryFilesystem::kTop, "below"});
-    const SnapshotRows rows = night(site);
-    EXPECT_TRUE(rows.at({"project", "0"}));
-    EXPECT_FALSE(rows.at({"project", "1"}));
-    EXPECT_EQ(rows.records.contains(below), GetParam() != Way::kNoLog);
+    EXPECT_EQ(night(site).lost.size(), 5);
+    site.parameters.excludes.emplace_back("below/");
+    EXPECT_THAT(night(site).lostPaths(), testing::ElementsAre("project/0", "project/2"));
   });
 }
 
-TEST_P(Survivors, OutlastNightsThatAreCut) {
+TEST_P(LostBehindErrors, HoldUpTheRoundsForThirtyDays) {
+  afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows&) {
+    filesystem.rename({kRoot, "project"}, {closed, "project"});
+    for (const int days : {0, 29, 0, 0, 1}) {
+      sleepFor(days * 24h);
+      EXPECT_EQ(night(site).lost.size(), 6);
+    }
+    EXPECT_THAT(night(site).lostPaths(), testing::IsEmpty());
+  });
+}
+
+TEST_P(LostBehindErrors, OutlastNightsThatAreCut) {
   for (uint64_t begin = 1; begin < 40; ++begin) {
     afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
       filesystem.rename({kRoot, "project"}, {closed, "project"});
       if (begin % 3 != 0) night(site);
       Night(site, {.begin = begin, .loses_source = begin % 3 == 1}).run([] {});
-      EXPECT_TRUE(night(site).contents == first.contents) << begin;
+      EXPECT_TRUE(night(site).copies() == first.contents) << begin;
     });
   }
 }

@@ -1,0 +1,256 @@
+#include "backup/keep/lost.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "backup/run/orphans.h"
+#include "backup/run/stand_ins.h"
+#include "backup/walk/predecessors.h"
+#include "backup/walk/scans.h"
+#include "engine/merge.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kNewlyLostCounter = "lost_tonight";
+constexpr std::string_view kGivenUpCounter = "lost_given_up";
+constexpr size_t kChunksPerTask = 16384;
+constexpr size_t kAtOnce = 32;
+
+struct LostChunks {
+  bool carried = false;
+  ObjectId to;
+  KeyRange range;
+};
+
+Partitioning carrying(size_t width) { return {BackupTask::kCarryLost, 8192, kIdBytes, shareOf(width, 8)}; }
+
+// Where lost files come from: the last snapshot's catalog, or if they are `carried`, its own `~lost`.
+CatalogView originOf(Walk& walk, bool carried) {
+  const Tables& last = walk.baseSnapshot().tables;
+  if (!carried) return {walk.cache, last, walk.catalog.root};
+  return {walk.cache,
+          {{kNamesTable, tableOf(last, kLostNamesTable)}, {kObjectsTable, tableOf(last, kLostObjectsTable)}},
+          kLostId};
+}
+
+void copyChunks(CatalogView& from, LostChunks task, Step& step) {
+  size_t count = 0;
+  for (Cursor rows = from.objects.scan(task.range); rows.row(); rows.next()) {
+    if (++count > kChunksPerTask) {
+      task.range.from = rows.row()->key;
+      return step.spawn(makeTask(BackupTask::kLostChunks, task));
+    }
+    step.put(kLostObjectsTable, idKey(task.to).append(rows.row()->key.substr(kIdBytes)), rows.row()->value);
+  }
+}
+
+// One task's part of `~lost`. Several may write the rows of a directory, and all write the same.
+class LostWriter {
+ public:
+  LostWriter(Walk& walk, bool carried, Step& step)
+      : from(originOf(walk, carried)), walk_(walk), carried_(carried), step_(step) {}
+
+  void keep(ObjectId id) {
+    ObjectRecord record = from.record(id).value();
+    const FileType type = record.attributes.type;
+    if (type == FileType::kDirectory || record.data == ObjectRecord::kMissing ||
+        walk_.table(kDeletedTable).get(idKey(id)))
+      return;
+    const std::optional<ObjectRecord> met = carried_ ? walk_.catalog.record(id) : std::nullopt;
+    if (met && met->data != ObjectRecord::kMissing) return;
+    if (walk_.isDamaged(id) || (!met && isDeleted(id, type))) return step_.count(kGivenUpCounter);
+    // What is met and gets no contents, as behind a guard, has its only copy here.
+    const NameRow row{met ? standInFor(idKey(id), walk_.state.result.sequence) : id, type};
+    bool has_name = false;
+    for (const Place& place : from.places(id, SIZE_MAX)) {
+      Way& way = wayTo(place.parent);
+      // A stand-in is only for its path.
+      if (!letsIn(way, place, {id, type}) || (!carried_ && isStandIn(id) && atSamePath(way, place.name))) continue;
+      write(way);
+      putRow({way.id, place.name}, row);
+      has_name = true;
+    }
+    if (has_name) putFile(id, row.id, std::move(record));
+    if (!has_name && !carried_) step_.count(kGivenUpCounter);
+  }
+
+  CatalogView from;
+
+ private:
+  // A directory above a lost file. Those stay with it even if they are deleted, since they say who may read it.
+  struct Way {
+    ObjectId id;  // in `~lost`
+    ObjectId original;
+    Bytes name;
+    Way* above = nullptr;  // none for a night's own
+    Bytes rules;
+    ObjectId present;  // what has its path tonight
+    bool is_let_in = false;
+    bool is_written = false;
+  };
+
+  bool isDeleted(ObjectId id, FileType type) {
+    if (!walk_.source.info().trust.opensById() || isStandIn(id) || walk_.source.isMountPoint(id)) return false;
+    Capture now;
+    return walk_.source.capture({id}, type, {.status_only = true}, now).code == Outcome::kDeleted;
+  }
+
+  ObjectId idFor(ObjectId directory) const {
+    if (carried_) return directory;
+    const ObjectId hash = standInFor(idKey(directory), walk_.state.result.sequence);
+    return {kLostMark | (hash.high & 0xffffff), hash.low};
+  }
+
+  std::optional<NameRow> atSamePath(const Way& way, const Bytes& name) {
+    return way.present ? walk_.catalog.name({way.present, name}) : std::nullopt;
+  }
+
+  // By tonight's rules. Only a stub tells of a cache tag.
+  bool letsIn(const Way& way, const Place& place, const NameRow& row) {
+    if (!way.is_let_in || walk_.filter.match({{place.parent}, {}, way.rules}, place.name, row.type, row.id))
+      return false;
+    if (!walk_.filter.excludesCaches()) return true;
+    const std::optional<NameRow> holder = atSamePath(way, place.name);
+    return !(holder && holder->excluded && (holder->type == row.type || holder->type == FileType::kUnknown));
+  }
+
+  Way topOf(ObjectId directory, const Bytes& night) {
+    return {.id = idFor(directory),
+            .original = directory,
+            .name = night,
+            .rules = walk_.filter.rules().rootState(),
+            .present = walk_.catalog.root,
+            .is_let_in = std::ranges::count(walk_.state.lost, night, &LostNight::name) > 0};
+  }
+
+  Way below(Way& above, ObjectId directory, const Place& place) {
+    const NameRow present = atSamePath(above, place.name).value_or(NameRow{});
+    return {.id = idFor(directory),
+            .original = directory,
+            .name = place.name,
+            .above = &above,
+            .rules = walk_.filter.rules().descend(above.rules, place.name),
+            .present = present.excluded ? ObjectId{} : present.id,
+            .is_let_in = letsIn(above, place, {directory, FileType::kDirectory})};
+  }
+
+  Way& wayTo(ObjectId directory) {
+    std::vector<std::pair<ObjectId, Place>> unknown;
+    for (ObjectId id = directory; !ways_.contains(id);) {
+      const Place place = id == from.root ? Place{kLostId, walk_.state.lost.back().name} : from.places(id, 1).at(0);
+      if (place.parent == kLostId) {
+        ways_.try_emplace(id, topOf(id, place.name));
+      } else {
+        unknown.emplace_back(std::exchange(id, place.parent), place);
+      }
+    }
+    for (const auto& [id, place] : unknown | std::views::reverse)
+      ways_.try_emplace(id, below(ways_.at(place.parent), id, place));
+    return ways_.at(directory);
+  }
+
+  void write(Way& lowest) {
+    for (Way* way = &lowest; way != nullptr && !std::exchange(way->is_written, true); way = way->above) {
+      const Place place{way->above != nullptr ? way->above->id : kLostId, way->name};
+      putDirectory(place, way->id, from.record(way->original).value().attributes);
+      if (way->above == nullptr) putTop();
+    }
+  }
+
+  // The directories that guarded a file may have been closed since, so only the root's owner gets in.
+  void putTop() {
+    const Attributes root = walk_.catalog.record(walk_.catalog.root).value().attributes;
+    Attributes attributes{.type = FileType::kDirectory, .mode = 0700, .uid = root.uid, .gid = root.gid};
+    attributes.mtime = attributes.ctime = walk_.state.lost.back().since;
+    Place place{walk_.catalog.root, Bytes(kLostName)};
+    if (walk_.catalog.name(place)) place = placeWithIdSuffix(walk_.catalog, place, kLostId);
+    putDirectory(place, kLostId, std::move(attributes));
+  }
+
+  void putRow(const Place& place, const NameRow& row) {
+    step_.put(kLostNamesTable, nameKey(place.parent, place.name), encodeName(row));
+    step_.put(kLostObjectsTable, backlinkKey(row.id, place.parent, place.name), {});
+  }
+
+  void putDirectory(const Place& place, ObjectId id, Attributes attributes) {
+    putRow(place, {id, FileType::kDirectory});
+    step_.put(kLostObjectsTable, recordKey(id), encodeRecord({.attributes = std::move(attributes)}));
+    step_.put(kLostObjectsTable, listedKey(id, 0, kLastCookie), {});
+  }
+
+  void putFile(ObjectId original, ObjectId id, ObjectRecord record) {
+    record.old = false;
+    record.unfinished.reset();
+    // It misses its second reading, so it must not pass for unchanged when it is met.
+    if (walk_.state.reread.until > 0 || walk_.state.reread.holes_until > 0) forgetVersion(record);
+    step_.put(kLostObjectsTable, recordKey(id), encodeRecord(record));
+    if (record.data == ObjectRecord::kChunked) {
+      const KeyRange chunks{chunkKey(original, record.attempt, 0), chunkKey(original, record.attempt, UINT64_MAX)};
+      copyChunks(from, {carried_, id, chunks}, step_);
+    }
+    step_.count(kLostFilesCounter);
+    if (!carried_) step_.count(kNewlyLostCounter);
+  }
+
+  Walk& walk_;
+  const bool carried_;
+  Step& step_;
+  std::map<ObjectId, Way> ways_;
+};
+
+void keepAll(LostWriter& writer, const std::vector<ObjectId>& ids) {
+  parallelFor(ids.size(), kAtOnce, [&](size_t i) { writer.keep(ids[i]); });
+}
+
+void keepDropped(Walk& walk, const KeyRange& range, Step& step) {
+  LostWriter writer(walk, /*carried=*/false, step);
+  keepAll(writer, droppedObjects(walk, range, BackupTask::kKeepDropped, /*files_too=*/true, step));
+}
+
+void carryLost(Walk& walk, const KeyRange& range, Step& step) {
+  LostWriter writer(walk, /*carried=*/true, step);
+  if (spawnPartitions(writer.from.objects, range, carrying(walk.source.info().width), step)) return;
+  std::vector<ObjectId> ids;
+  for (Cursor rows = writer.from.objects.scan(range); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    if (key.part == ObjectPart::kRecord && !isInLost(key.id)) ids.push_back(key.id);
+  }
+  keepAll(writer, ids);
+}
+
+void runChunks(Walk& walk, const LostChunks& task, Step& step) {
+  CatalogView from = originOf(walk, task.carried);
+  copyChunks(from, task, step);
+}
+
+}  // namespace
+
+void planLostFiles(Planner& run, std::vector<LostNight> nights) {
+  run.state.lost = std::move(nights);
+  if (counter(run.stage.counters, kDroppedObjectsCounter) > 0) planOverChangedObjects(run, BackupTask::kKeepDropped);
+  if (run.state.lost.size() == 1) return;
+  const Table last = tableOf(run.context.base(run.state).tables, kLostObjectsTable);
+  planPartitions(run.cache, last, carrying(run.width), run.stage.tasks);
+}
+
+std::vector<LostNight> nightsInLost(const Planner& run) {
+  if (!run.has(kLostObjectsTable)) return {};
+  std::vector<LostNight> nights = run.state.lost;
+  if (counter(run.stage.counters, kNewlyLostCounter) == 0) nights.pop_back();
+  return nights;
+}
+
+bool keepsAllItDropped(const Planner& run) { return counter(run.stage.counters, kGivenUpCounter) == 0; }
+
+void mergeLost(Planner& run) {
+  if (run.has(kLostObjectsTable)) planMerges(run.stage, {kLostNamesTable, kLostObjectsTable}, kCatalogDepth);
+}
+
+void addLostTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(BackupTask::kKeepDropped, walk, keepDropped);
+  kinds.add(BackupTask::kCarryLost, walk, carryLost);
+  kinds.add(BackupTask::kLostChunks, walk, runChunks);
+}
+
+}  // namespace sheaf

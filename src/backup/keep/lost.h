@@ -1,0 +1,25 @@
+#pragma once
+
+// What has lost its last name is dropped from the catalog. But unless the night has seen the whole tree, a file may
+// only have moved out of sight. Its copy then goes to `~lost` (format/lost.h). It leaves when it is met, known to be
+// deleted, or excluded, after two further rounds, or once a night has seen the whole tree.
+//
+// No other stage knows of it, but that its contents serve for a file that is met again. Each night writes it anew.
+
+#include "backup/run/planner.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+// Tasks that write it, of those nights alone. The last is tonight.
+void planLostFiles(Planner& run, std::vector<LostNight> nights);
+// Once they have run: the nights that the snapshot hands on.
+std::vector<LostNight> nightsInLost(const Planner& run);
+// But for what its log has shown to be deleted.
+bool keepsAllItDropped(const Planner& run);
+void mergeLost(Planner& run);
+
+void addLostTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

@@ -1,0 +1,68 @@
+#include "support/lost_oracle.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "browse/projects.h"
+
+namespace sheaf {
+
+bool LostOracle::hasHadTwoRounds(size_t night, Time SnapshotInfo::* from) const {
+  return std::ranges::any_of(nights_ | std::views::drop(night + 1), [&](const Night& first) {
+    return first.all_saved > nights_[night].info.*from && nights_.back().all_saved > first.info.*from &&
+           &first != &nights_.back();
+  });
+}
+
+std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
+  for (const auto& [id, file] : rows.lost) {
+    ++files_seen;
+    if (!last_) return "a first snapshot has lost files";
+    if (last_->lost.contains(id)) {
+      const SnapshotRows::LostFile& was = last_->lost.at(id);
+      if (file.night != was.night || file.contents != was.contents || !std::ranges::includes(was.paths, file.paths))
+        return fmt::format("lost object {} has changed", id.low);
+      const auto has_errors = [](const Night& night) { return night.info.errors + night.info.out_of_reach > 0; };
+      if (hasHadTwoRounds(lost_in_.at(id), &SnapshotInfo::finished) &&
+          std::ranges::none_of(nights_ | std::views::drop(lost_in_.at(id)), has_errors))
+        return fmt::format("lost object {} stays after two rounds", id.low);
+      continue;
+    }
+    lost_in_[id] = nights_.size() - 1;
+    if (isStandIn(id) && !last_->records.contains(id)) continue;
+    if (!last_->contents.contains(id) || file.contents != last_->contents.at(id) ||
+        !std::ranges::includes(last_->pathsOf(id), file.paths) || !file.night.ends_with(nights_.end()[-2].info.id))
+      return fmt::format("lost object {} is not as the last snapshot had it", id.low);
+  }
+  return {};
+}
+
+std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& night) const {
+  for (const auto& [id, contents] : last_ ? last_->copies() : std::map<ObjectId, Contents>{}) {
+    if (rows.contents.contains(id) || rows.lost.contains(id) || !night.stayedInside(id) || excused_.contains(id))
+      continue;
+    const auto stands_in = [&](const auto& file) { return isStandIn(file.first) && file.second.contents == contents; };
+    if (rows.records.contains(id) && std::ranges::any_of(rows.lost, stands_in)) continue;
+    // It is of an earlier evening, and then the file lay outside. The oracle of that time sees to that.
+    const SnapshotInfo& info = nights_.back().info;
+    if (info.newest_time && info.pending + info.unproved == 0) continue;
+    if (!last_->lost.contains(id) || !hasHadTwoRounds(lost_in_.at(id), &SnapshotInfo::started))
+      return fmt::format("object {} lives, and has lost its copy", id.low);
+  }
+  return {};
+}
+
+std::string LostOracle::check(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows,
+                              const Oracle& night) {
+  Time all_saved{INT64_MAX};
+  for (const auto& [path, row] : readProjects(repository, info)) {
+    if (!row.gone) all_saved = std::min(all_saved, row.saved.value_or(Time{}));
+  }
+  nights_.push_back({info, all_saved});
+  std::string flaw = checkCopies(rows, night);
+  if (flaw.empty()) flaw = checkOrigins(rows);
+  last_ = rows;
+  return flaw;
+}
+
+}  // namespace sheaf

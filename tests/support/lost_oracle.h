@@ -1,0 +1,34 @@
+#pragma once
+
+#include "support/oracle.h"
+
+namespace sheaf {
+
+// Judges `~lost` over the snapshots of one source, whose ids last and whose rules stay as they are.
+class LostOracle {
+ public:
+  // For each snapshot in turn, with the oracle of its night. The first broken promise, or an empty string.
+  std::string check(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows, const Oracle& night);
+  // Its copy has been reported as damaged.
+  void excuse(ObjectId id) { excused_.insert(id); }
+
+  uint64_t files_seen = 0;
+
+ private:
+  struct Night {
+    SnapshotInfo info;
+    Time all_saved;
+  };
+
+  std::string checkOrigins(const SnapshotRows& rows);
+  std::string checkCopies(const SnapshotRows& rows, const Oracle& night) const;
+  // Whether every project has been saved twice since that night. A turn may begin at any time of its night.
+  bool hasHadTwoRounds(size_t night, Time SnapshotInfo::* from) const;
+
+  std::vector<Night> nights_;
+  std::optional<SnapshotRows> last_;
+  std::map<ObjectId, size_t> lost_in_;  // the night
+  std::set<ObjectId> excused_;
+};
+
+}  // namespace sheaf

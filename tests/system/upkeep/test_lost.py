@@ -1,0 +1,74 @@
+"""`~lost`, through the commands."""
+
+import os
+
+import pytest
+
+from mounts import NOBODY, needs_root
+from trees import flip, write
+
+pytestmark = needs_root
+
+SMALL = ("--jobs", 1, "--walkers", 1)
+PLAIN_USER = ["setpriv", "--bounding-set=-dac_read_search,-dac_override,-sys_admin"]
+THESIS = os.urandom(5 << 20)
+
+
+@pytest.fixture
+def tree(repo, tmp_path):
+    """Its project has moved into a directory that cannot be listed, and only ~lost still has the thesis."""
+    tree = tmp_path / "tree"
+    write(tree / "project/thesis", THESIS)
+    os.link(tree / "project/thesis", tree / "project/link")
+    for name in ("closed/a", *(f"files/{number}" for number in range(9))):
+        write(tree / name, b"text")
+    os.chown(tree / "closed", NOBODY, NOBODY)
+    (tree / "closed").chmod(0o700)
+    (tree / "project").chmod(0o750)
+    repo.prefix = PLAIN_USER
+    first = repo.backup(tree, "--name", "home", *SMALL, code=3)["snapshot"]
+    (tree / "project").rename(tree / "closed/project")
+    assert repo.backup(tree, "--name", "home", *SMALL, code=3)["lost"] == 1
+    repo.prefix = []
+    repo("forget", first, "--force")
+    return tree
+
+
+def test_it_outlasts_a_prune_and_a_copy_and_is_restored_only_when_asked_for(repo, tree, tmp_path):
+    repo("prune", *SMALL)
+    repo("check", "--read-data", *SMALL)
+    assert "~lost" not in repo("ls", "-R", "latest").stdout
+    assert "/project/thesis" in repo("ls", "-R", "--with-lost", "latest", "~lost").stdout
+    assert "--with-lost" in repo("restore", "latest", tmp_path / "a", code=3).stderr
+    assert sorted(os.listdir(tmp_path / "a")) == ["closed", "files"]
+    assert "--with-lost" not in repo("restore", "latest", tmp_path / "b", "--path", "files").stderr
+    repo("restore", "latest", tmp_path / "c", "--with-lost", *SMALL, code=3)
+    repo("init", "--repo", tmp_path / "copy")
+    repo("copy", "--to", tmp_path / "copy", *SMALL)
+    repo("restore", "latest", tmp_path / "d", "--with-lost", "--path", "project", "--repo", tmp_path / "copy")
+    for target in "cd":
+        (project,) = (tmp_path / target).glob("~lost/*/project")
+        assert (project / "thesis").read_bytes() == THESIS and (project / "link").samefile(project / "thesis")
+        assert [path.stat().st_mode & 0o777 for path in (project, project.parents[1])] == [0o750, 0o700]
+
+    (tree / "closed").chmod(0o755)
+    repo.prefix = PLAIN_USER
+    summary = repo.backup(tree, "--name", "home", *SMALL)
+    assert summary["lost"] == 0 and summary["bytes_stored"] < len(THESIS) / 2
+
+
+def test_check_finds_damage_in_it_and_the_next_night_gives_that_up(repo, tree):
+    flip(max((repo.path / "packs").glob("*/*"), key=os.path.getsize))
+    assert "/project/" in repo("check", "--read-data", *SMALL, code=None).stdout
+    repo.prefix = PLAIN_USER
+    assert repo.backup(tree, "--name", "home", *SMALL, code=3)["lost"] == 0
+
+
+def test_an_erasure_finds_it_by_its_old_path(repo, tree):
+    repo("erase", "--source", "home", "--path", "project", "--reason", "ticket", *SMALL)
+    assert "thesis" not in repo("ls", "-R", "--with-lost", "latest").stdout
+    repo.prefix = PLAIN_USER
+    assert repo.backup(tree, "--name", "home", *SMALL, code=3)["lost"] == 0
+    repo("prune", *SMALL)
+    repo("check", *SMALL)
+    assert sum(map(os.path.getsize, (repo.path / "packs").glob("*/*"))) < len(THESIS) / 10
