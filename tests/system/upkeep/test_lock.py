@@ -137,6 +137,18 @@ def test_it_renews_only_what_is_due_and_takes_no_honest_change_for_an_attack(buc
     assert "goes unnoticed" in result.stderr and result.summary["until"] == last["until"]
 
 
+def test_a_receipt_tells_until_when_the_locks_keep_what_was_erased(bucket):
+    before = bucket.lock().summary
+    name = bucket.sheaf.json("snapshots")[0]["source"]
+    erase = ("erase", "--source", name, "--path", "/7", "--reason", "gone", *ONE)
+    assert before["until"][:10] in bucket.sheaf(*erase, code=3, env={"TZ": "UTC"}).stdout
+    bucket.sheaf("prune")
+    after = bucket.lock().summary
+    for summary, files in [(before, 20), (after, 19)]:
+        assert len(bucket.sheaf("--inventory", summary["inventory"], "ls", "latest").stdout.split()) == files
+        bucket.sheaf("--inventory", summary["inventory"], "check", "--read-data")
+
+
 def test_a_cold_vault_is_pulled_and_locked_without_tape_and_recalled_by_version(bucket, owned, tmp_path):
     offline, reads = set(), []
 
