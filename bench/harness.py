@@ -19,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system")
 from programs import Background, Line, Sheaf, Simfs, run, simfs, wait_until  # noqa: E402
 
 __all__ = ["Bench", "Figures", "Measured", "Sheaf", "Simfs", "Site", "peak_memory", "process_cpu_seconds", "run",
-           "simfs", "timed", "wait_until"]
+           "simfs", "summary_in", "timed", "wait_until"]
 
 Figures = dict[str, float]
 MOST_SECONDS = float(os.environ.get("SHEAF_BENCH_SECONDS", 1800))  # for any one command
@@ -29,6 +29,15 @@ def timed(action: Callable[[], object]) -> float:
     started = time.monotonic()
     action()
     return time.monotonic() - started
+
+
+def summary_in(output: bytes) -> Line:
+    """With SHEAF_BENCH_STAGES set, it also prints the milliseconds of the longer stages."""
+    summary: Line = json.loads(output.splitlines()[-1])
+    if "SHEAF_BENCH_STAGES" in os.environ and "stages" in summary:
+        print(*(f"{stage['name']}={stage['seconds'] * 1000:.0f}" for stage in summary["stages"]
+                if stage["seconds"] > max(0.02, summary["seconds"] / 100)), flush=True)
+    return summary
 
 
 def busy_cpu_seconds() -> float:

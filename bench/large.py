@@ -50,7 +50,7 @@ class Tool:
 class SheafTool(Tool):
     def __init__(self, program: list[object], folder: Path, store: str, env: dict[str, str]) -> None:
         super().__init__(folder, store, env)
-        self.sheaf = [*program, "--quiet", "-r", store]
+        self.sheaf = [*program, "--quiet", "--json", "-r", store]
 
     def init(self) -> None:
         run(*self.sheaf, "init", *(["--ledger", self.folder / "ledger"] if "://" in self.store else []), env=self.env)

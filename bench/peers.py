@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable, ContextManager, Iterator, Sequence
 
-from harness import MOST_SECONDS, Bench, Figures, run, simfs, timed
+from harness import MOST_SECONDS, Bench, Figures, run, simfs, summary_in, timed
 from programs import BIN
 
 CORES = len(os.sched_getaffinity(0))
@@ -156,7 +156,7 @@ class Tool:
 class Ours(Tool):
     def __init__(self, folder: Path, source: Path, width: int, depth: int, programs: Path = BIN,
                  later_options: Sequence[str] = ()) -> None:
-        self.command = [programs / "sheaf", "--repo", folder / "store"]
+        self.command = [programs / "sheaf", "--json", "--quiet", "--repo", folder / "store"]
         self.options: Sequence[str] = ()
         self.later_options = later_options
         super().__init__(folder, source, width, depth)
@@ -165,13 +165,14 @@ class Ours(Tool):
         self.call(*self.command, "init")
 
     def backup(self) -> None:
-        self.call(*self.command, "backup", self.source, *self.options)
+        summary_in(run(*self.command, "backup", self.source, *self.options, env=self.env, timeout=MOST_SECONDS).out)
         self.options = self.later_options
 
     def restore(self, target: Path) -> None:
         # A local target takes no layouts, which makes a restore of the simfs mount partial.
         restore = run(*self.command, "restore", "latest", target, env=self.env, code=None, timeout=MOST_SECONDS)
         assert restore.code in (0, 3), restore.stderr
+        summary_in(restore.out)
 
 
 class Restic(Tool):

@@ -4,7 +4,6 @@ With --against, another build takes turns with this one on the same source, and 
 that build's. Sheaf's CPU is that of all its processes, without simfs's. Each snapshot is restored and compared."""
 
 import ctypes
-import json
 import multiprocessing
 import os
 import resource
@@ -15,7 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Callable, ContextManager, Iterator
 
-from harness import MOST_SECONDS, Bench, Figures, run, simfs
+from harness import MOST_SECONDS, Bench, Figures, run, simfs, summary_in
 from programs import BIN, PASSWORD, Line, environment
 from servers import Minio
 
@@ -33,7 +32,7 @@ def run_and_count(command: list[str], env: dict[str, str]) -> tuple[Line, float,
         while True:
             os.wait()
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return json.loads(out.splitlines()[-1]) if "--json" in command else {}, seconds, usage.ru_utime + usage.ru_stime
+    return summary_in(out) if "--json" in command else {}, seconds, usage.ru_utime + usage.ru_stime
 
 
 class Build:
