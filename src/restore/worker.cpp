@@ -51,7 +51,7 @@ class RestoreWorker final : public Worker {
       case TaskKind::kPlan:
         return planFiles(context_, range(), step);
       case TaskKind::kMakeFiles:
-        return makeFiles(context_, range(), step);
+        return besideSyncs([&] { makeFiles(context_, range(), step); });
       case TaskKind::kTakeTurns:
         return takeTurns(context_, decode<TurnTask>(task.state), step);
       case TaskKind::kFill:
@@ -99,6 +99,23 @@ class RestoreWorker final : public Worker {
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 
+  // Nothing in the veil waits for a sync, so the disk would idle until the next report.
+  void besideSyncs(absl::FunctionRef<void()> work) {
+    static const std::string probe = std::getenv("SHEAF_PROBE") ? std::getenv("SHEAF_PROBE") : "";
+    ++making_files_;
+    const absl::Cleanup done = [this] { --making_files_; };
+    if (probe == "along" && context_.moment.veils && syncing_.size() == 0) syncing_.spawn([this] { syncAllAlong(); });
+    work();
+  }
+
+  void syncAllAlong() {
+    constexpr Duration kPause = 30ms;
+    try {
+      for (sleepFor(kPause); making_files_ > 0; sleepFor(kPause)) context_.target.sync();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the sync before the report meets it again
+    }
+  }
+
   static constexpr const char* kClearing = "remove the temporary files from";
 
   void countIfSuperseded(std::optional<Area> area, Step& step) {
@@ -121,6 +138,8 @@ class RestoreWorker final : public Worker {
 
   Context context_;
   bool changed_target_ = false;
+  size_t making_files_ = 0;
+  Group syncing_;
 };
 
 }  // namespace
