@@ -64,12 +64,13 @@ Buffer SharedBufferPool::take(size_t bytes) {
   const size_t slot = free_.back();
   free_.pop_back();
   const std::span<char> room = memory_.subspan(slot * kSharedSlotBytes, kSharedSlotBytes);
-  // A walker that stores little should not pay for zeroing all of a slot.
-  streaming_ |= free_.size() + 1 < kSharedSlots;
   if (streaming_ && !huge_[slot]) makeHuge(room.first(bytes / kHugePageBytes * kHugePageBytes));
   huge_[slot] = streaming_;
   return {room, 0, [this, slot] { free_.push_back(slot); }};
 }
+
+// A walker whose packs end early, as those of tiny files do, should not pay for zeroing whole slots.
+void SharedBufferPool::noteFilled(size_t bytes) { streaming_ |= 2 * bytes > kSharedSlotBytes; }
 
 std::optional<uint64_t> SharedBufferPool::slotOf(ByteView buffer) const {
   const uintptr_t offset = reinterpret_cast<uintptr_t>(buffer.data()) - reinterpret_cast<uintptr_t>(memory_.data());

@@ -34,11 +34,13 @@ class SharedBufferPool {
   // An empty buffer with room for `bytes`: in the slot that was used last, or on the heap if none is free.
   Buffer take(size_t bytes);
   std::optional<uint64_t> slotOf(ByteView buffer) const;
+  // How much a slot has come to hold. Once that was much, slots get huge pages.
+  void noteFilled(size_t bytes);
 
  private:
   std::span<char> memory_;
   std::vector<size_t> free_;
-  bool streaming_ = false;  // two slots have been in use at once
+  bool streaming_ = false;
   std::bitset<kSharedSlots> huge_;
 };
 

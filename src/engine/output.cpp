@@ -71,6 +71,7 @@ std::string Output::newKey(const ObjectKind& kind) {
 void Output::add(std::string key, Buffer bytes) {
   results_.counters["bytes_stored"] += bytes.size();
   object_bytes_ += bytes.size();
+  if (buffers_.slotOf(bytes)) buffers_.noteFilled(bytes.size());
   objects_.push_back({std::move(key), std::move(bytes)});
   filled_.notifyAll();
 }

@@ -2,6 +2,7 @@
 
 #include "repository/pack.h"
 #include "repository/sealed_object.h"
+#include "repository/segments.h"
 #include "table/buffered_sink.h"
 #include "table/writer.h"
 
@@ -59,7 +60,7 @@ void storePackTable(Store& store, Sealer& sealer, const std::string& run, const 
   const TableRoot root{writer.finish()};
   sink.storeIn(store);
   for (const Segment& segment : root.segments) {
-    if (!segment.object.empty()) completePair(store, segment.object);
+    if (!segment.object.empty() && !writeTwin(store, segment)) completePair(store, segment.object);
   }
   putSealed(store, sealer, rootsFolder(run) + randomName(), root);
 }

@@ -4,6 +4,7 @@
 
 #include "base/warnings.h"
 #include "store/listing_lag.h"
+#include "store/side_by_side.h"
 
 namespace sheaf {
 
@@ -12,19 +13,19 @@ std::vector<std::string> listKeys(Store& store, const std::string& folder) {
   std::optional<Error> damage;
   bool shown = false;  // by a folder that could be listed to its end
   const auto list = [&](const std::string& listed) {
-    const size_t before = keys.size();
+    bool any = false;
     try {
       store.listThoroughly(listed, [&](const Store::Entry& entry) {
         keys.emplace_back(listed == folder ? std::string_view(entry.key) : firstKey(entry.key));
+        any = true;
       });
-      shown |= keys.size() > before;
+      shown |= any;
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged) throw;
       damage = error;
     }
   };
-  list(folder);
-  if (hasTwin(folder)) list(twinKey(folder));
+  hasTwin(folder) ? sideBySide(store, [&] { list(folder); }, [&] { list(twinKey(folder)); }) : list(folder);
   if (damage && !shown) fail(Fault::kDamaged, "{}", damage->what());
   if (damage) warnUser(fmt::format("{}; its twin was listed. The store's filesystem needs a repair", damage->what()));
   std::ranges::sort(keys);

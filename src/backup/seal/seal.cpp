@@ -228,9 +228,10 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.oldest_review = next.rota.oldestReview();
   snapshot.facts.rescan_is_late = state.rolling.is_late;
   writeHandover(next, snapshot);
-  storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
-                 tableOf(stage.tables, kPackPlacesTable));
-  state.result = context.repository.stageManifest(snapshot);
+  state.result = context.repository.stageManifest(snapshot, context.services.run, [&] {
+    storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
+                   tableOf(stage.tables, kPackPlacesTable));
+  });
   // What is left are the reports that the run has dealt with.
   std::erase_if(stage.tables[kDamagedTable],
                 [&](const Segment& segment) { return wasWrittenBy(segment, snapshot.info.id); });
