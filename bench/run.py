@@ -13,6 +13,7 @@ import copies
 import crowd
 import extremes
 import failures
+import everyday
 import growth
 import large
 import latency
@@ -24,7 +25,7 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, large, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers, copies,
+MODULES = (mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers, copies,
            failures)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
