@@ -99,12 +99,11 @@ class RestoreWorker final : public Worker {
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 
-  // Nothing in the veil waits for a sync, so the disk would idle until the next report.
+  // Nothing in the veil waits for a sync, so the disk would idle until the next report (journal/veiled-trees.md).
   void besideSyncs(absl::FunctionRef<void()> work) {
-    static const std::string probe = std::getenv("SHEAF_PROBE") ? std::getenv("SHEAF_PROBE") : "";
     ++making_files_;
     const absl::Cleanup done = [this] { --making_files_; };
-    if (probe == "along" && context_.moment.veils && syncing_.size() == 0) syncing_.spawn([this] { syncAllAlong(); });
+    if (context_.moment.veils && syncing_.size() == 0) syncing_.spawn([this] { syncAllAlong(); });
     work();
   }
 

@@ -23,11 +23,7 @@ Node openForSync(const Node& directory) {
 
 class WholeFilesystem final : public Durability {
  public:
-  void file(const Node& node) override {
-    static const std::string probe = std::getenv("SHEAF_PROBE") ? std::getenv("SHEAF_PROBE") : "";
-    remember(node);
-    if (probe == "each") ::sync_file_range(node.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
-  }
+  void file(const Node& node) override { remember(node); }
   void directory(const Node& node, ObjectId /*id*/) override { remember(node); }
 
   bool syncsEachFile() const override { return false; }
