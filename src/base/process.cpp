@@ -11,6 +11,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
@@ -46,6 +47,17 @@ void requireSpareDescriptors(const Descriptor& newest) {
   if (newest.get() + kSpareDescriptors <= files.rlim_cur) return;
   fail(Fault::kUnavailable, "cannot start a process: {} file descriptors are too few (see `ulimit -Hn`)",
        files.rlim_cur);
+}
+
+// A heap on huge pages takes a quarter of the page faults (journal/heap-on-huge-pages.md). glibc, from 2.35, reads that
+// wish only as a process starts. Settings that the user has made stand.
+std::vector<char*> environmentOfChild() {
+  std::vector<char*> variables;
+  for (char** each = environ; *each != nullptr; ++each) variables.push_back(*each);
+  if (std::ranges::none_of(variables, [](std::string_view each) { return each.starts_with("GLIBC_TUNABLES="); }))
+    variables.push_back(const_cast<char*>("GLIBC_TUNABLES=glibc.malloc.hugetlb=1"));
+  variables.push_back(nullptr);
+  return variables;
 }
 
 class ChildProcess : public Process {
@@ -107,7 +119,7 @@ std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments, De
     posix_spawn_file_actions_addopen(&actions, kParentMemory, "/", O_PATH, 0);
   }
   pid_t pid = 0;
-  const int code = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, argv.data(), environ);
+  const int code = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, argv.data(), environmentOfChild().data());
   posix_spawn_file_actions_destroy(&actions);
   if (code == EAGAIN) fail(Fault::kUnavailable, "cannot start a process: {}", kNoProcessIds);
   if (code != 0) failSystem("cannot start a process", code);
