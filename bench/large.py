@@ -213,6 +213,7 @@ def to_sink(bench: Bench, *manner: int) -> Figures:
             tool = make(folder, store, {"AWS_ACCESS_KEY_ID": "any", "AWS_SECRET_ACCESS_KEY": "any"})
             tool.init()
             set_cached(source, True)
+            touch_memory(12)
             figures |= tool.measure(name, tool.backup(source), size_of(source))
     return figures
 

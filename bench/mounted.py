@@ -173,7 +173,7 @@ def simfs_mount(bench: Bench, *options: object) -> Iterator[Path]:
             try:
                 yield point
             finally:
-                run("fusermount3", "-uz", point)
+                run("umount", "--lazy", point)
 
 
 def through_mount(bench: Bench, threads: int, *options: object) -> Figures:
