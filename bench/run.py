@@ -11,9 +11,9 @@ from pathlib import Path
 
 import copies
 import crowd
+import everyday
 import extremes
 import failures
-import everyday
 import growth
 import large
 import latency
@@ -25,8 +25,8 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers, copies,
-           failures)
+MODULES = (mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers,
+           copies, failures)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 
