@@ -66,7 +66,7 @@ def time_commands(source: Path, folder: Path, is_restic: bool) -> Figures:
 
 
 def beside_restic(source: Path) -> Figures:
-    figures = {}
+    figures: Figures = {}
     for prefix in ("", "restic_"):
         with in_memory() as folder:
             figures |= {prefix + name: value for name, value in time_commands(source, folder, bool(prefix)).items()}
