@@ -20,6 +20,6 @@ After each answer the window becomes what the walker would have got in 0.2 s, pl
 | That scene, once each, on a crowded machine | 86.8 s; 1.17 times the bytes | 34.7 s, which is 1.04 times the floor; 1.001 times the bytes |
 | One file of 12 GiB with no fault, on 32 idle cores, in turns | 4.37, 2.81, 2.85 s | 2.93, 2.70, 2.79 s |
 
-**Left out.** Small files are read in waves, outside this window. A mount does not tell which server a read goes to, so it has no such window.
+**Left out.** Small files are read in waves, outside this window. A mount does not tell which server a read goes to, so it has no such window. Through simfs's mount the same scene took 42.9 s, or 1.28 times the floor, and read 1.02 times the bytes.
 
 **Tests.** `SimfsSource.ADataServerThatIsSlowForAWhile...`; `./dev bench slow_data`.
