@@ -151,7 +151,7 @@ std::vector<VersionRange::Share> SharedSegments::shares() const {
 
 void VersionPlanner::add(size_t place, const Snapshot& snapshot, TableId table) {
   for (const Segment& segment : tableOf(snapshot.tables, table))
-    by_source_[snapshot.info.source].holdersOf(segment).add(place);
+    tables_[{snapshot.info.source, table}].holdersOf(segment).add(place);
 }
 
 void VersionPlanner::add(size_t place, const Snapshot& snapshot) {
@@ -160,8 +160,8 @@ void VersionPlanner::add(size_t place, const Snapshot& snapshot) {
 
 std::vector<VersionRange> VersionPlanner::finish() const {
   std::vector<VersionRange> ranges;
-  ranges.reserve(by_source_.size());
-  for (const auto& [source, segments] : by_source_) ranges.push_back({segments.shares()});
+  ranges.reserve(tables_.size());
+  for (const auto& [table, segments] : tables_) ranges.push_back({segments.shares()});
   return ranges;
 }
 

@@ -72,11 +72,11 @@ class VersionPlanner {
   void add(size_t place, const Snapshot& snapshot, TableId table);
   // All of its rows that refer to contents.
   void add(size_t place, const Snapshot& snapshot);
-  // One for each source.
+  // One for each table of each source, so that no row hides that of another table.
   std::vector<VersionRange> finish() const;
 
  private:
-  std::map<std::string, SharedSegments> by_source_;
+  std::map<std::pair<std::string, TableId>, SharedSegments> tables_;
 };
 
 // Runs a task whose state is a VersionRange: spawns its pieces, or visits its lists and segments. Each is visited once

@@ -180,16 +180,17 @@ class CopyProgram final : public Program {
     stage.last = true;
   }
 
+  // What has gone to `~lost` counts as dropped.
   void planDrops(Stage& stage, const State& state) {
     stage.tables.erase(kDrops);
     TableReader manifests(services_.cache, tableOf(stage.tables, kManifests));
     VersionPlanner planner;
     for (const auto& [first, comparison] : comparisonsOf(state)) {
-      if (damageIn([&] { planner.add(first, destination_.load(comparison.head)); })) continue;
+      if (damageIn([&] { planner.add(first, destination_.load(comparison.head), kObjectsTable); })) continue;
       for (size_t i = 0; i < comparison.later.size(); ++i) {
         auto snapshot = decode<Snapshot>(manifests.get(comparison.later[i]).value());
         snapshot.info.source = comparison.head.source;
-        planner.add(first + 1 + i, snapshot);
+        planner.add(first + 1 + i, snapshot, kObjectsTable);
       }
     }
     for (const VersionRange& range : planner.finish()) stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));

@@ -146,7 +146,7 @@ def test_installed_units_run_the_program_of_their_tree(tree, tmp_path):
     write(tree / "bin/sheaf", b'#!/bin/sh\necho "$1"\n', 0o755)
     commands = [re.search("^ExecStart=(.*)", unit.read_text(), re.M)[1] for unit in sorted(units.glob("*.service"))]
     assert [run(*shlex.split(command.replace("$$", "$"))).stdout.split() for command in commands] == [
-        ["backup"], ["backup"], ["forget", "prune", "check", "verify"]]
+        ["backup"], ["lock"], ["backup"], ["forget", "prune", "check", "verify"], ["copy"]]
 
 
 def test_units_have_only_settings_that_systemd_239_takes(tree):

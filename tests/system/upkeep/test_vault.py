@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from mounts import needs_root
 from programs import Sheaf
 from servers import Minio
 from trees import write
@@ -64,6 +65,21 @@ def test_tiny_files_that_are_stored_again_raise_the_alarm_only_if_their_bytes_di
             os.utime(path, (1, 1))
         origin.backup(tmp_path / "home")
         assert pull(origin, vault, "--vault", code=code).summary["packs"] > 0
+
+
+@needs_root
+def test_files_that_have_gone_to_lost_raise_the_alarm(origin, vault, tmp_path):
+    home = fill(tmp_path / "home")
+    (home / "closed").mkdir(0o700)
+    os.chown(home / "closed", 65534, 65534)
+    origin.prefix = ["setpriv", "--bounding-set=-dac_read_search,-dac_override,-sys_admin"]
+    origin.backup(home, code=3)
+    pull(origin, vault, "--vault")
+    for number in range(20):
+        (home / str(number)).unlink()
+    assert origin.backup(home, code=3)["lost"] == 20
+    pull(origin, vault, code=3)
+    assert vault.json("hold")
 
 
 def test_a_vault_takes_no_holds_or_backups_and_writes_nothing_to_its_origin(origin, vault, tmp_path):
