@@ -89,5 +89,7 @@ Only the way up prolongs an outage. The way down carries just the longest so far
 **A last copy could show private bytes.** A file was redacted in a 0700 directory and moved to an open one, and the night could not read it. The snapshot had the old bytes under the new name, for all to read.
 Closing each copy that gets a new name would miss a directory that moves or is opened up. So the seal compares the closed directories above each old copy with those in the last snapshot, where it reads that record anyway.
 
+The mirror of that needed two faults: only the silent log told of a move behind a closed directory, and the lookup that stands in for it failed. Such a name now counts as left.
+
 **The judges** had believed any `EHOSTDOWN`. A server of simfs now journals each start with its last stamp before it, and the judge accepts the error only of an object that needs a server which may have been down.
 The simulator asks the same of every error and blind place.

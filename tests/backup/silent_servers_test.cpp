@@ -178,8 +178,8 @@ TEST(SilentServers, ARunWithoutADeadlineDoesTheRestAndThenWaits) {
   });
 }
 
-TEST(SilentServers, NoNewBytesShowUnderANameThatOnlyTheSilentLogSaysWasLeft) {
-  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+void moveBehindASilentLog(bool lookup_fails) {
+  onSite(1, {}, [=](MemorySite& site, MemoryFilesystem& filesystem) {
     site.parameters.patience_ms = kPatience / 1ms;
     const size_t down = (filesystem.serverOf(kRoot) + 1) % 3;
     const auto make = [&](ObjectId parent, FileType type, bool on_down) {
@@ -191,7 +191,8 @@ TEST(SilentServers, NoNewBytesShowUnderANameThatOnlyTheSilentLogSaysWasLeft) {
     };
     const ObjectId closed = filesystem.at(make(kRoot, FileType::kDirectory, true));
     filesystem.chmod(closed, 0700);
-    const Place project = make(kRoot, FileType::kDirectory, false);
+    const ObjectId above = filesystem.at(make(kRoot, FileType::kDirectory, false));
+    const Place project = make(above, FileType::kDirectory, false);
     const ObjectId directory = filesystem.at(project);
     filesystem.chmod(directory, 0755);
     const ObjectId file = filesystem.at(make(directory, FileType::kRegular, false));
@@ -201,11 +202,21 @@ TEST(SilentServers, NoNewBytesShowUnderANameThatOnlyTheSilentLogSaysWasLeft) {
     ASSERT_GT(filesystem.logs[down].records.size(), records);
     filesystem.write(file);
     filesystem.metadata_server_down = down;
+    filesystem.failing = [=](ObjectId id) { return lookup_fails && id == above; };
     const SnapshotRows rows(site.repository, backUp(site, Verdict::kIncomplete).info);
+    if (lookup_fails) {
+      EXPECT_EQ(rows.records.at(file).version, filesystem.find(file)->version);
+      EXPECT_EQ(rows.records.at(directory).attributes.mode, 0700);
+      return;
+    }
     EXPECT_FALSE(rows.records.contains(directory));
     EXPECT_EQ(rows.lost.at(file).contents, before.contents.at(file));
   });
 }
+
+TEST(SilentServers, NoNewBytesShowUnderANameThatOnlyTheSilentLogSaysWasLeft) { moveBehindASilentLog(false); }
+
+TEST(SilentServers, NoNewBytesShowUnderANameThatCannotBeLookedUp) { moveBehindASilentLog(true); }
 
 }  // namespace
 }  // namespace sheaf

@@ -320,7 +320,10 @@ class Site {
         const bool was_its_file = filesystem_.find(id) == nullptr && filesystem_.data_server_down == id.low % 4;
         if (id && (filesystem_.isOutOfReach(id) || was_its_file)) silenced_.insert(id);
       }
-      if (note.error != EHOSTDOWN || !(silenced_.contains(note.id) || silenced_.contains(note.place.parent)))
+      // An excluded name that the rules now admit is asked for again and again, and then listed so.
+      const bool gave_up_asking = !note.id && note.error == EAGAIN;
+      if ((note.error != EHOSTDOWN && !gave_up_asking) ||
+          !(silenced_.contains(note.id) || silenced_.contains(note.place.parent)))
         fail(Fault::kFailed, "object {} is listed as {} ({}), and no outage explains it", note.id.low, lack.word,
              note.error);
     }

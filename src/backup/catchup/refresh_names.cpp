@@ -122,6 +122,9 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
       // The next run will not read that record again.
       step.put(kCarriedPlaces, placeKey(dirty.place) + idKey(row->id), {});
     }
+    // Only this lookup stood in for the silent log. The silent server's own names stay as they were.
+    if (row && !row->excluded && tools.walk.state.lacksALog() && outcome.error != kSilent.error)
+      markLate(step, row->id, {LateMark::kLeft, dirty.place});
     // Arbitration may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
   }

@@ -70,7 +70,7 @@ struct LateMark {
     kWritten,    // it may have been, by a record
     kDatedLate,  // its mtime may be later than the first cut
     kHeldOpen,   // for writing, since before the first cut
-    kLeft,       // as kDoubted, and an earlier record says that it has moved
+    kLeft,       // as kDoubted, and an earlier record says that it has moved, or a silent log may
     kKinds,
   };
   Kind kind = kNewborn;
