@@ -60,3 +60,12 @@ A model says which snapshots must stay and which must be held. 2,000 seeds passe
 
 [The figures](../docs/performance.md#copies-and-locks) are 2.4 to 15 times restic's. rclone is faster, most of all on a small night. The likely causes are the two passwords that a pull unlocks, its jobs' start, and its scans; that was not profiled.
 A pull reads every catalog of the vault, as prune does, and would gain from the same [stored marks](pack-table.md#not-built-a-prune-that-reads-what-changed).
+
+## Two faults where it met `~lost`
+
+A reading of the code found both, and each has a test.
+
+- **No alarm.** The count of drops used the same scan as prune, which had just learnt of `~lost`. So a tree that was wiped on an unproved night still seemed to be there. The alarm now reads the catalog alone.
+  That scan also merged both tables into one view, in which a forged lost row could have hidden a live one from prune. Each table now has its own view. No test forges such a row.
+- **An erasure undone.** The first rule refused only snapshots from before the erasure, and only if the newest had held the files. A new extract of an old snapshot passed it, and so did a later night that carried them on in `~lost`.
+  The rule now has no conditions: the source is refused until the origin has the same receipt. The price is that an erasure in a copy alone stops that source's pulls. An origin that has nothing left to erase takes `--even-if-absent`.

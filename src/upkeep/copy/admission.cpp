@@ -66,10 +66,9 @@ std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source
   return wanted;
 }
 
-// Rule 6: the receipt of an erasure in the copy that a snapshot which began then would undo.
-std::optional<std::string> erasureUndone(Repository& origin, Repository& copy, const std::string& source, Time began) {
+// Rule 6: the receipt of an erasure in the copy that the origin has not made too.
+std::optional<std::string> erasureUndone(Repository& origin, Repository& copy, const std::string& source) {
   for (const Erasure& own : listErasures(copy, source)) {
-    if (!own.was_in_newest || own.time < began) continue;
     if (std::ranges::count(listErasures(origin, source), own.subject, &Erasure::subject) == 0 ||
         hasUnfinishedErasure(origin, source, own.subject))
       return own.id;
@@ -122,14 +121,10 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
     if (head != due.heads.end() && !head->second.removed && head->second.extract_of != info.extract_of)
       refuse(info.source, "only some of its snapshots are extracts");
   }
-  std::map<std::string, Time> earliest;
-  for (const SnapshotInfo& info : infos) {
-    Time& began =
-        earliest.try_emplace(info.extract_of.empty() ? info.source : info.extract_of, info.started).first->second;
-    began = std::min(began, info.started);
-  }
-  for (const auto& [name, began] : earliest) {
-    if (const auto receipt = erasureUndone(origin, copy, name, began)) {
+  std::set<std::string> sources;
+  for (const SnapshotInfo& info : infos) sources.insert(info.extract_of.empty() ? info.source : info.extract_of);
+  for (const std::string& name : sources) {
+    if (const auto receipt = erasureUndone(origin, copy, name)) {
       due.refusals.try_emplace(name, fmt::format("that could bring back what the copy has erased with receipt {}. Run "
                                                  "the same `sheaf erase` on the origin",
                                                  *receipt));

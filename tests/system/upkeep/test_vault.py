@@ -140,6 +140,17 @@ def test_a_pull_undoes_no_erasure_and_goes_on_once_the_origin_has_erased_too(ori
     vault("check", "--read-data")
 
 
+def test_a_later_night_undoes_no_erasure_either(origin, vault, tmp_path):
+    """It may carry the files on in ~lost, or as an extract of an older one."""
+    home = fill(tmp_path / "home/leaver").parent
+    origin.backup(fill(home), "--name", "home")
+    pull(origin, vault, "--vault")
+    vault("erase", "--source", "home", "--path", "/leaver", "--reason", "gone", "--jobs", 1, "--walkers", 1)
+    origin.backup(home, "--name", "home")
+    assert "could bring back" in pull(origin, vault, code=1).stderr
+    assert len(vault.paths()) == 20
+
+
 def test_max_rate_holds_a_copy_back(origin, vault, tmp_path):
     origin.backup(fill(tmp_path / "home", size=300_000))
     started = time.monotonic()
