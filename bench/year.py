@@ -53,6 +53,7 @@ class Year:
         self.source = Simfs(folder / "source", "--files", options.files, "--sizes", options.sizes)
         self.twin = Simfs(folder / "twin", "--files", options.files, "--sizes", options.sizes)
         self.kills = 0
+        self.ahead = ""  # the snapshot that was made with the later clock
         self.tape = Hsm(self.repo.path, folder / "tapes")
 
     def back_up(self, repo: Sheaf, night: int, mode: str = "log") -> Figures:
@@ -108,6 +109,10 @@ class Year:
             self.repo.prefix = ()
             show("night", cost)
             if night == last_alone:
+                # The judge goes by a snapshot's times, and would later miss in this one what has changed since.
+                self.ahead = self.repo.json("snapshots")[-1]["id"]
+                if not self.options.cold:
+                    simfs("judge", self.source, self.ahead, env=self.repo.env)
                 self.young("init")
                 self.back_up(self.young, night, "full")
             if night > last_alone:
@@ -169,11 +174,11 @@ class Year:
             show("tape", self.restore_from_tape())
         check = timed(lambda: self.repo("check", "--read-data", *self.width))
         kept = [line["id"] for line in self.repo.json("snapshots")]
-        for snapshot in kept:
+        for snapshot in set(kept) - {self.ahead}:
             simfs("judge", self.source, snapshot, env=self.repo.env)
         path = self.repo.paths()[-1]
         return {
-            "snapshots_judged": len(kept), "kills": self.kills, **growth,
+            "snapshots_judged": len(kept) - self.options.cold, "kills": self.kills, **growth,
             "stored_bytes": self.stored_bytes(),
             "disk_bytes": int(run("du", "-sB1", self.repo.path).stdout.split()[0]),
             "stored_over_live": self.stored_bytes() / (stored_per_byte * self.live_bytes(kept)),
