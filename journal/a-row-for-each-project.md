@@ -70,8 +70,3 @@ The last of these came at about one in 8,000 seasons. 40,000 new ones then found
 
 Of eleven mistakes that were planted in the code, 1,200 seasons caught eight. These three got through: a directory's move that leaves no mark, no marks for what a look has not seen, and a cut rescan with a log that claims the time of the log's cut.
 The grades that they give are nearly always true: a proof may be of any instant, and the log makes pending whatever has moved. `LostGrades` has scenes that catch the first and the third. For the second no scene was found in which it changes a row.
-
-## Not built
-
-- **The hidden directory.** The four ways of keeping things at old names remain. Three oracles and a dozen files of tests expect those names.
-- **A longer retention for chosen projects.** The plan is that `forget` writes a small catalog of those projects, with the same contents, as a snapshot of another source. Extracts must be made in the order of their times. And `status`, the alerts, `latest` and a policy for all sources must each know that such a source is not late, and is not theirs to expire.

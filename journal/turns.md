@@ -52,6 +52,7 @@ The whole tree's pin needs all restless directories to pause at once, so one fra
 |---|---|
 | The sweep cannot loop | Listings of different times can form a cycle. The whole tree's pin holds some directory of each, and a project's need not. One season in 2,000 hung. |
 | Each directory has one pin | One that moves can be adopted by two. Each pin signs what it holds, and a sweep that meets another's mark fails. |
+| A project that answers is in the source | Where ids can be opened, it may have left with a directory above it. One season in 28,000 proved a project that was made out there. The sweep now follows its path first. |
 | Any task number below 256 is free | The engine's begin at 240. Three new kinds pushed an old one there. |
 
 Where ids go by path, the last pass proves a quiet project once the ways to it are checked afterwards, as for the whole tree. A way that has changed marks all projects below it.

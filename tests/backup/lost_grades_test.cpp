@@ -13,8 +13,9 @@ ProjectRow rowOf(MemorySite& site, const SnapshotInfo& info, ByteView name) {
 }
 
 // One project never rests, so the whole tree has no proof.
-SnapshotInfo runBesideFrantic(MemorySite& site, const std::function<void(const Night&)>& between_calls) {
-  mount(site, Trust::Ids::kStable);
+SnapshotInfo runBesideFrantic(MemorySite& site, const std::function<void(const Night&)>& between_calls,
+                              Trust::Ids ids = Trust::Ids::kStable) {
+  mount(site, ids);
   const ObjectId frantic = makeFiles(site.filesystem, {kRoot, "frantic"}, 1);
   sleepFor(1h);
   Night night(site, {});
@@ -103,6 +104,21 @@ TEST(LostGrades, TheLogVouchesForNothingThatACutRescanHasNotSeen) {
         }
       });
     }
+  }
+}
+
+TEST(LostGrades, APinProvesNoProjectThatHasLeftTheSource) {
+  for (const bool leaves : {false, true}) {
+    onSite(1, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.projects = {"/above/*"};
+      const ObjectId top = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "above"}, 0), "project"}, 1);
+      const auto between_calls = [&](const Night& night) {
+        if (night.row == "relist/pass") filesystem.chgrp(top);
+        if (leaves && night.row == "relist/projects/pin")
+          filesystem.rename({kRoot, "above"}, {MemoryFilesystem::kTop, "away"});
+      };
+      EXPECT_EQ(rowOf(site, runBesideFrantic(site, between_calls, Trust::Ids::kOpenable), "project").proved, !leaves);
+    });
   }
 }
 

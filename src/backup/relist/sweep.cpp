@@ -6,6 +6,7 @@
 #include "backup/relist/project_proofs.h"
 #include "backup/relist/proof_tasks.h"
 #include "backup/run/stirs.h"
+#include "backup/walk/paths.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -220,7 +221,11 @@ void runSweepRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
 void sweepIfPinned(Walk& walk, ObjectId project, Step& step) {
   if (!walk.table(kRestlessProjectsTable).get(pinKey({}, project))) return;
   const std::vector<DirectoryVisit> visits = visitsOf(walk, project);
-  visits.empty() ? spoil(project, step) : sweepFrom(walk, visits.back().node, project, step);
+  // Its id would also lead to one that has left the source with a directory above it.
+  const std::optional<Place> place = walk.catalog.placeOf(project);
+  const bool is_there = !visits.empty() && place && PathFinder(walk).find(project, *place);
+  if (!is_there) return spoil(project, step);
+  sweepFrom(walk, visits.back().node, project, step);
 }
 
 void runSweep(Walk& walk, const SweepTask& task, Step& step) { Sweep(walk, task, step).run(); }
