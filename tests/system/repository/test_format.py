@@ -152,3 +152,17 @@ def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected, rele
 def test_what_its_open_run_has_saved_can_be_published(sheaf, expected):
     sheaf("abort", "--keep", code=None)
     assert "open" in [line["source"] for line in sheaf.json("snapshots")]
+
+
+@pytest.mark.parametrize("expected", ["release-0.2.0", "release-0.4.0"], indirect=True)
+def test_a_file_is_erased_from_it(sheaf, expected, tmp_path):
+    sheaf("abort", code=None)
+    snapshot = sheaf.json("snapshots", "--source", SOURCE)[0]["id"]
+    contents = expected[snapshot]
+    first_names = [entry.get("same_as") for entry in contents.values()]
+    path = next(name for name in contents if first_names.count(name) == 1)
+    sheaf("erase", "--source", SOURCE, "--path", path, "--keep-elsewhere", "--reason", "r", "--walkers", 2)
+    sheaf("prune")
+    sheaf("check", "--read-data")
+    del contents[path]
+    assert restored(sheaf, snapshot, tmp_path / "out") == contents
