@@ -29,7 +29,7 @@ EraseResult erase(MemorySite& site, ByteView path, Elsewhere elsewhere) {
 RowsById allRows(MemorySite& site) {
   RowsById rows;
   for (const SnapshotInfo& info : site.repository.snapshots())
-    rows.emplace(info.id, SnapshotRows(site.repository, info));
+    rows.emplace(info.id, rowsWithLost(site.repository, info));
   return rows;
 }
 
@@ -66,6 +66,7 @@ void expectNoTrace(MemorySite& site, const SnapshotInfo& info, const SnapshotRow
 }
 
 TEST(Erasures, LeaveAllElseOfRoughNightsAndTheNextNightIsWhole) {
+  size_t erased_in_lost = 0;
   for (const uint64_t seed : seeds(60)) {
     onSite(seed, seed % 3 == 0 ? MemoryFilesystem::Options{} : kMount,
            [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -94,15 +95,18 @@ TEST(Erasures, LeaveAllElseOfRoughNightsAndTheNextNightIsWhole) {
              ASSERT_EQ(result.outcome, model.outcome) << result.refusal;
              for (const SnapshotInfo& info : site.repository.snapshots()) {
                requireRows(site.repository, info, model.left.at(info.id));
+               for (const auto& [place, name] : before.at(info.id).names)
+                 erased_in_lost += isInLost(place.parent) && !model.left.at(info.id).names.contains(place) ? 1 : 0;
                expectNoTrace(site, info, before.at(info.id), model.left.at(info.id));
              }
 
              const MemorySite::Night next = seed % 3 == 0 ? site.backUp() : Watch(site, ids).backUp();
              if (seed % 3 == 0) EXPECT_EQ(next.broken, "");
              EXPECT_EQ(next.info.files, linksOf(filesystem).size());
-             requireRows(site.repository, next.info, SnapshotRows(site.repository, next.info));
+             requireRows(site.repository, next.info, rowsWithLost(site.repository, next.info));
            });
   }
+  EXPECT_GT(erased_in_lost, 0);
 }
 
 TEST(Erasures, AreMadeUpForByNightsThatAreCutAtAnyCall) {

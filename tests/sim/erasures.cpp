@@ -114,7 +114,7 @@ class ErasingSite {
     // One that ends the look of an earlier night is as of that night, which this oracle has not watched.
     const std::string broken = info.newest_time ? "" : oracle.check(cluster_.truth, info);
     if (!broken.empty()) fail(Fault::kFailed, "{}", broken);
-    expected_[&cluster_].emplace(info.id, SnapshotRows(cluster_.truth, info));
+    expected_[&cluster_].emplace(info.id, rowsWithLost(cluster_.truth, info));
     if (world_.seen.contains("erased")) ++world_.seen["night after an erasure"];
     deadline.wait();
   }

@@ -34,8 +34,13 @@ void addTree(const SnapshotRows& rows, const Place& top, Places& places) {
 Places chosenIn(const SnapshotRows& rows, const std::vector<Bytes>& path, std::optional<uint32_t> owner) {
   Places chosen;
   if (!owner) {
-    const Place top{rows.at({path.begin(), path.end() - 1}), path.back()};
-    if (rows.names.contains(top)) addTree(rows, top, chosen);
+    std::vector<std::vector<Bytes>> starts(1);
+    for (const Place& night : entriesOf(rows, kLostId)) starts.push_back({Bytes(kLostName), night.name});
+    for (std::vector<Bytes> directory : starts) {
+      directory.insert(directory.end(), path.begin(), path.end() - 1);
+      const Place top{rows.at(directory), path.back()};
+      if (rows.names.contains(top)) addTree(rows, top, chosen);
+    }
     return chosen;
   }
   for (const auto& [place, name] : rows.names) {
@@ -47,6 +52,16 @@ Places chosenIn(const SnapshotRows& rows, const std::vector<Bytes>& path, std::o
     if (std::ranges::all_of(tree, isOwned)) chosen.insert(place);
   }
   return chosen;
+}
+
+void addEmptiedOfLost(const SnapshotRows& rows, Places& chosen) {
+  for (const auto& [place, name] : rows.names) {
+    if (!isInLost(name.id)) continue;
+    Places tree;
+    addTree(rows, place, tree);
+    const auto goes = [&](const Place& each) { return chosen.contains(each) || isInLost(rows.names.at(each).id); };
+    if (std::ranges::all_of(tree, goes)) chosen.insert(place);
+  }
 }
 
 SnapshotRows without(SnapshotRows rows, const Places& places) {
@@ -68,7 +83,7 @@ void requireSums(Repository& repository, const SnapshotInfo& info, const Snapsho
   uint64_t all_bytes = 0;
   for (const auto& [id, places] : rows.backlinks) {
     const ObjectRecord& record = rows.records.at(id);
-    if (record.data == ObjectRecord::kMissing) continue;
+    if (record.data == ObjectRecord::kMissing || id == kLostId || isInLost(places.begin()->parent)) continue;
     all_bytes += record.attributes.size;
     for (const Place& place : places) {
       ObjectId top = place.parent;
@@ -196,7 +211,10 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
   }
   if (!objects.empty()) outcome = EraseResult::kErased;
   if (!with_other_names.empty() && selection.elsewhere == Elsewhere::kRefuse) outcome = EraseResult::kElsewhere;
-  for (const auto& [id, rows] : snapshots) left.emplace(id, without(rows, chosen[id]));
+  for (const auto& [id, rows] : snapshots) {
+    addEmptiedOfLost(rows, chosen[id]);
+    left.emplace(id, without(rows, chosen[id]));
+  }
 }
 
 SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {
@@ -208,7 +226,7 @@ SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {
 }
 
 void requireRows(Repository& repository, const SnapshotInfo& info, const SnapshotRows& expected) {
-  const SnapshotRows rows(repository, info);
+  const SnapshotRows rows = rowsWithLost(repository, info);
   if (rows.names != expected.names || rows.backlinks != expected.backlinks || rows.records != expected.records ||
       rows.contents != expected.contents)
     fail(Fault::kFailed, "snapshot {} of {} has {} names, and not the {} expected", info.id, info.source,

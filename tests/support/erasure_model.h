@@ -9,6 +9,10 @@ namespace sheaf {
 
 using RowsById = std::map<std::string, SnapshotRows>;
 
+inline SnapshotRows rowsWithLost(Repository& repository, const SnapshotInfo& info) {
+  return {repository, withLost(repository.load(info))};
+}
+
 struct ModelledErasure {
   ModelledErasure(const RowsById& snapshots, const std::vector<Bytes>& path, const filter::Selection& selection);
 

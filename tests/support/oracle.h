@@ -18,6 +18,7 @@ struct SnapshotRows {
 
   // Throws if `~lost` is no tree.
   SnapshotRows(Repository& repository, const SnapshotInfo& info);
+  SnapshotRows(Repository& repository, Snapshot snapshot);
   // The object at a path from the root, or zero.
   ObjectId at(const std::vector<Bytes>& path) const;
   std::set<Bytes> pathsOf(ObjectId id) const;
@@ -34,9 +35,6 @@ struct SnapshotRows {
   std::set<ObjectId> with_rows;  // every id that a key of the names or objects starts with
   std::set<ObjectId> with_unused_chunks;
   std::map<ObjectId, LostFile> lost;  // none of the above has these
-
- private:
-  SnapshotRows(Repository& repository, Snapshot snapshot);
 };
 
 // Watches a filesystem through one run, and then checks the snapshot against the promises. Make it

@@ -139,6 +139,16 @@ TEST(Erase, LeavesASnapshotThatIsHeldBeforeItPublishes) {
   });
 }
 
+TEST(Erase, IsNotCalledPrunedWhileALostRunMayStillPublish) {
+  simulate(0, [] {
+    ErasingSite site;
+    site.write(kErased, 500);
+    site.stage();
+    site.erase();
+    EXPECT_THAT(decode<PruneResult>(site.prune(0).state).doubt, testing::HasSubstr("erased"));
+  });
+}
+
 TEST(Extract, KeepsItsContentsBesideAPruneThatWasPausedAtAnyCall) {
   sweep([](ErasingSite& site, uint64_t call) {
     const ObjectId project{1, 1};

@@ -46,13 +46,20 @@ EraseParameters parametersOf(Session& session, const Options& options) {
   const auto isOfIt = [&](const SnapshotInfo& head) {
     return head.source == parameters.source || head.extract_of == parameters.source;
   };
-  if (std::ranges::none_of(session.repository().heads(), isOfIt))
+  const std::vector<SnapshotInfo> heads = session.repository().heads();
+  for (const SnapshotInfo& head : heads) {
+    if (head.source == parameters.source && !head.extract_of.empty())
+      fail(Fault::kUsage, "{} holds extracts, which are erased with their source: give --source {}", head.source,
+           head.extract_of);
+  }
+  if (std::ranges::none_of(heads, isOfIt))
     fail(Fault::kNotFound, "there is no source {}: `sheaf snapshots` lists them", sheaf::quoted(parameters.source));
   return parameters;
 }
 
-Exit run(Session& session, const Options& options) {
-  if (!options.parameters.source.empty()) checkName(options.parameters.source);
+Exit run(Session& session, Options options) {
+  std::string& source = options.parameters.source;
+  if (!source.empty() && !couldBeName(source)) source = session.sourceToRemoveFrom(source);
   if (options.list) return printErasures(session, listErasures(session.repository(), options.parameters.source));
   const EraseParameters parameters = parametersOf(session, options);
   const Bytes path = normalPath(options.path);

@@ -63,6 +63,7 @@ def test_the_last_of_each_month_outlives_its_snapshot(repo, night, tmp_path):
         assert "site.long" not in repo(command, env=alone, code=None).stdout
     assert "extracts" in repo("backup", tmp_path / "site", "--name", "site.long", env=alone, code=2).stderr
 
+    assert "--source site" in repo("erase", "--source", "site.long", "--path", "p", "--reason", "r", code=2).stderr
     repo("erase", "--source", "site", "--path", "p/kept/d", "--reason", "r", *SMALL)
     assert repo.paths(next(line["id"] for line in repo.json("snapshots", "--source", "site.long"))) == [b"p", b"p/kept"]
 
