@@ -23,4 +23,9 @@ The night after an erasure cannot follow the log, if the head has lost rows: a f
 - An extract breaks prune's rule that what no snapshot uses will never be used: a listing may show the tombstone of a snapshot, and not its extract. Prune reads the runs again after the snapshots.
 - A run's parameters and result stay in the ledger. So the path goes in as keyed digests of its parts, and examples come out as ids.
 - The first version took the ledger's head for its base if that had a later edition than the entry. A kill between the two, and a lost run, then made the same command find nothing, while readers still saw the file. The sweep of kills over every call found that, and also that no receipt was left if a prune came before the repetition. One is now stored before the first edition.
+- A killed writer leaves a draft or an open upload, which is no object, and which stays for ten minutes or a day. An erasure drops them all, and a living writer starts that object again.
 - The extract of a snapshot that a copy has pruned would add to a thinned pack, which a pull refuses as tampering. Such an extract is passed over.
+
+## Not built
+
+A copy that has erased more than its origin refuses the pulls that need those contents, since no pull may add to a pack that is in use. A pull could instead join the copy's own bytes with the origin's others. That changes the rule which keeps a hostile origin from altering history, so it needs a design of its own.

@@ -6,6 +6,7 @@
 #include "restore/receipts.h"
 #include "runner/backup_run.h"
 #include "runner/scratch_run.h"
+#include "upkeep/open_uploads.h"
 #include "upkeep/scratch.h"
 #include "upkeep/writing.h"
 
@@ -65,6 +66,7 @@ RunReport runErase(Caller& caller, const EraseParameters& parameters, ByteView p
   if (std::ranges::count(listErasures(repository, parameters.source), result.erasure.subject, &Erasure::subject) > 0) {
     if (!path.empty()) removeReceipts(repository, parameters.source, path);
     removeLeftList(repository, parameters.source);
+    dropAbandonedUploads(repository, /*all=*/true);
   }
   return report;
 }

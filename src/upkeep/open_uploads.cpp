@@ -21,7 +21,7 @@ std::string_view runOf(std::string_view key) {
 }  // namespace
 
 // That a run is not open proves nothing, since a copy writes under the ids of another repository's runs.
-void dropAbandonedUploads(Repository& repository) try {
+void dropAbandonedUploads(Repository& repository, bool all) try {
   Store& store = repository.store();
   std::vector<Store::OpenUpload> uploads = store.openUploads();
   if (uploads.empty()) return;
@@ -31,7 +31,8 @@ void dropAbandonedUploads(Repository& repository) try {
     if (!run.live()) ended.insert(run.id);
   }
   std::erase_if(uploads, [&](const Store::OpenUpload& upload) {
-    return !ended.contains(runOf(upload.key)) && wallClock().seconds - upload.begun.seconds < kLongestUpload / 1s;
+    return !all && !ended.contains(runOf(upload.key)) &&
+           wallClock().seconds - upload.begun.seconds < kLongestUpload / 1s;
   });
   parallelFor(uploads.size(), kDroppedAtOnce, [&](size_t i) { store.dropUpload(uploads[i]); });
 } catch (const Error& error) {

@@ -87,6 +87,7 @@ def test_no_stored_object_has_an_erased_byte_or_name(plain, home, tmp_path):
     back_up(plain, home, "--stop-at", "0s", code=4)
     assert "sheaf abort backup-home" in plain(*ERASE, "--path", LEAVER, code=1).stderr
     plain("abort", "backup-home")
+    write(plain.path / "~drafts/of-a-killed-job/bundle", b"SECRET")
     shutil.rmtree(leaver)
     others, before = trees(plain, "other"), sorted(plain.path.rglob("*"))
     assert {"packs", "segments", "manifests", "receipts"} <= {
