@@ -25,6 +25,8 @@ The price is a whole rewrite of the catalogs, and one prune without a limit. To 
 
 The descent needs no stage for each level, since it reads only what never changes. Only `--everywhere` has rounds: other names, what lies below those, and the files that share their contents.
 
+The directories of `~lost` have ids of their own, so each round also pairs them with the tree by their paths. The first version did not, and left the lost files of a home that had since been moved.
+
 Other names are refused by default, and there are two ways on. With `--everywhere` alone, a leaver who had handed a directory to the group, or had linked a colleague's file, could not be erased without harm.
 
 ## Writing
@@ -36,3 +38,12 @@ Notes, projects and carried tables are new each night, so they are filtered for 
 
 An extract is the same program, which keeps what is chosen. It skips the pieces that have no chosen id. Extracts are made in the order of their snapshots, when a class's rules first keep them, and not when the source is about to drop them: a source does not forget in order, and a sequence must be in order.
 Their source is `home.long`, since a key has no `@`.
+
+## Evidence
+
+[The manual](../docs/erase.md#what-it-costs) has the times. From 1 to 10 million files, the largest process grew from 61 to 156 MiB, as check's did from 47 to 137. Nothing larger was run.
+After an erasure of a ninth, the catalogs of eight nights went from 372 MB to 318, so they are shared as before. But they went from 157 segments to 937, since each small layer is cut at every piece. Writing those in wider pieces was not tried.
+
+A model with plain sets judges every snapshot: 600 seeds of `simulate erasures`, and 1,500 of nights with errors, deadlines and `~lost`, on the final rules. Both planted bugs are caught. An earlier sweep of 3,000 had one failure, of the test: it judged a night that ends an earlier one's look as of its own start.
+
+A class first only warned of an extract that was wholly empty. With two patterns, a renamed project then lost its history with exit code 0. Now `forget` stops, and goes by the ids of what the last extract selected.

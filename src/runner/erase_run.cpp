@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "browse/snapshot_reader.h"
+#include "engine/records.h"
 #include "repository/sealed_object.h"
 #include "restore/receipts.h"
 #include "runner/backup_run.h"
@@ -42,6 +43,19 @@ void removeLeftList(Repository& repository, const std::string& source) {
   }
 }
 
+// The record of the last backup stays in the ledger, with some paths by which its jobs knew the mount.
+void removeLandmarks(Repository& repository, const std::string& source) {
+  Workspace workspace = workspaceOf(repository);
+  const std::string key = runKey(backupRunName(source));
+  auto [run, version] = readRecord<Run>(workspace, key);
+  if (run.live() || !run.legible() || run.parameters.empty()) return;
+  auto parameters = decode<BackupParameters>(run.parameters);
+  parameters.landmarks.clear();
+  parameters.vantage.clear();
+  run.parameters = encode(parameters);
+  prepareSwap(workspace, key, version, run)();
+}
+
 }  // namespace
 
 RunReport runErase(Caller& caller, const EraseParameters& parameters, ByteView path, const RunnerOptions& options) {
@@ -66,6 +80,7 @@ RunReport runErase(Caller& caller, const EraseParameters& parameters, ByteView p
   if (std::ranges::count(listErasures(repository, parameters.source), result.erasure.subject, &Erasure::subject) > 0) {
     if (!path.empty()) removeReceipts(repository, parameters.source, path);
     removeLeftList(repository, parameters.source);
+    removeLandmarks(repository, parameters.source);
     dropAbandonedUploads(repository, /*all=*/true);
   }
   return report;

@@ -146,6 +146,24 @@ TEST(Erasures, FollowAFileToItsNewIdByItsContents) {
   });
 }
 
+TEST(Erasures, FindInLostWhatADirectoryHadUnderItsOldName) {
+  onSite(0, kMount, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.make_source = [](MemoryFilesystem& mounted) { return makeMountedSource(mounted, Ids::kStable); };
+    const ObjectId home = makeFiles(filesystem, {kRoot, "home"}, 2);
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 1);
+    site.backUp();
+    filesystem.failing = [&](ObjectId id) { return id == closed; };
+    filesystem.remove({home, "1"});
+    ASSERT_EQ(SnapshotRows(site.repository, site.backUp().info).lost.size(), 1);
+    site.repository.forget(site.repository.listing().front());
+    filesystem.rename({kRoot, "home"}, {kRoot, "left"});
+    site.backUp();
+    erase(site, "left", Elsewhere::kChoose);
+    for (const SnapshotInfo& info : site.repository.snapshots())
+      EXPECT_EQ(SnapshotRows(site.repository, info).lost.size(), 0);
+  });
+}
+
 TEST(Erasures, TakeNothingForAnIdOfAnotherFilesystem) {
   onSite(0, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId file = filesystem.make({kRoot, "old"}, FileType::kRegular);

@@ -54,6 +54,16 @@ Places chosenIn(const SnapshotRows& rows, const std::vector<Bytes>& path, std::o
   return chosen;
 }
 
+void addCounterpartsInLost(const SnapshotRows& rows, Place place, Places& chosen) {
+  std::vector<Bytes> path{Bytes(kLostName), {}, place.name};
+  while (place.parent != rows.root)
+    path.insert(path.begin() + 2, (place = *rows.backlinks.at(place.parent).begin()).name);
+  for (const Place& night : entriesOf(rows, kLostId)) {
+    path[1] = night.name;
+    if (const ObjectId id = rows.at(path); isInLost(id)) addTree(rows, *rows.backlinks.at(id).begin(), chosen);
+  }
+}
+
 void addEmptiedOfLost(const SnapshotRows& rows, Places& chosen) {
   for (const auto& [place, name] : rows.names) {
     if (!isInLost(name.id)) continue;
@@ -205,7 +215,9 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
             (selection.owner && name.type == FileType::kDirectory))
           continue;
         with_other_names.insert(id);
-        if (selection.elsewhere == Elsewhere::kChoose) addTree(rows, place, chosen[id]);
+        if (selection.elsewhere != Elsewhere::kChoose) continue;
+        addTree(rows, place, chosen[id]);
+        if (name.type == FileType::kDirectory) addCounterpartsInLost(rows, place, chosen[id]);
       }
     }
   }

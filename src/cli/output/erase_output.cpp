@@ -157,7 +157,7 @@ void printNamesElsewhere(Session& session, const EraseResult& result) {
   SegmentCache cache(repository.store(), repository.sealer());
   if (!result.examples.empty() && !session.json) fmt::print("It has other names, such as:\n");
   for (const auto& [info, example] : result.examples) {
-    SnapshotReader snapshot(cache, repository.load(info));
+    SnapshotReader snapshot(cache, withLost(repository.load(info)));
     Place found;
     snapshot.forEachPlace(example.id, [&](const Place& place) {
       found = place;

@@ -1,7 +1,7 @@
 #include "upkeep/extract/extract.h"
 
 #include "backup/erasures.h"
-#include "browse/projects.h"
+#include "browse/snapshot_reader.h"
 #include "upkeep/filter/filter.h"
 #include "upkeep/filter/tasks.h"
 #include "upkeep/scratch.h"
@@ -92,19 +92,23 @@ class Extract final : public filter::Filter {
   ExtractParameters parameters_;
 };
 
-bool selectsAnything(SnapshotReader& snapshot, const filter::Matcher& matcher) {
+std::vector<ObjectId> selectedIn(SnapshotReader& snapshot, const filter::Matcher& matcher) {
+  std::vector<ObjectId> selected;
   for (std::vector open{std::pair(snapshot.root(), matcher.rootState())}; !open.empty();) {
     const auto [directory, reached] = std::move(open.back());
     open.pop_back();
     for (Cursor rows = snapshot.names().scan(prefixRange(idKey(directory))); rows.row(); rows.next(), yieldIfBusy()) {
       const NameRow entry = decodeName(rows.row()->value);
       Bytes state = reached;
-      if (matcher.step(state, rows.row()->key.substr(kIdBytes), entry.type == FileType::kDirectory && !entry.excluded))
-        return true;
-      if (!state.empty()) open.emplace_back(entry.id, std::move(state));
+      if (matcher.step(state, rows.row()->key.substr(kIdBytes),
+                       entry.type == FileType::kDirectory && !entry.excluded)) {
+        selected.push_back(entry.id);
+      } else if (!state.empty()) {
+        open.emplace_back(entry.id, std::move(state));
+      }
     }
   }
-  return false;
+  return selected;
 }
 
 }  // namespace
@@ -119,18 +123,18 @@ void requireClassFits(Repository& repository, const std::string& source, const R
   SegmentCache cache(repository.store(), repository.sealer());
   SnapshotReader newest(cache, repository.load(repository.findSnapshot("latest", source)));
   for (const Bytes& pattern : of.projects) {
-    if (!pattern.starts_with('!') && !selectsAnything(newest, {{.projects = {pattern}}, repository.sealer()}))
+    if (!pattern.starts_with('!') && selectedIn(newest, {{.projects = {pattern}}, repository.sealer()}).empty())
       refuse(fmt::format("the pattern {:?} selects no directory", pattern));
   }
   const std::optional<SnapshotInfo> last = repository.head(of.sourceFor(source));
   if (!last) return;
   const filter::Selection selection{.projects = of.projects};
   const filter::Matcher all(selection, repository.sealer());
-  std::map<ObjectId, Bytes> paths;
-  for (const auto& [path, row] : readProjects(repository, *last)) paths[row.id] = path;
-  for (const auto& [path, row] : readProjects(newest)) {
-    if (paths.contains(row.id) && all.covers(paths[row.id]) && !all.covers(path))
-      refuse(fmt::format("the project {:?} has become {:?}", paths[row.id], path));
+  SnapshotReader extract(cache, repository.load(*last));
+  if (extract.root() != newest.root()) return;
+  for (const ObjectId id : selectedIn(extract, all)) {
+    if (newest.record(id) && !all.covers(newest.pathOf(id)))
+      refuse(fmt::format("the project {:?} has become {:?}", extract.pathOf(id), newest.pathOf(id)));
   }
 }
 

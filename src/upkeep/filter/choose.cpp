@@ -76,6 +76,43 @@ void descend(Tools& tools, const Descent& descent, Step& step) {
   below.spawn(step);
 }
 
+// The directories of `~lost` have ids of their own, so only its path tells that one stands for a chosen directory.
+void matchLost(Tools& tools, LostEntries lost, Step& step) {
+  VersionReader& names = tools.history().names();
+  Ways below;
+  size_t count = 0;
+  for (VersionCursor rows = names.scan(lost.range); rows.row(); rows.next(), step.noteProgress()) {
+    if (++count > kRowsInTask && rows.row()->key != lost.range.from) {
+      lost.range.from = rows.row()->key;
+      step.spawn(makeTask(kMatchLost, lost));
+      break;
+    }
+    const ObjectId id = decodeName(rows.row()->value).id;
+    const SnapshotSet snapshots = rows.won() & lost.snapshots;
+    if (!isInLost(id) || snapshots.empty()) continue;
+    const auto enter = [&](ObjectId counterpart, const SnapshotSet& within) {
+      if (counterpart && !within.empty())
+        step.spawn(makeTask(kMatchLost, LostEntries{prefixRange(idKey(id)), counterpart, lost.root, within}));
+    };
+    if (!lost.counterpart) {
+      enter(lost.root, snapshots);
+      continue;
+    }
+    const auto [parent, name] = parseNameKey(rows.row()->key);
+    const Bytes key = nameKey(lost.counterpart, name);
+    for (VersionCursor same = names.scan({key, key + '\0'}); same.row(); same.next()) {
+      const NameRow entry = decodeName(same.row()->value);
+      if (entry.type != FileType::kDirectory) continue;
+      const SnapshotSet both = snapshots & same.won();
+      const SnapshotSet chosen = both & marksAt(tools.table(kMet), backlinkKey(entry.id, lost.counterpart, name));
+      mark(step, kMet, backlinkKey(id, parent, name), chosen);
+      below.add(id, std::nullopt, chosen);
+      enter(entry.id, both - chosen);
+    }
+  }
+  below.spawn(step);
+}
+
 Bytes contentKey(const ContentRef& content) {
   return packRowKey(content.pack) + encode(std::pair(content.block, content.offset));
 }
@@ -180,6 +217,7 @@ void widen(Tools& tools, const Task& task, Step& step) {
 
 void addChoosing(TaskKinds& kinds, Tools& tools) {
   kinds.add(kDescend, tools, descend);
+  kinds.add(kMatchLost, tools, matchLost);
   kinds.add(kNoteChunks, tools, noteChunks);
   kinds.add(kNoteContents, std::bind_front(noteContents, std::ref(tools)));
   kinds.add(kFindSharers, std::bind_front(findSharers, std::ref(tools)));

@@ -71,7 +71,7 @@ void cut(Tools& tools, const Task& task, Step& step) {
     for (const auto& [key, snapshots] : object.backlinks) {
       mark(step, kChosenNames, key.substr(kIdBytes + 1), marks[key]);
       chosen.add(marks[key]);
-      if (namesLost(key) && !isInLost(id)) ++counting.in(marks[key]).lost;
+      if (namesLost(key) && !isInLost(id)) ++counting.in(marks[key] & snapshots).lost;
       named.add(left.emplace_back(key, extracts ? snapshots & marks[key] : snapshots - marks[key]).second);
     }
     mark(step, kChosenObjects, idKey(id), extracts ? chosen : chosen - named);

@@ -56,11 +56,21 @@ void begin(Lead& run) {
   }
 }
 
-void planDescent(Lead& run) {
+std::map<ObjectId, SnapshotSet> rootsOf(const Lead& run) {
   std::map<ObjectId, SnapshotSet> roots;
   for (size_t place = 0; place < run.state.snapshots.size(); ++place) roots[run.state.snapshots[place].root].add(place);
+  return roots;
+}
+
+void planMatchingLost(Lead& run) {
+  if (run.filter.selection.owner || counter(run.stage.counters, kWidened) == 0) return;
+  for (const auto& [root, snapshots] : rootsOf(run))
+    run.stage.tasks.push_back(makeTask(kMatchLost, LostEntries{prefixRange(idKey(kLostId)), {}, root, snapshots}));
+}
+
+void planDescent(Lead& run) {
   const Bytes state = Matcher(run.filter.selection, run.filter.repository.sealer()).rootState();
-  for (const auto& [root, snapshots] : roots)
+  for (const auto& [root, snapshots] : rootsOf(run))
     run.stage.tasks.push_back(makeTask(kDescend, Descent{{{root, state, snapshots}}}));
 }
 
@@ -132,6 +142,7 @@ std::span<const StageRow<Lead>> stages() {
        .shown = "find",
        .plan = planChoosingOwned,
        .finish = [](Lead& run) { run.stage.tables.erase(kOwned); }},
+      {.id = "old paths", .shown = "find", .plan = planMatchingLost},
       {.id = "contents", .shown = "find", .due = erases, .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
       {.id = "sharers",
        .shown = "find",
@@ -141,7 +152,7 @@ std::span<const StageRow<Lead>> stages() {
        .shown = "find",
        .due = erases,
        .plan = [](Lead& run) { run.scan(kMet, kWiden); },
-       .jumps = {{hasWidened, "contents"}}},
+       .jumps = {{hasWidened, "old paths"}}},
       {.id = "lost",
        .shown = "find",
        .due = erases,

@@ -53,6 +53,7 @@ enum TaskKind : uint8_t {
   kFindOthers,
   kChooseOwned,
   kFindLost,
+  kMatchLost,
   kNoteContents,
   kNoteChunks,
   kFindSharers,
@@ -113,6 +114,14 @@ struct Way {
 struct Descent {
   std::vector<Way> ways;  // by id
   Bytes from;             // in the names
+};
+
+// Entries of a directory of `~lost`, and the directory that has its path in the tree. That is zero above the nights.
+struct LostEntries {
+  KeyRange range;
+  ObjectId counterpart;
+  ObjectId root;
+  SnapshotSet snapshots;
 };
 
 struct Subject {

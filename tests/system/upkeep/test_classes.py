@@ -85,7 +85,8 @@ def test_a_new_class_reaches_back_and_a_copy_takes_the_extracts_that_it_can(repo
 
 @pytest.mark.parametrize("patterns, told", [('"/p/kept", "/p/k2"', "selects no"), ('"/p/k*"', "has become")])
 def test_a_project_does_not_leave_its_class_unnoticed(repo, night, tmp_path, patterns, told):
-    write(tmp_path / "sheaf.toml", (SOURCE.format(tmp_path / "site") + CLASS.replace('"/p/kept"', patterns)).encode())
+    source = SOURCE.format(tmp_path / "site").replace("/p/*", "/*")
+    write(tmp_path / "sheaf.toml", (source + CLASS.replace('"/p/kept"', patterns)).encode())
     second = write(tmp_path / "site/p/k2/file", b"x").parent
     night("2026-01-31")
     night("2026-02-27")
