@@ -303,5 +303,5 @@ A sweep of new seeds on the commit "Trust no old count of links in a night that 
 | Test | Seeds in pieces that passed | Failures |
 |---|---|---|
 | `Closing.Each*` | 19,500 | One [leak](new-bytes-under-a-name-that-was-left.md), since mended |
-| `EqualNights` | 44,800 | Season 80029002, among gaps, has two nights in a row that gain nothing. Not traced. |
+| `EqualNights` | 44,800 | Season 80029002, among gaps, has two nights in a row that gain nothing ([since mended](bugs/still-trees-that-gained-nothing.md)). |
 | `simulate nights` | 9,700 | 40008118 and 40008473 do not end in time, probably as in [silent servers](silent-servers.md). 40000227 was not `complete` without a cause; it passes on the later commits, perhaps only by another course. |

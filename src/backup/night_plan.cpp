@@ -70,6 +70,8 @@ std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
   }
 
   if (logs.logged && mayGoOn(facts)) {
+    const bool has_just_looked =
+        facts.base->mode == BackupMode::kRescan || (facts.base->mode == BackupMode::kFull && last.stores_again);
     if (logs.flaw) {
       plan.gaps = gapsOfLook(facts);
     } else if (!has_list && last.rescan_cut_short) {
@@ -78,8 +80,7 @@ std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
       plan.marked = plan.marks_all || *facts.has_unseen;
       if (plan.marked) plan.gaps = last.look.gaps;
       if (plan.marked || !facts.parameters.rescan) reason.reset();
-    } else if (!has_list && facts.parameters.rescan && facts.base->mode == BackupMode::kRescan &&
-               facts.base->pending > 0) {
+    } else if (!has_list && facts.parameters.rescan && has_just_looked && facts.base->pending > 0) {
       // Rescans that just fill the nights would leave no time for what is owed.
       plan.puts_off_rescan = true;
       reason.reset();

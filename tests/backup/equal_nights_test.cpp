@@ -281,6 +281,27 @@ TEST(EqualNights, GainThoughEachIsToldToRescan) {
   EXPECT_THAT(starving, testing::IsEmpty());
 }
 
+TEST(EqualNights, EndCompleteAmongEmptyDirectories) {
+  std::vector<uint64_t> starving;
+  for (uint64_t calls = 20; calls < 70; ++calls) {
+    onSite(calls, optionsFor(Kind::kMount, 1), [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Trust::Ids::kStable);
+      for (int number = 0; number < 8; ++number) makeFiles(filesystem, {kRoot, std::to_string(number)}, number / 6);
+      sleepFor(24h);
+      backUp(site);
+      site.parameters.full = calls % 2 == 0;
+      int nights = 0;
+      for (bool pending = true; pending && nights < 10; ++nights) {
+        sleepFor(24h);
+        pending = Night(site, {.begin = calls, .hurry = calls + 20}).run([] { sleepFor(1s); }).pending > 0;
+        site.parameters.full = false;
+      }
+      if (nights == 10) starving.push_back(calls);
+    });
+  }
+  EXPECT_THAT(starving, testing::IsEmpty());
+}
+
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.
 TEST(EqualNights, FindTheFilesThatHaveReplacedOwedOnes) {
   for (uint64_t calls = 30; calls < 70; ++calls) {
@@ -314,7 +335,7 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
         14824, 16285, 16618, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846, 906307})
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
-  for (const uint64_t seed : {918670, 7010828}) runSeason(seed, {});
+  for (const uint64_t seed : {918670, 7010828, 100040344}) runSeason(seed, {});
   for (const uint64_t seed :
        {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875, 20021510})
     runSeason(seed, {.gaps = true});

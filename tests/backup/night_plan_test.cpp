@@ -42,6 +42,15 @@ TEST_F(ChooseNight, RescansForWhatNoLogShows) {
   }
 }
 
+TEST_F(ChooseNight, PutsOffARescanRightAfterAFullRunThatHasLeftWork) {
+  facts.logs = NightFacts::Logs{true};
+  parameters.has_deadline = parameters.rescan = last.stores_again = true;
+  base->pending = 1;
+  EXPECT_TRUE(plan().puts_off_rescan);
+  base->mode = BackupMode::kLog;
+  EXPECT_EQ(plan().mode, BackupMode::kRescan);
+}
+
 TEST_F(ChooseNight, AFirstNightExplainsOnlyALogThatItCannotUse) {
   base.reset();
   facts.logs = NightFacts::Logs{false, "why not"};

@@ -4,6 +4,7 @@
 
 #include "backup/night/closing.h"
 #include "backup/night/order.h"
+#include "backup/night/reread.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/predecessors.h"
@@ -254,7 +255,9 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   // What has never been saved goes before any rescan, for as long as the nights find more of it.
   const SnapshotInfo base = run.state.base.value_or(SnapshotInfo{});
   const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;
-  look.open = isClosing(run) && (!looked_at_all || explores || is_in_debt || has_stalled);
+  // What --full reads again comes after the passes, which may fill the first night of every look.
+  const bool owes_rereads = !closing.goes_on && leftFullUnfinished(run);
+  look.open = isClosing(run) && (!looked_at_all || explores || is_in_debt || has_stalled || owes_rereads);
   next.first_round &= look.open;
   next.rescan_cut_short |= closing.goes_on || !looked_at_all;
 }
