@@ -4,9 +4,12 @@
 
 #include "backup/run/tables.h"
 #include "backup/walk/walk.h"
+#include "base/fiber.h"
 
 namespace sheaf {
 namespace {
+
+constexpr size_t kMostRemembered = 65536;
 
 // The audit drains the notes.
 Table notesIn(const Tables& tables) {
@@ -33,17 +36,32 @@ std::vector<NameJudge::Name> NameJudge::namesOf(ObjectId id) {
   return names;
 }
 
-NameJudge::Cost NameJudge::costOf(ObjectId directory) {
+std::vector<NameJudge::Parent> NameJudge::parentsOf(ObjectId directory) {
+  if (const auto known = parents_.find(directory); known != parents_.end()) return known->second;
+  std::vector<Parent> parents;
+  for (const Name& name : namesOf(directory)) parents.push_back({name.place.parent, name.outdated});
+  if (parents_.size() > kMostRemembered) parents_.clear();
+  return parents_[directory] = std::move(parents);
+}
+
+NameJudge::Cost NameJudge::cheapestWay(ObjectId directory) {
   std::set<ObjectId> passed;
-  for (std::multimap<Cost, ObjectId> open{{{}, directory}}; !open.empty();) {
+  for (std::multimap<Cost, ObjectId> open{{{}, directory}}; !open.empty(); yieldIfBusy()) {
     const auto [cost, id] = *open.begin();
     open.erase(open.begin());
     if (id == catalog_.root) return cost;
     if (!passed.insert(id).second) continue;
-    for (const Name& name : namesOf(id))
-      open.emplace(Cost{cost.outdated + name.outdated, cost.depth + 1}, name.place.parent);
+    for (const Parent& parent : parentsOf(id))
+      open.emplace(Cost{cost.outdated + parent.outdated, cost.depth + 1}, parent.id);
   }
   return {UINT32_MAX, UINT32_MAX};
+}
+
+NameJudge::Cost NameJudge::costOf(ObjectId directory) {
+  if (const auto known = costs_.find(directory); known != costs_.end()) return known->second;
+  const Cost cost = cheapestWay(directory);
+  if (costs_.size() > kMostRemembered) costs_.clear();
+  return costs_[directory] = cost;
 }
 
 std::multimap<NameJudge::Cost, Place> NameJudge::rank(ObjectId id) {

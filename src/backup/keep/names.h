@@ -37,7 +37,14 @@ class NameJudge {
     bool outdated = false;  // it has not, but another of the object's
   };
 
+  struct Parent {
+    ObjectId id;
+    bool outdated = false;
+  };
+
   std::vector<Name> namesOf(ObjectId id);
+  std::vector<Parent> parentsOf(ObjectId directory);
+  Cost cheapestWay(ObjectId directory);
   Cost costOf(ObjectId directory);
   bool liesUnseen(ObjectId directory);
   bool hasNote(const Note& note);
@@ -47,6 +54,9 @@ class NameJudge {
   TableReader unseen_;
   TableReader notes_;
   const uint64_t base_stamp_;
+  // Under heavy churn each directory has many names, and the ways of all objects cross.
+  std::map<ObjectId, std::vector<Parent>> parents_;
+  std::map<ObjectId, Cost> costs_;
 };
 
 // Without a log, no file has more names than links unless the verdict owns up to it, as pending or as an error. The

@@ -259,6 +259,20 @@ Explanation withLastSeen(Explanation explanation, const std::optional<LastSeen>&
   return withDamage(std::move(explanation), seen->damaged);
 }
 
+std::optional<Explanation> explainLost(Repository& repository, const SnapshotInfo& latest, const Bytes& path) {
+  if (latest.verdict == Verdict::kComplete) return std::nullopt;
+  OpenSnapshot open(repository, latest, /*with_lost=*/true);
+  std::optional<Bytes> newest;
+  for (const Bytes& night : lostNights(open.reader)) {
+    if (open.reader.find(joinPath(night, path))) newest = joinPath(night, path);
+  }
+  if (!newest) return std::nullopt;
+  Explanation lost{"deleted", fmt::format("has been deleted or moved. For now, `restore --with-lost` gives it as {}",
+                                          shownPath(*newest))};
+  setBytes(lost.details, "lost", *newest);
+  return lost;
+}
+
 Explanation explainIn(Session& session, const SnapshotInfo& latest, const ExplainOptions& options) {
   std::vector<SnapshotInfo> all;
   const auto readRoots = [&] {
@@ -281,6 +295,8 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
   }
   const SourceRoots roots = readRoots();
   const std::optional<LastSeen> seen = lastToHave(session.repository(), all, roots);
+  if (std::optional<Explanation> lost = explainLost(session.repository(), latest, *path))
+    return withLastSeen(std::move(*lost), seen);
   const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };
   if (options.path.starts_with('/') && way.path.empty() && !seen && std::ranges::none_of(all, holds)) {
     return {"outside", "is NOT backed up: it lies in no source"};

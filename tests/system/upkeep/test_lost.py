@@ -39,6 +39,7 @@ def test_it_outlasts_a_prune_and_a_copy_and_is_restored_only_when_asked_for(repo
     repo("check", "--read-data", *SMALL)
     assert "~lost" not in repo("ls", "-R", "latest").stdout
     assert "/project/thesis" in repo("ls", "-R", "--with-lost", "latest", "~lost").stdout
+    assert "--with-lost" in repo("explain", tree / "project/thesis", code=None).stdout
     assert "--with-lost" in repo("restore", "latest", tmp_path / "a", code=3).stderr
     assert sorted(os.listdir(tmp_path / "a")) == ["closed", "files"]
     assert "--with-lost" not in repo("restore", "latest", tmp_path / "b", "--path", "files").stderr
