@@ -37,4 +37,6 @@ The tables are written anew each night. Deletions would save that work, but a de
 
 **A wrong guess.** With nothing dropped for good, every cut night seemed to supersede the one before. But `mv` across a quota copies and deletes: the old id is dead, and the new file is pending. An old test caught that. A night supersedes only if it has given up no copy but those whose end the log shows.
 
-**The oracles came first.** `LostOracle` follows all snapshots of a season. A file that was saved and stayed in the tree has a copy, what is in `~lost` is exactly what an earlier snapshot had, and it leaves neither before two rounds nor after. It has none of the excuses that its predecessor needed for the three limits, and the tests that were expected to fail for those now pass.
+**A review found a loss.** When the store has lost an object, the seal searches the catalog for the files that needed it. It did not search `~lost`. A file that was met again took over the missing contents, and its night was `complete`. Such a night now looks for each pack of `~lost` too, and gives up the files that lack one.
+
+**The oracles.** `LostOracle` follows all snapshots of a season. A file that was saved and stayed in the tree has a copy, what is in `~lost` is exactly what an earlier snapshot had, and it leaves neither before two rounds nor after. It has none of the excuses that its predecessor needed for the three limits, and the tests that were expected to fail for those now pass.

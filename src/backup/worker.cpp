@@ -6,7 +6,6 @@
 #include "backup/catchup/silent_logs.h"
 #include "backup/catchup/writers.h"
 #include "backup/keep/last_copies.h"
-#include "backup/keep/lost.h"
 #include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
@@ -16,6 +15,7 @@
 #include "backup/seal/blind_places.h"
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
+#include "backup/seal/lost_nights.h"
 #include "backup/seal/seal.h"
 #include "backup/seal/twins.h"
 
@@ -46,7 +46,7 @@ class BackupWorker final : public Worker {
     addDamageTasks(kinds_, walk_);
     addDatingTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
-    addLostTasks(kinds_, walk_);
+    addKeepingLostTasks(kinds_, context, stage, walk_);
     addNewRuleTasks(kinds_, context, walk_);
     addRereadTasks(kinds_, walk_);
     addTwinTasks(kinds_, context);

@@ -52,6 +52,24 @@ TEST_P(LostPacks, OfTheLastSnapshotAreStoredAgainAndNoOthers) {
   });
 }
 
+TEST_P(LostPacks, ServeNoFileThatComesBackFromOutOfSight) {
+  for (const int nights_before : {0, 1}) {
+    onSite(2, {.logged = GetParam()}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+      filesystem.make({makeFiles(filesystem, {kRoot, "a"}, 2), "large"}, FileType::kRegular, true);
+      sleepFor(1h);
+      backUp(site);
+      filesystem.rename({kRoot, "a"}, {closed, "a"});
+      filesystem.failing = [&](ObjectId id) { return id == closed; };
+      if (nights_before > 0) backUp(site, Verdict::kPartial);
+      ASSERT_GT(removeAll(*site.store, "packs/"), 0);
+      backUp(site, Verdict::kPartial);
+      filesystem.failing = [](ObjectId) { return false; };
+      EXPECT_EQ(counter(backUp(site).counters, "files_read"), 3);
+    });
+  }
+}
+
 TEST_P(LostPacks, OfFilesThatCannotBeReadMakeOneSnapshotPartial) {
   onSite(2, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId closed = makeFiles(filesystem, {kRoot, "a"}, 2);

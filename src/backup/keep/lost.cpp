@@ -48,8 +48,8 @@ void copyChunks(CatalogView& from, LostChunks task, Step& step) {
 // One task's part of `~lost`. Several may write the rows of a directory, and all write the same.
 class LostWriter {
  public:
-  LostWriter(Walk& walk, bool carried, Step& step)
-      : from(originOf(walk, carried)), walk_(walk), carried_(carried), step_(step) {}
+  LostWriter(Walk& walk, const ContentsCheck& is_stored, bool carried, Step& step)
+      : from(originOf(walk, carried)), walk_(walk), is_stored_(is_stored), carried_(carried), step_(step) {}
 
   void keep(ObjectId id) {
     ObjectRecord record = from.record(id).value();
@@ -59,7 +59,8 @@ class LostWriter {
       return;
     const std::optional<ObjectRecord> met = carried_ ? walk_.catalog.record(id) : std::nullopt;
     if (met && met->data != ObjectRecord::kMissing) return;
-    if (walk_.isDamaged(id) || (!met && isDeleted(id, type))) return step_.count(kGivenUpCounter);
+    if (walk_.isDamaged(id) || (!met && isDeleted(id, type)) || !is_stored_(from.objects, id, step_))
+      return step_.count(kGivenUpCounter);
     // What is met and gets no contents, as behind a guard, has its only copy here.
     const NameRow row{met ? standInFor(idKey(id), walk_.state.result.sequence) : id, type};
     bool has_name = false;
@@ -194,6 +195,7 @@ class LostWriter {
   }
 
   Walk& walk_;
+  const ContentsCheck& is_stored_;
   const bool carried_;
   Step& step_;
   std::map<ObjectId, Way> ways_;
@@ -203,13 +205,13 @@ void keepAll(LostWriter& writer, const std::vector<ObjectId>& ids) {
   parallelFor(ids.size(), kAtOnce, [&](size_t i) { writer.keep(ids[i]); });
 }
 
-void keepDropped(Walk& walk, const KeyRange& range, Step& step) {
-  LostWriter writer(walk, /*carried=*/false, step);
+void keepDropped(Walk& walk, const ContentsCheck& is_stored, const KeyRange& range, Step& step) {
+  LostWriter writer(walk, is_stored, /*carried=*/false, step);
   keepAll(writer, droppedObjects(walk, range, BackupTask::kKeepDropped, /*files_too=*/true, step));
 }
 
-void carryLost(Walk& walk, const KeyRange& range, Step& step) {
-  LostWriter writer(walk, /*carried=*/true, step);
+void carryLost(Walk& walk, const ContentsCheck& is_stored, const KeyRange& range, Step& step) {
+  LostWriter writer(walk, is_stored, /*carried=*/true, step);
   if (spawnPartitions(writer.from.objects, range, carrying(walk.source.info().width), step)) return;
   std::vector<ObjectId> ids;
   for (Cursor rows = writer.from.objects.scan(range); rows.row(); rows.next()) {
@@ -247,9 +249,13 @@ void mergeLost(Planner& run) {
   if (run.has(kLostObjectsTable)) planMerges(run.stage, {kLostNamesTable, kLostObjectsTable}, kCatalogDepth);
 }
 
-void addLostTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(BackupTask::kKeepDropped, walk, keepDropped);
-  kinds.add(BackupTask::kCarryLost, walk, carryLost);
+void addLostTasks(TaskKinds& kinds, Walk& walk, const ContentsCheck& is_stored) {
+  kinds.add(BackupTask::kKeepDropped, [&walk, is_stored](const Task& task, Step& step) {
+    keepDropped(walk, is_stored, decode<KeyRange>(task.state), step);
+  });
+  kinds.add(BackupTask::kCarryLost, [&walk, is_stored](const Task& task, Step& step) {
+    carryLost(walk, is_stored, decode<KeyRange>(task.state), step);
+  });
   kinds.add(BackupTask::kLostChunks, walk, runChunks);
 }
 

@@ -20,6 +20,8 @@ std::vector<LostNight> nightsInLost(const Planner& run);
 bool keepsAllItDropped(const Planner& run);
 void mergeLost(Planner& run);
 
-void addLostTasks(TaskKinds& kinds, Walk& walk);
+// Whether the store still has the contents of that file of a table.
+using ContentsCheck = std::function<bool(TableReader& objects, ObjectId, Step&)>;
+void addLostTasks(TaskKinds& kinds, Walk& walk, const ContentsCheck& is_stored);
 
 }  // namespace sheaf

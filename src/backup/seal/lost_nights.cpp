@@ -4,6 +4,7 @@
 
 #include "backup/keep/lost.h"
 #include "backup/seal/dating.h"
+#include "backup/seal/stored_objects.h"
 #include "backup/seal/tally.h"
 #include "base/fiber.h"
 
@@ -61,6 +62,22 @@ void planKeepingLost(Planner& run) {
   }
   nights.push_back({nameFor(*run.state.base), now, 0, now});
   planLostFiles(run, std::move(nights));
+}
+
+// The next night takes this one's word for the packs of `~lost` too, and a file that is met again uses them.
+void addKeepingLostTasks(TaskKinds& kinds, BackupContext& context, const Stage& stage, Walk& walk) {
+  const bool has_gone = counter(stage.counters, kGoneObjectsCounter) > 0;
+  addLostTasks(kinds, walk, [&context, &walk, has_gone](TableReader& objects, ObjectId id, Step& step) {
+    if (!has_gone && !baseListsNoObjects(context, walk.state)) return true;
+    bool is_stored = true;
+    forEachContent(objects, prefixRange(idKey(id)), [&](ByteView, const ContentRef& content, bool unfinished) {
+      if (unfinished) return true;
+      const std::optional<PackHolder> holder = walk.storedContents().holderOf(content);
+      if (holder) noteNeeded(step, *holder);
+      return is_stored = holder.has_value();
+    });
+    return is_stored;
+  });
 }
 
 }  // namespace sheaf

@@ -171,7 +171,9 @@ void NeededObjects::check(const KeyRange& range, Step& step) {
     found.merge(sought);
     sought.clear();
     parallelFor(gone.size(), kRequestsAtOnce, [&](size_t i) {
-      if (!addSuccessors(gone[i], sought)) step.put(kGoneTable, goneKey(gone[i]), {});
+      if (addSuccessors(gone[i], sought)) return;
+      step.put(kGoneTable, goneKey(gone[i]), {});
+      step.count(kGoneObjectsCounter);
     });
     std::erase_if(sought,
                   [&](const auto& object) { return asked.contains(object.first) || found.contains(object.first); });

@@ -10,6 +10,9 @@
 
 namespace sheaf {
 
+// Those that have gone without a word.
+constexpr std::string_view kGoneObjectsCounter = "objects_gone";
+
 // Whether the last snapshot has no such table, so that each of its packs must be looked for.
 bool baseListsNoObjects(BackupContext& context, const BackupState& state);
 void carryNeededObjects(Planner& run);
