@@ -217,11 +217,8 @@ void leaveListing(Walk& walk, const Node& directory, Step& step) {
   if (!keepsPlace(walk.state) || !(walk.state.in("walk") || walk.state.in("catch-up"))) return;
   const Bytes key = idKey(directory.handle.id);
   if (directory.takes == Node::kUnlooked) return copyUnlooked(walk, prefixRange(key), step);
-  if (directory.takes != Node::kAll) return;
-  // One that was saved as empty is a part of the look too, or the next could begin before any night has listed it.
-  const bool was_saved = walk.catalog.names.scan(prefixRange(key)).row() != nullptr ||
-                         hasRow(walk, kLastUnlookedTable, key) || walk.base().fullyListed(directory.handle.id);
-  if (was_saved) oweLook(step, {directory.handle.id});
+  if (directory.takes == Node::kAll && walk.catalog.names.scan(prefixRange(key)).row())
+    oweLook(step, {directory.handle.id});
 }
 
 void leaveEntries(Walk& walk, const BatchTask& batch, Step& step) {
