@@ -141,7 +141,8 @@ bool mayBeTorn(const Found& file, const CaptureRequest& request, ByteView read) 
 
 Version takeContents(Found& file, Moment moment, const CaptureRequest& request, Version version, Capture& capture) {
   const Parts& parts = *file.parts;
-  parts.versions->beforeReading(file.node, file.status, moment, version);
+  // That may look at every page of the file.
+  if (!request.status_only) parts.versions->beforeReading(file.node, file.status, moment, version);
   uint64_t& size = capture.attributes.size;
   if (!parts.traits().known) size = readableSize(file);
   // A status that lies about the size vouches for nothing.

@@ -137,7 +137,7 @@ class VerifyWorker final : public Worker {
       std::unique_ptr<Directory> directory;
       if (!source_->openDirectory(live.handle, directory).ok()) return std::nullopt;
       live = {};
-      if (!directory->capture({Bytes(name)}, {}, live).ok()) return std::nullopt;
+      if (!directory->capture({Bytes(name)}, {.status_only = true}, live).ok()) return std::nullopt;
     }
     return live;
   }
