@@ -25,6 +25,10 @@ A log of the sink shows eight or nine for each stage: three to write its record,
 On 8 cores of a crowded machine, with 2 GiB, three runs each: 0.30 GB/s against 0.25, for the same reason. There a restore from MinIO took 0.90 GB/s (0.74 to 0.91), against restic's 0.52 (0.52 to 0.66) and 0.4.0's 0.87.
 So short a backup to S3 takes more CPU than 0.4.0's, 2.6 s a GB against 1.9 in a build at `-O1`. With 8 GiB the two were level. The likely cause is the first touch of the further slots.
 
+A listing now runs beside its twin's, and the pack table is written beside the catalog's twins. That took the end of the run from 1.10 s to 0.86, and its start from 0.59 to 0.53, in one run each.
+The rate stayed at 1.5 times 0.4.0's. Twice would need 1.5 s less of 5.8. Sending plans and checkpoints over the lead's link would save only 0.2 s, by the log, and was not built.
+So the walk itself must gain, which still takes 3.0 s where its streams would allow 1.6. It also takes 4.0 s of CPU a GB there, against 0.4.0's 2.4 to 2.7. The first touch of memory is a guess that was not tested.
+
 ## A thousand jobs
 
 A checkpoint costs about seven writes whatever it saves, since a bundle, a segment and the checkpoint take [three requests each](bugs/one-version-of-a-key.md).

@@ -70,3 +70,27 @@ An open for reading does the same, and the status after a reading asks for no mo
 | Tiny files from `simfs://` run at 0.89 of 0.4.0's rate, with 15% more CPU. | On 4 cores it was 0.95. The stages `seal/sums` and `seal/twins` are new, and zeroing huge pages takes 2%. |
 | NFS: 0.64 requests for the bare program's 0.31 | About 3.3 GETATTRs, an ACCESS and a READDIR for each directory. Another 0.1 a file are GETATTRs whose cause is not known. |
 | `distant` was cut off twice on a quiet machine, after 140 and 220 s, with no output. | On the crowded one it ends in 49 s, with both releases and the bare program. Which step was slow or stuck is not known. |
+
+## A second look
+
+| Gap | Finding |
+|---|---|
+| `distant` did not end | It stood in its clean-up, deleting the tree through the slow mount, which `fusermount3` had not taken away. With `umount` it ends in 17 s. On 32 quiet cores a full run takes 1.61 times the bare program's time (1.55 to 1.66), against a target of 1.6. |
+| The warm rescan | [Huge pages](heap-on-huge-pages.md) took a quarter off. It is still 4 times the bare program's CPU with 32 walkers and 300,000 files. |
+| `simfs://` | 0.94 of 0.4.0's rate (0.93 to 0.98). `seal/sums` takes 0.2 s of 5.5, which is most of the difference. |
+| The cold rescan | Its walk took 0.55 s in one more run. No comparison with 0.4.0 came to an end. |
+
+**The rescan's roofline.** With 400,000 files, before huge pages, the bare program is 2,800 samples of a profile, and Sheaf 11,300:
+
+| Part | Samples | What would cut it |
+|---|---|---|
+| `statx` and `getdents` | 2,400 | Nothing |
+| Opening each directory by name, and again in its own task | 900 | Listing a small directory in the task that finds it |
+| Reading and opening blocks of the catalog | About 2,000 | 32 walkers read 185 MB of a catalog of 15. Tasks are shared out alternately, so neighbours go to different walkers. |
+| Loading libraries into 37 processes | 1,100 | Loading libcurl only for S3 and etcd |
+
+The target of 2.5 needs all three. None was built.
+
+**The password** is a fixed 0.3 s. libsodium's scrypt took 210 ms for OpenSSL's 228, so it was not taken. Running the three passes side by side would need a scrypt of our own.
+
+**Commands.** Beside restic, only `dump` of large files loses, at 2.0 s for 1.6. That was not profiled.

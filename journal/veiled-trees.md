@@ -52,6 +52,18 @@ The goals of 5 and 6 would take dropping the first two, and so a weaker verdict.
 That is 1.1 to 1.2 times tar, and misses the target of 0.9. The expectation was that the veil alone would reach it. Of the 1.35 s over the bare program, 0.35 is the password, and the rest was not profiled.
 The likely parts are the stages before and after the files, each with a barrier and a sync, and that Sheaf syncs at checkpoints, where the bare program does so all along. A larger tree was not timed.
 
+**Where the time went.** Of 3.4 s, the stage of the files took 2.5, the stages before it 0.37, and those after it 0.13. So the barriers were the wrong suspect. Into memory, that stage makes more files in 0.4 s.
+The rest is the disk, which takes 730 MB for these files, and idled until the first walker reported.
+
+| Option | The stage of the files | Writes at the disk | Verdict |
+|---|---|---|---|
+| A sync at each report | 2.79, 2.96 s | 8,000 to 9,000 | |
+| `sync_file_range` on each file | Two to three times as long, on a crowded machine | 133,000: nothing is merged | Lost. It is in "Try two ways to keep a restore's disk busy". |
+| **`syncfs` again and again, 30 ms apart, while a walker makes veiled files** | 2.08, 2.13 s | 10,000 to 12,000, with 6% more bytes | Chosen, in "Sync a veiled tree all along" |
+
+The whole restore went from 3.72 and 3.97 s to 3.09 and 3.10, beside tar's 3.18 and 3.39. With 250,000 files it takes 5.77 s (5.40 to 6.07), and tar 6.26 (6.18 to 6.90). That is 0.92, and still just misses 0.9.
+The stage now takes as long as the whole bare program. What is left is the password, and that no file is made until all directories are.
+
 **Not done.** Lustre keeps the staging directories, since a file there gets its layout cheaply from the directory that it is made in. A restore in order has no veil, since its paths are handed over one by one:
 each would need its ancestors mirrored in the veil. Through the simfs mount a restore still takes 37 operations a file.
 
