@@ -40,3 +40,4 @@ The tables are written anew each night. Deletions would save that work, but a de
 **A review found a loss.** When the store has lost an object, the seal searches the catalog for the files that needed it. It did not search `~lost`. A file that was met again took over the missing contents, and its night was `complete`. Such a night now looks for each pack of `~lost` too, and gives up the files that lack one.
 
 **The oracles.** `LostOracle` follows all snapshots of a season. A file that was saved and stayed in the tree has a copy, what is in `~lost` is exactly what an earlier snapshot had, and it leaves neither before two rounds nor after. It has none of the excuses that its predecessor needed for the three limits, and the tests that were expected to fail for those now pass.
+Two oracles had to learn that a last copy can come from `~lost`: that of `./dev mounts` for a file that is met and vanishes again, and the simfs judge for one that is met behind a guard, whose copy stays in `~lost` under a stand-in.

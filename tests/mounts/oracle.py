@@ -258,7 +258,9 @@ class Judgement:
         return listed or self.lies_unseen(path) or self.was_carried_off(path)
 
     def is_last_copy(self, entry: Entry, node: Node) -> bool:
-        return any(self.last_entries[path].data == entry.data for path in self.last_paths.get(node, ()))
+        copies = [self.last_entries[path] for path in self.last_paths.get(node, ())]
+        copies += [copy for path, copy in self.last_lost.items() if node in self.lost_owners[path]]
+        return any(copy.data == entry.data for copy in copies)
 
     def is_inherited(self, path: str, node: Node) -> bool:
         """Whether the entry is another file, which was not read, with the copy that its path or its name had."""
@@ -388,7 +390,8 @@ class Judgement:
             return Fault("torn", f"{path} is a {entry.kind}, and was {node}")
         prefix = "prefix" in self.reasons.get(node, ())
         if entry.kind == "file" and not held(node, entry.data, self.first_version(node), prefix):
-            if not held(node, entry.data, 0, prefix or self.may_be_old(path) and node in self.last_paths):
+            was_saved = node in self.last_paths or node in self.last_rounds
+            if not held(node, entry.data, 0, prefix or self.may_be_old(path) and was_saved):
                 return Fault("torn", f"{path} has {len(entry.data)} bytes that {self.describe(node)} never had")
             if not self.may_be_old(path):
                 return Fault("stale", f"{path} has bytes that {self.describe(node)} had before the run")

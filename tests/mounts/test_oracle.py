@@ -170,6 +170,18 @@ def test_a_file_that_hides_stays_in_lost(scene):
         scene.tree.begin_night()
 
 
+def test_a_file_that_is_met_and_not_read_may_have_its_copy_from_lost(scene):
+    before = scene.look()
+    scene.next_night()
+    scene.tree.write(scene.changed, 0, 32)
+    hidden = without(before, "a/changed")
+    earlier = [scene.judge(hidden, lost=lost, **UNPROVED) for lost in ({}, {"monday/a/changed": before["a/changed"]})]
+    scene.tree.begin_night()
+    scene.tree.write(scene.changed, 0, 32)
+    for scene.last, kinds in zip(earlier, ({"stale"}, set())):
+        assert scene.kinds(before, listed={"a/changed": "vanished"}, old=["a/changed"]) == kinds
+
+
 def test_a_still_tree_is_never_unproved(scene):
     assert scene.kinds(scene.look(), **UNPROVED) == {"verdict"}
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "simfs/judge/trial.h"
 
@@ -23,15 +24,19 @@ LastCopies::LastCopies(const Trial& trial, const Testimony& testimony, const Sna
     if (!object.names.empty() && std::ranges::none_of(trial.history.tenures(object.id.low, since_), was_true))
       kept_at_[object.id.low] = object.names;
   });
-  const auto add_lost = [&](const std::string& snapshot, Census& census) {
-    testimony.listLost(snapshot, [&](const Listed& object) {
-      const auto number = object.id.high == trial.filesystem ? trial.history.numberOf(object.id.low) : std::nullopt;
-      if (number) census.add(*number);
-    });
+  // A file that is met again and gets no contents leaves its copy at the same place, under a made-up id.
+  std::map<Place, ObjectId> earlier;
+  const auto add = [&](ObjectId id, Census& census) {
+    if (const auto number = id.high == trial.filesystem ? trial.history.numberOf(id.low) : std::nullopt)
+      census.add(*number);
   };
-  add_lost(facts.id, lost_);
-  // A failed listing holds up the rounds.
-  if (facts.verdict == "partial") add_lost(facts.predecessor, saved_files_);
+  testimony.listLost(facts.predecessor, [&](const Listed& file) {
+    for (const Place& place : file.names) earlier[place] = file.id;
+    // A failed listing holds up the rounds.
+    if (facts.verdict == "partial") add(file.id, saved_files_);
+  });
+  testimony.listLost(facts.id,
+                     [&](const Listed& file) { add(isStandIn(file.id) ? earlier[file.names[0]] : file.id, lost_); });
 }
 
 bool LastCopies::mayHaveLeft(Id id, absl::flat_hash_set<Id>& asked) const {
