@@ -89,7 +89,7 @@ ObjectId MemoryFilesystem::make(const Place& place, FileType type, bool large) {
 bool MemoryFilesystem::rename(const Place& from, const Place& to) {
   const ObjectId id = at(from);
   const ObjectId victim = at(to);
-  if (victim == id || holds(id, to.parent)) return false;
+  if (!id || victim == id || holds(id, to.parent)) return false;
   if (victim && (isDirectory(*find(victim)) != isDirectory(*find(id)) || !find(victim)->children.empty())) return false;
   const size_t server = serverOf(victim ? victim : to.parent);
   record_goes_on_ = static_cast<bool>(victim);
