@@ -38,3 +38,6 @@ since its ctime was from before the walk. So a count of one, with such a ctime a
 What this leaves is a server whose clock is behind, in as many seconds at the start of the walk.
 
 **The second try has gone since.** It left a surplus name that was not pending, in one seed of about 30,000. [One rule](more-names-than-links.md) has replaced it.
+
+**A file that was never read has no count either.** Seed 20327 of `simulate tape` had a data server down in one night, and a metadata server in the next. A linked file that neither could read lost a name whose lookup had failed.
+The rule that no count decides asked for an old record, and this file had only a stand-in. No contents were at stake, and the name was listed as an error.

@@ -102,6 +102,39 @@ TEST(SilentServers, AFileThatCannotBeAskedKeepsItsNameBesideANewLink) {
   });
 }
 
+TEST(SilentServers, AFileThatWasNeverReadKeepsANameThatCannotBeLookedUp) {
+  int met = 0;
+  for (int moment = 0; moment < 12; ++moment) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const size_t down = (filesystem.serverOf(kRoot) + 1) % 3;
+      int number = 0;
+      const auto make_there = [&](FileType type) {
+        for (;;) {
+          const ObjectId id = filesystem.make({kRoot, std::to_string(number++)}, type);
+          if (filesystem.serverOf(id) == down) return id;
+        }
+      };
+      const Place place{make_there(FileType::kDirectory), "link"};
+      const ObjectId file = make_there(FileType::kRegular);
+      filesystem.link(file, place);
+      site.parameters.has_deadline = true;
+      site.parameters.patience_ms = kPatience / 1ms;
+      filesystem.data_server_down = file.low % 4;
+      site.before_stage = [&, stages = 0](const Stage&) mutable {
+        if (stages++ != moment) return;
+        filesystem.remove(place);
+        filesystem.link(file, place);
+      };
+      if (!SnapshotRows(site.repository, site.backUp().info).names.contains(place)) return;
+      ++met;
+      filesystem.data_server_down.reset();
+      filesystem.metadata_server_down = down;
+      EXPECT_TRUE(SnapshotRows(site.repository, site.backUp().info).names.contains(place)) << moment;
+    });
+  }
+  EXPECT_GT(met, 0);
+}
+
 TEST(SilentServers, ANightFromTheLogDoesWithoutTheRootsServer) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     std::vector<ObjectId> files;

@@ -181,7 +181,7 @@ bool countCannotDecide(const CatchUpTools& tools, const LateObject& file) {
   if (file.directory()) return false;
   const auto is_doubted = [&](const Place& place) { return file.moves.doubted.contains(place); };
   return !tools.walk.source.allows(ClosingSource::Calls::kAll) ||
-         (file.old && (file.links == 0 || tools.walk.state.missesRecords())) ||
+         (file.empty() && (file.links == 0 || tools.walk.state.missesRecords())) ||
          (file.places.size() > 1 && std::ranges::all_of(file.places, is_doubted));
 }
 
