@@ -44,6 +44,6 @@ Their source is `home.long`, since a key has no `@`.
 [The manual](../docs/erase.md#what-it-costs) has the times. From 1 to 10 million files, the largest process grew from 61 to 156 MiB, as check's did from 47 to 137. Nothing larger was run.
 After an erasure of a ninth, the catalogs of eight nights went from 372 MB to 318, so they are shared as before. But they went from 157 segments to 937, since each small layer is cut at every piece. Writing those in wider pieces was not tried.
 
-A model with plain sets judges every snapshot: 600 seeds of `simulate erasures`, and 1,500 of nights with errors, deadlines and `~lost`, on the final rules. Both planted bugs are caught. An earlier sweep of 3,000 had one failure, of the test: it judged a night that ends an earlier one's look as of its own start.
+A model with plain sets judges every snapshot: 800 seeds of `simulate erasures`, and 1,500 of erasures by path after nights with errors, deadlines and `~lost`. Both planted bugs are caught. An earlier sweep of 3,000 had one failure, of the test: it judged a night that ends an earlier one's look as of its own start.
 
 A class first only warned of an extract that was wholly empty. With two patterns, a renamed project then lost its history with exit code 0. Now `forget` stops, and goes by the ids of what the last extract selected.

@@ -164,6 +164,22 @@ TEST(Erasures, FindInLostWhatADirectoryHadUnderItsOldName) {
   });
 }
 
+TEST(Erasures, GiveANameThatWasNeverReadToItsDirectorysOwner) {
+  onSite(0, {.owners = 2}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId home = makeFiles(filesystem, {kRoot, "home"}, 0);
+    const ObjectId file = filesystem.make({home, "unread"}, FileType::kRegular);
+    filesystem.data_server_down = file.low % 4;
+    site.parameters.has_deadline = true;
+    site.parameters.patience_ms = 10'000;
+    ASSERT_EQ(SnapshotRows(site.repository, site.backUp().info).records.at(file).attributes.uid, 0);
+    Workspace workspace{*site.store, *site.ledger, site.repository.sealer()};
+    rebuildRunNames(workspace);
+    run(site, makeErase, EraseParameters{"memory", {.owner = 1}});
+    const SnapshotRows rows(site.repository, site.repository.findSnapshot("latest"));
+    EXPECT_EQ(rows.names.size() + rows.notes.size(), 0);
+  });
+}
+
 TEST(Erasures, TakeNothingForAnIdOfAnotherFilesystem) {
   onSite(0, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId file = filesystem.make({kRoot, "old"}, FileType::kRegular);

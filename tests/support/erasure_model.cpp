@@ -47,7 +47,10 @@ Places chosenIn(const SnapshotRows& rows, const std::vector<Bytes>& path, std::o
     Places tree;
     addTree(rows, place, tree);
     const auto isOwned = [&](const Place& each) {
-      return rows.records.at(rows.names.at(each).id).attributes.uid == owner;
+      const ObjectId id = rows.names.at(each).id;
+      const Attributes& own = rows.records.at(id).attributes;
+      const bool is_bare = own.uid == 0 && own.ctime == Time{} && entriesOf(rows, id).empty();
+      return own.uid == owner || (is_bare && rows.records.at(each.parent).attributes.uid == owner);
     };
     if (std::ranges::all_of(tree, isOwned)) chosen.insert(place);
   }

@@ -30,6 +30,21 @@ void letStay(Tools& tools, const std::map<ObjectId, SnapshotSet>& directories, S
   for (const auto& [directory, snapshots] : marked) mark(step, kOwned, staysKey(directory), snapshots);
 }
 
+// Those that have nothing of it but a name, and so do not know its owner.
+SnapshotSet asBareName(History& history, ObjectId id) {
+  SnapshotSet bare;
+  for (VersionCursor rows = history.objects().scan(prefixRange(recordKey(id))); rows.row(); rows.next()) {
+    const ObjectRecord record = decodeRecord(rows.row()->value);
+    const bool is_unread =
+        record.data == ObjectRecord::kMissing || (record.old && record.attributes.type == FileType::kDirectory);
+    if (is_unread && record.attributes.uid == 0 && record.attributes.ctime == Time{}) bare.add(rows.won());
+  }
+  if (bare.empty()) return bare;
+  for (VersionCursor rows = history.names().scan(prefixRange(idKey(id))); rows.row(); rows.next())
+    bare.remove(rows.won());
+  return bare;
+}
+
 void findOthers(Tools& tools, const Task& task, Step& step) {
   TableReader& owned = tools.table(kOwned);
   MarkCursor directories(owned, {});
@@ -39,7 +54,11 @@ void findOthers(Tools& tools, const Task& task, Step& step) {
     if (!own.meets(snapshots)) return;
     const NameRow entry = decodeName(row.value);
     const SnapshotSet others = (own & snapshots) - marksAt(owned, recordKey(entry.id));
-    if (!entry.excluded && !others.empty()) shared[keyId(row.key)].add(others);
+    if (entry.excluded || others.empty()) return;
+    const SnapshotSet bare = others & asBareName(tools.history(), entry.id);
+    mark(step, kMet, backlinkKey(entry.id, keyId(row.key), row.key.substr(kIdBytes)), bare);
+    shared[keyId(row.key)].add(others - bare);
+    step.noteProgress();
   });
   letStay(tools, shared, step);
 }
