@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 
+from mounts import needs_root
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 2)
@@ -227,3 +228,19 @@ def test_mistakes_erase_nothing(repo, home, tmp_path):
         segment.unlink()
     assert "sheaf check" in repo(*ERASE, "--path", LEAVER, code=1).stderr
     assert repo.json("snapshots") == before
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, reason="known issue: ~lost knows a file's directories only by their old path")
+def test_a_file_that_was_lost_as_its_directory_moved_is_erased_with_that(plain, tmp_path):
+    home = write(tmp_path / "home/user/SECRET").parents[1]
+    (home / "closed").mkdir(0o700)
+    os.chown(home / "closed", 65534, 65534)
+    plain.prefix = ["setpriv", "--bounding-set=-dac_read_search,-dac_override,-sys_admin"]
+    first = back_up(plain, home, code=3)["snapshot"]
+    (home / "user/SECRET").unlink()
+    (home / "user").rename(home / "leaver")
+    back_up(plain, home, code=3)
+    plain("forget", "--force", first)
+    plain(*ERASE, "--path", "/leaver", "--everywhere")
+    assert "SECRET" not in plain("ls", "-R", "--with-lost", "latest").stdout
