@@ -107,6 +107,20 @@ TEST_P(LostBehindErrors, HoldUpTheRoundsForThirtyDays) {
   });
 }
 
+TEST_P(LostBehindErrors, AreClosedIfTheyComeBackUnread) {
+  afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
+    filesystem.rename({kRoot, "project"}, {closed, "project"});
+    night(site);
+    filesystem.write(large);
+    filesystem.rename({below, "large"}, {kRoot, "public"});
+    filesystem.on_tape = {large};
+    const SnapshotRows rows = night(site);
+    filesystem.on_tape.clear();
+    EXPECT_TRUE(rows.contents.at(large) == first.contents.at(large));
+    EXPECT_EQ(rows.records.at(large).attributes.mode, 0700);
+  });
+}
+
 TEST_P(LostBehindErrors, OutlastNightsThatAreCut) {
   for (uint64_t begin = 1; begin < 40; ++begin) {
     afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {

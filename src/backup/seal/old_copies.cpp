@@ -45,6 +45,10 @@ void OldCopies::closeIfUnguarded(ObjectId id, const ObjectRecord& record, Step& 
 
   const std::vector<Place> places = walk_.catalog.places(id, kMostLinks);
   std::vector<Place> last_places = walk_.last().places(id, kMostLinks);
+  // Only one user gets into `~lost`.
+  if (last_places.empty() &&
+      TableReader(walk_.cache, tableOf(walk_.baseSnapshot().tables, kLostObjectsTable)).get(recordKey(id)))
+    return step.put(kObjectsTable, recordKey(id), encodeRecord(closed));
   // Then it has the copy of what had its name.
   if (last_places.empty()) last_places = places;
   std::vector<Guards> last_ways;
