@@ -312,7 +312,8 @@ class Site {
       // One that left its name before the run saw it is listed as name~id in the root, which is then blind.
       if (const Bytes& name = note.place.name; !note.id && name.find('~') != Bytes::npos) {
         note.id = {MemoryFilesystem::kRoot.high, std::stoull(name.substr(name.size() - 16), nullptr, 16)};
-        silenced_.insert(std::exchange(note.place.parent, {}));
+        // A name that was taken has that form too.
+        if (!filesystem_.isOutOfReach(note.place.parent)) silenced_.insert(std::exchange(note.place.parent, {}));
       }
       // A lookup fails too if nothing tells the type of what it has found.
       if (note.reason == Note::kLookupFailed && silent_names_.contains(note.place)) silenced_.insert(note.place.parent);
