@@ -3,6 +3,7 @@
 // check comes last.
 
 #include "backup/program.h"
+#include "backup/run/stand_ins.h"
 #include "engine/deadline.h"
 #include "format/lack.h"
 #include "repository/holds.h"
@@ -315,6 +316,8 @@ class Site {
         // A name that was taken has that form too.
         if (!filesystem_.isOutOfReach(note.place.parent)) silenced_.insert(std::exchange(note.place.parent, {}));
       }
+      // A stand-in has the error of what it stands for.
+      if (isStandIn(note.id) && !silent_names_.empty()) silenced_.insert(note.id);
       // A lookup fails too if nothing tells the type of what it has found.
       if (note.reason == Note::kLookupFailed && silent_names_.contains(note.place)) silenced_.insert(note.place.parent);
       for (const ObjectId id : {note.id, note.place.parent}) {
