@@ -35,7 +35,7 @@ A checkpoint costs about seven writes whatever it saves, since a bundle, a segme
 
 - Beyond 100 jobs the interval grows with their number, up to 10 s. A crash then loses about 12 s. `./dev bench crowd_writes`, one run each of about a minute: 104,647 requests that write, against 0.4.0's 240,898.
   That is 0.43, and not the fifth that the interval alone would give. The rest is presumably steals, each of which is a checkpoint.
-- So the interval now grows up to 20 s at 1,000 jobs, and no job steals while 100 others use up a cap or fill every window. Not measured yet: one try on a crowded machine had not ended after 200 s.
+- So the interval now grows up to 20 s at 1,000 jobs, and no job steals while 100 others use up a cap or fill every window. One run on 32 idle cores then made 48,713 in 61 s, which is 0.20. The two changes were not measured apart. It keeps ten cores busy, and on a crowded machine it had not ended after 200 s.
 - Where the `Server` header names AWS or Ceph, a run's small objects take one PUT. The fault that the three requests guard against is MinIO's, and those two are where requests cost money or grow an index.
   A list of servers that need the guard would fail open behind a balancer. A `/minio/` path that answers would too, where the balancer hides it. The sink names no server, so the figure above does not have this.
 
