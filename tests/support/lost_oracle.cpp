@@ -59,8 +59,9 @@ std::string LostOracle::check(Repository& repository, const SnapshotInfo& info, 
     if (!row.gone) all_saved = std::min(all_saved, row.saved.value_or(Time{}));
   }
   nights_.push_back({info, all_saved});
-  std::string flaw = checkCopies(rows, night);
-  if (flaw.empty()) flaw = checkOrigins(rows);
+  // Origins come first: they note when each file was lost, and a caller may excuse a missing copy and go on.
+  std::string flaw = checkOrigins(rows);
+  if (flaw.empty()) flaw = checkCopies(rows, night);
   last_ = rows;
   return flaw;
 }
