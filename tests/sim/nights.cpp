@@ -300,11 +300,24 @@ class Site {
     saved_[info.sequence] = savedTimes(cluster_.truth, info);
   }
 
+  // Whether the snapshot's path to the directory leads through one on the server that is down.
+  bool liesBehindOutage(const SnapshotRows& rows, ObjectId directory) const {
+    while (!filesystem_.isOutOfReach(directory)) {
+      if (directory == rows.root || !rows.backlinks.contains(directory)) return false;
+      directory = rows.backlinks.at(directory).begin()->parent;
+    }
+    return true;
+  }
+
   // Only a server that is down explains an error or a blind place, and only of an object that needs it.
   void checkExcuses(const SnapshotInfo& info) {
     if (info.verdict == Verdict::kComplete) silenced_.clear();
     noteSilentNames(MemoryFilesystem::kTop);
-    for (Note note : archive_.rowsOf(info).notes) {
+    const SnapshotRows rows = archive_.rowsOf(info);
+    const auto is_silent = [&](const Place& place) {
+      return silent_names_.contains(place) || filesystem_.isOutOfReach(place.parent);
+    };
+    for (Note note : rows.notes) {
       const Lack lack = lackOf(note);
       if (lack.why == Lack::kSkipped || lack.isPending()) continue;
       // A walk that could not register with every log has only its listings for a proof.
@@ -316,8 +329,8 @@ class Site {
         // A name that was taken has that form too.
         if (!filesystem_.isOutOfReach(note.place.parent)) silenced_.insert(std::exchange(note.place.parent, {}));
       }
-      // A stand-in has the error of what it stands for.
-      if (isStandIn(note.id) && !silent_names_.empty()) silenced_.insert(note.id);
+      // A stand-in has the error of what its name has led to.
+      if (isStandIn(note.id) && std::ranges::any_of(rows.backlinks.at(note.id), is_silent)) silenced_.insert(note.id);
       // A lookup fails too if nothing tells the type of what it has found.
       if (note.reason == Note::kLookupFailed && silent_names_.contains(note.place)) silenced_.insert(note.place.parent);
       for (const ObjectId id : {note.id, note.place.parent}) {
@@ -326,6 +339,8 @@ class Site {
       }
       // An excluded name that the rules now admit is asked for again and again, and then listed so.
       const bool gave_up_asking = !note.id && note.error == EAGAIN;
+      // Its own directory may answer, and yet be unseen, so that nothing in it is read (backup/walk/unseen.h).
+      if (gave_up_asking && liesBehindOutage(rows, note.place.parent)) silenced_.insert(note.place.parent);
       if ((note.error != EHOSTDOWN && !gave_up_asking) ||
           !(silenced_.contains(note.id) || silenced_.contains(note.place.parent)))
         fail(Fault::kFailed, "object {} is listed as {} ({}), and no outage explains it", note.id.low, lack.word,
