@@ -121,6 +121,28 @@ TEST_P(LostBehindErrors, AreClosedIfTheyComeBackUnread) {
   });
 }
 
+// What was read of it may have been written behind a closed directory, so the guard takes that back.
+TEST_P(LostBehindErrors, ServeIfTheGuardHoldsBackTheNewBytes) {
+  for (int moment = 0; moment < 12; ++moment) {
+    afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows&) {
+      const ObjectId guarded = makeFiles(filesystem, {kRoot, "guarded"}, 0);
+      filesystem.chmod(guarded, 0700);
+      filesystem.rename({kRoot, "project"}, {closed, "project"});
+      night(site);
+      filesystem.rename({below, "large"}, {kRoot, "public"});
+      filesystem.failing = [](ObjectId) { return false; };
+      site.before_stage = [&, stages = 0](const Stage&) mutable {
+        if (stages++ > moment) return;
+        filesystem.rename({kRoot, "public"}, {guarded, "private"});
+        filesystem.write(large);
+        filesystem.rename({guarded, "private"}, {kRoot, "public"});
+      };
+      EXPECT_TRUE(SnapshotRows(site.repository, site.backUp().info).contents.contains(large)) << moment;
+      site.before_stage = [](const Stage&) {};
+    });
+  }
+}
+
 TEST_P(LostBehindErrors, OutlastNightsThatAreCut) {
   for (uint64_t begin = 1; begin < 40; ++begin) {
     afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "backup/run/stand_ins.h"
+#include "format/lost.h"
 
 namespace sheaf {
 namespace {
@@ -17,9 +18,16 @@ struct ChunkCopy {
   KeyRange range;  // in the last snapshot
 };
 
+// The last snapshot's `~lost` has no id that its catalog has.
+TableReader lostObjects(Walk& walk) {
+  return {walk.cache, walk.state.base ? tableOf(walk.baseSnapshot().tables, kLostObjectsTable) : Table{}};
+}
+
 void copyChunks(Walk& walk, ChunkCopy task, Step& step) {
+  TableReader lost = lostObjects(walk);
+  TableReader& objects = findRecord(lost, keyId(task.range.from)) ? lost : walk.last().objects;
   size_t count = 0;
-  for (Cursor rows = walk.last().objects.scan(task.range); rows.row(); rows.next()) {
+  for (Cursor rows = objects.scan(task.range); rows.row(); rows.next()) {
     if (++count > kChunksPerTask) {
       task.range.from = rows.row()->key;
       return step.spawn(makeTask(BackupTask::kCopyChunks, task));
@@ -70,6 +78,10 @@ bool Predecessors::hasMoved(ObjectId id, const Place& former) {
 
 std::optional<ObjectRecord> Predecessors::copyOf(ObjectId former) {
   std::optional<ObjectRecord> copy = last_.record(former);
+  if (!copy) {
+    TableReader lost = lostObjects(walk_);
+    copy = findRecord(lost, former);
+  }
   if (!copy || copy->data == ObjectRecord::kMissing) return std::nullopt;
   copy->unfinished.reset();
   return copy;

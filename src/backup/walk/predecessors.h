@@ -26,7 +26,7 @@ class Predecessors {
   // Whether the object, which had the place `former`, is in this snapshot under any name but its other old links.
   // It has then lost no copy, and must not be stored twice.
   bool hasMoved(ObjectId id, const Place& former);
-  // Its record, unless it was never read.
+  // Its record, also from `~lost`, unless it was never read.
   std::optional<ObjectRecord> copyOf(ObjectId former);
   // Gives `id` the record, with the chunks of `former`. The copy never passes for the present contents of `id`.
   void put(ObjectId id, ObjectId former, ObjectRecord copy, Step& step);
