@@ -96,7 +96,7 @@ void printEach(Session& session, const RestoreParameters& parameters,
   std::set<std::string_view> advice;
   DamageMet damage;
   const auto reader = [&]() -> SnapshotReader& {
-    return (open ? *open : open.emplace(session.repository(), parameters.snapshot)).reader;
+    return (open ? *open : open.emplace(session.repository(), parameters.snapshot, parameters.wishes.with_lost)).reader;
   };
   for_each([&](const RestoreRemark& remark) {
     const auto find_path = [&] { return remarkPath(reader(), parameters.wishes.top, remark.place); };

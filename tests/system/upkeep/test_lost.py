@@ -65,6 +65,12 @@ def test_check_finds_damage_in_it_and_the_next_night_gives_that_up(repo, tree):
     assert repo.backup(tree, "--name", "home", *SMALL, code=3)["lost"] == 0
 
 
+def test_a_restore_names_a_damaged_file_of_it_by_its_path(repo, tree, tmp_path):
+    flip(max((repo.path / "packs").glob("*/*"), key=os.path.getsize))
+    remarks = repo("restore", "latest", tmp_path / "a", "--with-lost", "--json", *SMALL, code=None).lines("remark")
+    assert any(line["path"].startswith("~lost/") and "/project/" in line["path"] for line in remarks), remarks
+
+
 def test_an_erasure_finds_it_by_its_old_path(repo, tree):
     repo("erase", "--source", "home", "--path", "project", "--reason", "ticket", *SMALL)
     assert "thesis" not in repo("ls", "-R", "--with-lost", "latest").stdout
