@@ -305,3 +305,14 @@ A sweep of new seeds on the commit "Trust no old count of links in a night that 
 | `Closing.Each*` | 19,500 | One [leak](new-bytes-under-a-name-that-was-left.md), since mended |
 | `EqualNights` | 44,800 | Season 80029002, among gaps, has two nights in a row that gain nothing ([since mended](bugs/still-trees-that-gained-nothing.md)). |
 | `simulate nights` | 9,700 | 40008118 and 40008473 do not end in time, probably as in [silent servers](silent-servers.md). 40000227 was not `complete` without a cause; it passes on the later commits, perhaps only by another course. |
+
+## With the vault, locks, tape, erasing and `~lost`
+
+Two runs on 902dff40, one on S3 and one on a directory, had 73 faults and judged 110,000 files. No file was lost, torn or stale. They were not clean:
+
+- Three moved, pending files were closed to others at their new names.
+- `snapshots` on a copy failed once, saying that the config had gone, probably beside the first pull, which replaces it.
+- In an earlier run, `check` failed for two minutes, since two roots of pack tables had only their twins. A prune had been killed as a member of MinIO came back. Prune removes twins first, so the member may have brought them back. That is not proved.
+
+Seeded sweeps found what these runs did not: [an unseen file that left](bugs/an-unseen-file-that-left.md) and [a lost copy behind the guard](bugs/a-lost-copy-behind-the-guard.md). Each showed in about one seed of 5,000, so sweeps of a few thousand before a change had passed them.
+The runs were not repeated after the second was mended.
