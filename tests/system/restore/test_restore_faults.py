@@ -72,8 +72,9 @@ def test_a_file_that_is_only_in_the_cache_does_not_count_as_restored(repo, owned
 def test_a_restore_whose_mount_dies_is_resumed(repo, owned, tmp_path):
     source, disk = make_files(tmp_path / "source", 200, 100_000), owned(Local, "xfs")
     repo.backup(source)
-    restore = repo.start("restore", "latest", disk.path, *JOBS, "--max-rate", "4M")
-    wait_until((disk.path / "lab").exists, "a first directory")
+    restore = repo.start("restore", "latest", disk.path, *JOBS, "--max-rate", "500K")
+    # A new tree gets its own name only at the end.
+    wait_until(lambda: any(name.isdigit() for _, _, files in os.walk(disk.path) for name in files), "a first file")
     run("xfs_io", "-x", "-c", "shutdown -f", disk.path)
     restore.wait(code=4)
     wait_until(lambda: run("umount", disk.path, code=None).code == 0, "the unmount")
