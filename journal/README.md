@@ -2,7 +2,7 @@
 
 Each file in this folder records one design decision: the problem and how it was known, the options with their numbers, what failed,
 and why one was chosen. [bugs/](bugs) has one file for each single bug and its mend. An entry tells how things stood when it was
-written. The [manual](../README.md#manual) tells how they stand today.
+written. The [manual](../docs/README.md) tells how they stand today.
 
 ## Ten to read first
 

@@ -57,7 +57,7 @@ Going through every call with "what if this lands last?" found more than the str
 - **An open file cannot be revoked.** Copying a large file to a new inode after any crash would close that, at the price of
   terabytes in one task. The late writer puts the time back instead.
 
-[docs/restore.md](../docs/restore.md#walkers-that-come-late) lists what remains. Each case of
+[The manual](../docs/restore-internals.md#walkers-that-come-late) lists what remains. Each case of
 `test_a_walker_that_wakes_after_the_end_*` has failed on the build before, though one passed there once: it depends on where the pause falls.
 The simulator had missed the bug because its target made a
 small file in one step, kept no directory times, and was compared before paused walkers woke. All three are changed.
