@@ -1,7 +1,6 @@
 // Nights of one fixed length, shorter than a look at the tree, through some stormy days and then until it is complete.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "backup/night.h"
 #include "backup/run/tables.h"
@@ -150,8 +149,11 @@ class Season {
     }
     EXPECT_EQ(lost_.check(site_.repository, info, rows, oracle), "");
     if (oracle.changes() == 0 && last_) checkNothingIsLost(evening, rows, info);
+    // It has done all its work in time, and lists the root for the gap alone.
+    const bool lacks_only_log = gap > 0 && gap <= made && made < calls && info.pending == 1;
     // Young files are looked at again, which can fill a night until they are old.
-    if (oracle.changes() == 0 && !filesystem_.options.all_recent) checkGain(snapshot, rows, night.counters);
+    if (oracle.changes() == 0 && !filesystem_.options.all_recent && !lacks_only_log)
+      checkGain(snapshot, rows, night.counters);
     last_ = std::move(rows);
     return info;
   }
@@ -282,7 +284,6 @@ TEST(EqualNights, GainThoughEachIsToldToRescan) {
   EXPECT_THAT(starving, testing::IsEmpty());
 }
 
-// A known issue, so this is expected to fail.
 TEST(EqualNights, EndCompleteAmongEmptyDirectories) {
   std::vector<uint64_t> starving;
   for (uint64_t calls = 20; calls < 70; ++calls) {
@@ -301,7 +302,30 @@ TEST(EqualNights, EndCompleteAmongEmptyDirectories) {
       if (nights == 10) starving.push_back(calls);
     });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(starving, testing::IsEmpty()), "starving");
+  EXPECT_THAT(starving, testing::IsEmpty());
+}
+
+TEST(EqualNights, DoNotGoOnSeekingFilesThatHaveMovedBehindTheLook) {
+  onSite(1, optionsFor(Kind::kMount, 1), [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const ObjectId top = makeFiles(filesystem, {kRoot, "top"}, 0);
+    for (int number = 0; number < 40; ++number) makeFiles(filesystem, {top, std::to_string(number)}, 3);
+    sleepFor(24h);
+    backUp(site);
+    Handover last;
+    const auto run_night = [&] {
+      sleepFor(24h);
+      last = readHandover(site.repository.load(Night(site, {.begin = 60, .hurry = 80}).run([] { sleepFor(1s); })));
+    };
+    site.parameters.full = true;
+    run_night();
+    site.parameters.full = false;
+    for (int nights = 0; !last.tables.unlooked.empty(); run_night()) ASSERT_LT(++nights, 40);
+    ASSERT_TRUE(last.look.open);
+    filesystem.rename({kRoot, "top"}, {kRoot, "moved"});
+    run_night();
+    EXPECT_FALSE(last.look.open);
+  });
 }
 
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.
@@ -337,9 +361,9 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
         14824, 16285, 16618, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846, 906307})
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
-  for (const uint64_t seed : {918670, 7010828, 100040344}) runSeason(seed, {});
+  for (const uint64_t seed : {918670, 7010828, 100040344, 160004194}) runSeason(seed, {});
   for (const uint64_t seed :
-       {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875, 20021510})
+       {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875, 20021510, 320019092})
     runSeason(seed, {.gaps = true});
 }
 

@@ -141,6 +141,14 @@ bool hasFollowedChanges(const Planner& run) {
   return false;
 }
 
+// A whole night for what is owed has gained nothing, as when its paths are out of date. Another would do the same.
+bool wasInVain(const Planner& run, const SnapshotInfo& info) {
+  if (!run.state.closing.goes_on || run.has(kLastUnlookedTable) || run.has(kUnlookedTable)) return false;
+  const SnapshotInfo& base = *run.state.base;
+  return counter(run.stage.counters, "bytes_read") == 0 && info.pending == base.pending && info.files == base.files &&
+         info.directories == base.directories;
+}
+
 bool isUndated(const Planner& run) {
   const SourceInfo& source = run.state.closing.source;
   return source.made ? isOfUnknownAge(run.context.parameters.view, source) : source.trust.frozen();
@@ -257,7 +265,8 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;
   // What --full reads again comes after the passes, which may fill the first night of every look.
   const bool owes_rereads = !closing.goes_on && leftFullUnfinished(run);
-  look.open = isClosing(run) && (!looked_at_all || explores || is_in_debt || has_stalled || owes_rereads);
+  look.open = isClosing(run) && !wasInVain(run, info) &&
+              (!looked_at_all || explores || is_in_debt || has_stalled || owes_rereads);
   next.first_round &= look.open;
   next.rescan_cut_short |= closing.goes_on || !looked_at_all;
 }

@@ -120,6 +120,12 @@ void leaveUnlooked(Walk& walk, ObjectId directory, const Entry& entry, Step& ste
 
 bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
 
+bool isPartOfLook(Walk& walk, ObjectId directory) {
+  const Bytes key = idKey(directory);
+  return walk.catalog.names.scan(prefixRange(key)).row() != nullptr || hasRow(walk, kLastUnlookedTable, key) ||
+         walk.base().fullyListed(directory);
+}
+
 // A listing would leave it to a later stage, which a short night may never reach.
 bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record) {
   const bool may_have_grown = record.old && walk.state.closing.goes_on;
@@ -215,10 +221,9 @@ void loseOwedFiles(Walk& walk, const NamesTask& task, Step& step) {
 void leaveListing(Walk& walk, const Node& directory, Step& step) {
   // The catch-up tries again what the walk could not list.
   if (!keepsPlace(walk.state) || !(walk.state.in("walk") || walk.state.in("catch-up"))) return;
-  const Bytes key = idKey(directory.handle.id);
-  if (directory.takes == Node::kUnlooked) return copyUnlooked(walk, prefixRange(key), step);
-  if (directory.takes == Node::kAll && walk.catalog.names.scan(prefixRange(key)).row())
-    oweLook(step, {directory.handle.id});
+  const ObjectId id = directory.handle.id;
+  if (directory.takes == Node::kUnlooked) return copyUnlooked(walk, prefixRange(idKey(id)), step);
+  if (directory.takes == Node::kAll && isPartOfLook(walk, id)) oweLook(step, {id});
 }
 
 void leaveEntries(Walk& walk, const BatchTask& batch, Step& step) {

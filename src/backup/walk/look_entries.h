@@ -17,6 +17,9 @@ inline bool hasRow(Walk& walk, TableId table, ByteView key) {
 
 // Whether the run is looking at what was saved, and not taking what it has postponed.
 bool isLooking(const BackupState& state);
+// Whether the directory's listing is the look's work, which no new look overtakes. Otherwise it is owed. One that was
+// saved, though as empty, never becomes owed, so what a still tree is owed can only shrink.
+bool isPartOfLook(Walk& walk, ObjectId directory);
 bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record);
 void copyUnlooked(Walk& walk, const KeyRange& range, Step& step);
 

@@ -1,15 +1,9 @@
 #include "backup/walk/postpone.h"
 
+#include "backup/walk/look_entries.h"
 #include "backup/walk/waiting.h"
 
 namespace sheaf {
-namespace {
-
-bool hasEntries(Walk& walk, ObjectId directory) {
-  return walk.catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
-}
-
-}  // namespace
 
 bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step) {
   const ObjectId id = listing.directory.handle.id;
@@ -25,7 +19,7 @@ bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step
   const bool from_log = walk.state.mode == BackupMode::kLog;
   if (from_log && !walk.hasUnseenEntries(id)) return true;  // kOwedTable has it
   // A rescan first looks at what the catalog holds.
-  if (!from_log && hasEntries(walk, id)) return waitForTurn(walk, listing, step);
+  if (!from_log && isPartOfLook(walk, id)) return waitForTurn(walk, listing, step);
   oweListing(id, listing, step);
   return true;
 }
