@@ -135,6 +135,29 @@ TEST(SilentServers, AFileThatWasNeverReadKeepsANameThatCannotBeLookedUp) {
   EXPECT_GT(met, 0);
 }
 
+TEST(SilentServers, AnOldErrorEndsWithADirectoryThatIsRemovedInTheNight) {
+  int met = 0;
+  for (int moment = 0; moment < 12; ++moment) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      backUp(site);
+      const ObjectId directory = filesystem.make({kRoot, "directory"}, FileType::kDirectory);
+      const ObjectId inner = makeFiles(filesystem, {directory, "inner"}, 1);
+      filesystem.failing = [=](ObjectId id) { return id == directory; };
+      backUp(site, Verdict::kPartial);
+      filesystem.failing = [](ObjectId) { return false; };
+      site.before_stage = [&, stages = 0](const Stage&) mutable {
+        if (stages++ != moment) return;
+        filesystem.rename({directory, "inner"}, {kRoot, "inner"});
+        filesystem.remove({kRoot, "directory"});
+      };
+      const SnapshotRows rows(site.repository, backUp(site).info);
+      met += std::ranges::count(rows.notes, directory, &Note::id) > 0;
+      EXPECT_TRUE(rows.contents.contains(filesystem.find(inner)->children.begin()->second)) << moment;
+    });
+  }
+  EXPECT_GT(met, 0);
+}
+
 TEST(SilentServers, ANightFromTheLogDoesWithoutTheRootsServer) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     std::vector<ObjectId> files;

@@ -264,12 +264,19 @@ class Site {
     });
   }
 
+  std::string describeNotes(const SnapshotInfo& info) {
+    std::string text;
+    for (const SnapshotRows rows = archive_.rowsOf(info); const Note& note : rows.notes)
+      text += fmt::format(" object {} is {} ({});", note.id.low, lackOf(note).word, note.error);
+    return text;
+  }
+
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
     archive_.note(info);
     const bool cut_short = (info.verdict == Verdict::kIncomplete && parameters.has_deadline) ||
                            (info.verdict == Verdict::kPartial && parameters.patience_ms > 0);
     if (info.verdict != Verdict::kComplete && !cut_short)
-      fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable");
+      fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable:{}", describeNotes(info));
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {
       const Bytes dropped = droppedName(filesystem_, archive_.rowsOf(snapshots_.back()), archive_.rowsOf(info));
       if (!dropped.empty()) fail(Fault::kFailed, "a short night has dropped {}", dropped);

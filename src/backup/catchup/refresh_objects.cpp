@@ -120,7 +120,10 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   } else if (object.changes.flags & ObjectChanges::kChanged) {
     // If it died late it keeps a name.
     markOld(object, {.reason = Note::kVanished, .id = object.id}, step);
-    // It may only have seemed to.
+    // Its unfinished listing is no error any more, unless it has entries of which the log cannot tell.
+    if (type == FileType::kDirectory && !object.listed && !tools.walk.hasUnseenEntries(object.id))
+      putNote(step, {.reason = Note::kUnlisted, .id = object.id, .error = ENOENT, .is_error = false});
+    // It may only have seemed to be gone.
     oweVisit(step, object.id, type);
   }
 }
