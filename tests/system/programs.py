@@ -86,6 +86,7 @@ class Background:
             self.process = subprocess.Popen(
                 words(command), env=environment(env), stdin=subprocess.DEVNULL, stdout=out, stderr=err,
                 start_new_session=True)
+        self._session_ended = False
 
     def running(self) -> bool:
         return self.process.poll() is None
@@ -107,6 +108,11 @@ class Background:
         """Its live processes, or those of one role: "job" or "walker"."""
         listed = run("ps", "--sid", self.process.pid, "-o", "pid=,stat=,args=", code=None).stdout
         rows = [row.split() for row in listed.splitlines()]
+        # Once the command has been waited for and its session is empty, the number can go to another test's command.
+        if self.process.returncode is not None and (not rows or any(int(row[0]) == self.process.pid for row in rows)):
+            self._session_ended = True
+        if self._session_ended:
+            return []
         return [int(row[0]) for row in rows if not row[1].startswith("Z") and (not role or row[3:4] == [role])]
 
     def signal_all(self, number: int) -> None:
