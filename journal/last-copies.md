@@ -45,3 +45,9 @@ there too. The bytes must still be those of one instant of a file that had the n
 At first that served every regular file that the run lists as not read. A reader of the change saw that it was too wide: a file with an old copy *of its own* could then come back
 with the bytes of any earlier holder of its name. It now serves only what the listing has as old and without a version.
 **Test:** `test_only_a_file_that_was_never_saved_may_have_the_copy_of_another`.
+
+## A damaged copy under its own id
+
+The guard of the catch-up keeps a file's last version without asking whether that is damaged, while three other places that keep a copy do ask. That looked like a loss, and is none.
+Damage is reported by id, and a report lasts while that id has older contents. So the night is `partial`, and the next stores the file again. The other places may give the copy another id, which would shed the report.
+Dropping the copy in the guard would only lose its sound chunks. `guard_test.cpp` holds both this and the case in which the packs are gone.

@@ -1,6 +1,8 @@
 // What is written behind a closed directory during the catch-up must not show at the open path that it has left.
 
 #include "catchup/scene.h"
+#include "repository/damage.h"
+#include "repository/sealed_object.h"
 #include "support/memory_lustre.h"
 
 namespace sheaf {
@@ -77,6 +79,47 @@ TEST(Guard, AFileThatIsWrittenBehindAClosedDirectoryKeepsItsLastVersion) {
     EXPECT_EQ(rows.contents.at(project.file), project.saved);
     EXPECT_THAT(rows.notes, testing::ElementsAre(testing::Field(&Note::reason, Note::kBusy)));
   });
+}
+
+// Damage is reported by id. So a damaged copy may stay under its own id, as for any file that cannot be read.
+TEST(Guard, ALastVersionThatIsDamagedStaysReportedUntilItIsStoredAgain) {
+  for (const bool large : {false, true}) {
+    play([&](Scene& scene, MemoryFilesystem&) {
+      Project project(scene, large);
+      const auto is_reported = [&] {
+        SegmentCache cache(*scene.store, scene.repository.sealer());
+        return TableReader(cache, scene.repository.damagedFiles(scene.parameters.name)).get(idKey(project.file));
+      };
+      std::optional<ObjectId> left = project.file;
+      reportDamage(scene.repository, scene.parameters.name, [&] { return std::exchange(left, std::nullopt); });
+      const SnapshotRows rows = project.night([](Project& p) { p.moveTo(p.closed); });
+      EXPECT_TRUE(rows.records.at(project.file).old);
+      EXPECT_THAT(rows.notes, testing::ElementsAre(testing::Field(&Note::reason, Note::kBusy)));
+      EXPECT_TRUE(is_reported());
+      EXPECT_THAT(scene.rows(BackupMode::kLog).notes, testing::IsEmpty());
+      EXPECT_FALSE(is_reported());
+    });
+  }
+}
+
+TEST(Guard, ALastVersionWhosePacksAreGoneIsGivenUp) {
+  for (const bool large : {false, true}) {
+    play([&](Scene& scene, MemoryFilesystem&) {
+      Project project(scene, large);
+      scene.store->remove(listKeys(*scene.store, "packs/"));
+      std::optional<ObjectId> left = project.file;
+      reportDamage(scene.repository, scene.parameters.name, [&] { return std::exchange(left, std::nullopt); });
+      scene.during("refreshing", [&] {
+        project.moveTo(project.closed);
+        scene.filesystem.write(project.file);
+      });
+      scene.may_fail_seal = true;
+      const SnapshotInfo info = scene.backUp().info;
+      EXPECT_EQ(info.verdict, Verdict::kPartial);
+      EXPECT_EQ(SnapshotRows(scene.repository, info).records.at(project.file).data, ObjectRecord::kMissing);
+      EXPECT_THAT(scene.rows(BackupMode::kLog).notes, testing::IsEmpty());
+    });
+  }
 }
 
 TEST(Guard, AMoveThatHidesNothingHoldsNothingBack) {
