@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/location.h"
+#include "base/process.h"
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "engine/deadline.h"
@@ -76,7 +77,7 @@ struct Runner::State {
   SiteAddress address;
   Site site;
   std::optional<Deadline::Window> window;  // of the run that it drives
-  ScratchTables scratch{isDirectory(options.scratch) ? options.scratch : ""};
+  ScratchTables scratch{isDirectory(options.scratch) ? options.scratch : "", hostName()};
 };
 
 JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped, RunSurvey& seen) {

@@ -5,7 +5,10 @@ import signal
 
 import pytest
 
+from programs import BIN
 from runs.test_joiners import ONE, fill, stop_early
+
+ELSEWHERE = {"LD_PRELOAD": str(BIN / "other_machine.so")}
 
 
 @pytest.fixture
@@ -55,14 +58,15 @@ def test_join_records_and_tells_a_drill_that_has_failed(repo, tree, place):
     assert metric.endswith(f" {failures}")
 
 
-def test_two_equal_restores_tell_the_same_remarks(repo, place, tmp_path):
+@pytest.mark.parametrize("machine", [{}, ELSEWHERE], ids=["here", "elsewhere"])
+def test_two_equal_restores_tell_the_same_remarks(repo, place, tmp_path, machine):
     fill(tmp_path / "tree", 6000)
     repo.backup(tmp_path / "tree")
     fill(tmp_path / "out", 6000, "another file")
     restore = ("restore", "latest", tmp_path / "out", *place, *ONE, "--max-ops", 20)
     first = repo.start(*restore)
     first.wait_for("progress")
-    second = repo.start(*restore)
+    second = repo.start(*restore, env=machine)
     first.wait_for("progress", lambda line: line["jobs"] == 2)
     second.process.send_signal(signal.SIGSTOP)
     repo("limit", *place, "--max-ops", 0)
@@ -70,6 +74,21 @@ def test_two_equal_restores_tell_the_same_remarks(repo, place, tmp_path):
     second.process.send_signal(signal.SIGCONT)
     assert second.wait(code=3).summary["kept"] == told == 6000
     assert list(place[1].glob("segments/*/*")) == []
+
+
+@pytest.mark.parametrize("machine", [{}, ELSEWHERE], ids=["here", "elsewhere"])
+def test_a_killed_restore_keeps_its_tables_for_a_day_at_most(repo, tree, place, tmp_path, machine):
+    restore = ("restore", "latest", tmp_path / "out", *place, *ONE, "--max-ops")
+    killed = repo.start(*restore, 1, env=machine)
+    killed.wait_for("progress")
+    killed.kill()
+    repo("abort", *place)
+    waiting = list(place[1].glob("readers/*.ended"))
+    assert len(waiting) == (1 if machine else 0)
+    for mark in waiting:
+        os.utime(mark, (0, mark.stat().st_mtime - 25 * 3600))
+        repo("check", *place, *ONE)
+    assert not (place[1] / "readers").exists()
 
 
 def test_a_copy_that_is_given_up_holds_nothing(repo, tree, tmp_path):
