@@ -4,7 +4,8 @@
 // list of snapshots, manifests, their segments, the pack tables, the lists of damaged files and the receipts of
 // restores each have a twin under "twin/".
 //
-// A twin is written after its object and removed before it. So a twin that is alone always means a loss.
+// A twin is written after its object and removed before it. So a twin that is alone means a loss, if the object
+// is still needed (upkeep/check/leftovers.h).
 
 #include "store/layout.h"
 #include "store/store.h"

@@ -4,7 +4,7 @@
 #include "repository/holds.h"
 #include "restore/preview.h"
 #include "restore/recall.h"
-#include "upkeep/check/check.h"
+#include "upkeep/check/records.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/verify/verify.h"
@@ -125,8 +125,11 @@ void Archive::check() {
     if (servers == &cluster_.mirror && copied_.empty()) continue;
     const Run run = cluster_.driveIn(*servers, jobs_, kCheckKind, encode(CheckParameters{0, kRingSize}), makeCheck);
     SegmentCache cache(servers->truth.store(), servers->truth.sealer());
-    CheckFindings(servers->truth, cache, run.result).forEachProblem([](const Problem& problem) {
-      fail(Fault::kFailed, "check finds: {}", problem.message);
+    const auto complain = [](const Problem& problem) { fail(Fault::kFailed, "check finds: {}", problem.message); };
+    CheckFindings findings(servers->truth, cache, run.result);
+    findings.forEachProblem(complain);
+    checkRecords(servers->truth, findings, [&](const Problem& problem) {
+      if (!problem.harmless) complain(problem);
     });
   }
 }

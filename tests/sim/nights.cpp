@@ -63,6 +63,7 @@ class Site {
   }
 
   void live() {
+    world_.keeps_twins = !is_cold_;
     if (world_.chance(0.4)) drawShape();
     if (is_cold_) {
       archive_.makeCold();

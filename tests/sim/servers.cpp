@@ -135,6 +135,14 @@ void SimStore::list(const std::string& folder, const std::function<void(const En
   }
 }
 
+// The first time, the store answers that it has removed some twins of pack tables, and has not.
+bool SimStore::keepsTwin(const std::string& key) {
+  if (!world_.keeps_twins || !key.starts_with("twin/pack-")) return false;
+  if (std::hash<std::string>()(key) % 4 != 0 || !kept_twins_.insert(key).second) return false;
+  ++world_.seen["twin left over"];
+  return true;
+}
+
 void SimStore::remove(const std::vector<std::string>& keys) {
   // In two requests, so that a crash can leave any part of them.
   std::vector<std::string> halves[2];
@@ -142,8 +150,11 @@ void SimStore::remove(const std::vector<std::string>& keys) {
   for (const std::vector<std::string>& half : halves) {
     if (half.empty()) continue;
     request(world_, kStore, [this, half] {
-      for (const std::string& key : half) world_.trace("removed {}", key);
-      contents_->remove(half);
+      for (const std::string& key : half) {
+        if (keepsTwin(key)) continue;
+        world_.trace("removed {}", key);
+        contents_->remove({key});
+      }
       return true;
     });
   }

@@ -36,11 +36,13 @@ class SimStore final : public Store {
 
  private:
   void write(const std::string& key, const Bytes& bytes);
+  bool keepsTwin(const std::string& key);
 
   World& world_;
   std::unique_ptr<Store> contents_ = makeMemoryStore();
   Tape tape_{world_, *contents_};
   std::set<std::string> unsynced_;
+  std::set<std::string> kept_twins_;
   std::map<std::string, size_t> written_;  // hashes, to check that a key is written once
   uint64_t power_cuts_ = 0;
   Instant full_until_;

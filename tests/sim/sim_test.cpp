@@ -70,6 +70,7 @@ TEST(Simulator, NightsKeepThePromises) {
                             "objects pruned",
                             "packs rewritten",
                             "false absence",
+                            "twin left over",
                             "full run",
                             "short night",
                             "source server down",

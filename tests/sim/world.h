@@ -116,6 +116,7 @@ class World {
   Duration usual_latency = 1ms;
   // The share of requests to the store and the ledger that time out, and may still take effect.
   double timeout_share = 0;
+  bool keeps_twins = false;  // see SimStore::keepsTwin()
   // How often each rare thing has happened, so that tests can require it.
   std::map<std::string, uint64_t> seen;
 

@@ -13,7 +13,7 @@ from typing import Callable
 
 # Given a request's number and method: None passes it on. "lose" and "cut" pass it on too, and then
 # send none or half of the answer. A status and an S3 error code answer in the server's place,
-# and so does "page", with a web page and status 200.
+# and so do "page", with a web page and status 200, and "removed", which claims that a deletion is done.
 Fault = str | tuple[int, str] | None
 Spoil = Callable[[int, str], Fault]
 Headers = dict[str, str]  # by their names in lower case
@@ -75,6 +75,8 @@ class Handler(BaseHTTPRequestHandler):
         headers: Headers = {}
         if fault == "page":
             status, answer = 200, b"<html>Sorry, that is not allowed.</html>"
+        elif fault == "removed":
+            status, answer = 200, b"<DeleteResult></DeleteResult>"
         elif isinstance(fault, tuple):
             status, answer = fault[0], f"<Error><Code>{fault[1]}</Code><Message>planted</Message></Error>".encode()
         else:

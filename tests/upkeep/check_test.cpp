@@ -119,8 +119,7 @@ TEST(Check, ADamagedListOfDamagedFilesIsNamedAndStopsNoBackup) {
     const std::string rows = listKeys(site.store, "damage-rows/").at(0);
     site.flipWithTwin(rows, 100);
     EXPECT_TRUE(site.repository.damagedFiles("home").empty());
-    std::vector<Problem> found;
-    checkRecords(site.repository, [&](const Problem& problem) { found.push_back(problem); });
+    const std::vector<Problem> found = site.problemsOfRecords();
     ASSERT_EQ(found.size(), 1);
     EXPECT_THAT(found[0].message, HasSubstr(rows));
   });

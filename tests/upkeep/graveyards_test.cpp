@@ -54,9 +54,7 @@ TEST(Graveyards, BearTheLossOfOneCopyAndStopPruneWithoutBoth) {
     for (int nights = 0; nights < 15; ++nights) night(site);
     const std::string graveyard = graveyardsOf(site).at(0);
     const auto problems = [&](check::Repair repair) {
-      size_t found = 0;
-      checkRecords(site.repository, [&](const Problem& problem) { found += problem.harmless ? 0 : 1; }, repair);
-      return found;
+      return std::ranges::count(site.problemsOfRecords(repair), false, &Problem::harmless);
     };
     site.store.flip(graveyard, 12);
     EXPECT_EQ(site.repository.snapshots().size(), 3);

@@ -8,7 +8,7 @@
 #include "repository/joined_bundle.h"
 #include "repository/sealed_object.h"
 #include "table/fixture.h"
-#include "upkeep/check/check.h"
+#include "upkeep/check/records.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"
@@ -154,6 +154,13 @@ class Site {
     std::vector<Problem> problems;
     CheckFindings(repository, scratch_cache, runProgram(makeCheck, CheckParameters{0, read_size}).state)
         .forEachProblem([&](const Problem& problem) { problems.push_back(problem); });
+    return problems;
+  }
+
+  std::vector<Problem> problemsOfRecords(check::Repair repair = check::Repair::kNo) {
+    std::vector<Problem> problems;
+    CheckFindings findings(repository, scratch_cache, runProgram(makeCheck, CheckParameters()).state);
+    checkRecords(repository, findings, [&](const Problem& problem) { problems.push_back(problem); }, repair);
     return problems;
   }
 

@@ -4,7 +4,9 @@
 #include "base/warnings.h"
 #include "repository/config.h"
 #include "repository/damage.h"
+#include "repository/graveyards.h"
 #include "repository/holds.h"
+#include "repository/pack_layers.h"
 #include "upkeep/check/records.h"
 #include "upkeep/site.h"
 
@@ -24,8 +26,9 @@ Findings checkAll(Site& site, check::Repair repair) {
     found.mended += problem.mended ? 1 : 0;
   };
   const Stage last = site.runProgram(makeCheck, CheckParameters{.repair = repair == check::Repair::kYes});
-  CheckFindings(site.repository, site.scratch_cache, last.state).forEachProblem(count);
-  found.without_twin = counter(last.counters, kWithoutTwin) + checkRecords(site.repository, count, repair);
+  CheckFindings findings(site.repository, site.scratch_cache, last.state);
+  findings.forEachProblem(count);
+  found.without_twin = counter(last.counters, kWithoutTwin) + checkRecords(site.repository, findings, count, repair);
   return found;
 }
 
@@ -87,6 +90,44 @@ TEST(Twins, PruneTakesThemAlong) {
     }
     EXPECT_EQ(firsts, twins);
     EXPECT_EQ(listKeys(site.store, "manifests/").size(), 1);
+  });
+}
+
+// As when the store has only said that it removed a twin, or the twin's write has landed late.
+TEST(Twins, OneThatOutlivesItsRemovalIsNoLoss) {
+  const WarningListener quiet([](const std::string&) {});
+  simulate(1, [] {
+    Site site;
+    std::map<std::string, Bytes> removed;
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "remove" && key != firstKey(key))
+        tolerate(Fault::kNotFound, [&] { removed.emplace(key, site.store.get(key)); });
+    };
+    fill(site);
+    writeConfig(site.store, {.id = "id", .features = ownFeatures()});
+    for (uint64_t night = 0; night < 20; ++night) {
+      site.write(night, 20);
+      site.publish();
+      site.keepLast(1);
+      if (night % 10 == 9) site.prune(0);
+    }
+    site.store.before = [](std::string_view, const std::string&) {};
+    std::set<std::string_view> kinds;
+    for (const auto& [key, bytes] : removed) {
+      kinds.insert(isGraveyardKey(firstKey(key)) ? "a graveyard" : kindOfKey(firstKey(key)).prefix);
+      site.store.put(key, bytes);
+    }
+    EXPECT_THAT(kinds, testing::IsSupersetOf({"pack-tables/", "pack-layers/", "snapshots/", "a graveyard"}));
+    for (const Problem& problem : site.problemsOfRecords()) ADD_FAILURE() << problem.message;
+    EXPECT_THAT(site.check(), testing::IsEmpty());
+    site.expectAllRestore();
+
+    site.publish();
+    site.keepLast(1);
+    site.prune(0);
+    for (const std::string& key : listKeys(site.store, "")) EXPECT_FALSE(removed.contains(key)) << key;
+    site.store.remove(listLayers(site.store));
+    EXPECT_GT(checkAll(site, check::Repair::kNo).problems, 0);
   });
 }
 

@@ -56,7 +56,7 @@ Totals printFindings(Session& session, bool repair, const RunReport& report, Che
   };
   const uint64_t without_twin = counter(report.run.counters, kWithoutTwin) +
                                 checkRecords(
-                                    session.repository(), [&](const Problem& problem) { print(problem, ""); },
+                                    session.repository(), findings, [&](const Problem& problem) { print(problem, ""); },
                                     repair ? check::Repair::kYes : check::Repair::kNo);
   if (without_twin > 0) {
     warn(fmt::format(

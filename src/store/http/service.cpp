@@ -108,6 +108,18 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
   }
 }
 
+std::optional<HttpResponse> HttpService::sendElsewhere(const HttpRequest& request, size_t not_to) {
+  window_.enter();
+  const absl::Cleanup leave = [this] { window_.leave(); };
+  for (size_t step = 1; step < endpoints_.size(); ++step) {
+    Endpoint& endpoint = endpoints_[(not_to + step) % endpoints_.size()];
+    Call call{request};
+    HttpResponse response;
+    if (!endpoint.down && attempt(endpoint, call, /*is_extra=*/false, response)) return response;
+  }
+  return std::nullopt;
+}
+
 HttpResponse HttpService::tryAt(size_t endpoint, const HttpRequest& request) {
   window_.enter();
   const absl::Cleanup leave = [this] { window_.leave(); };
@@ -210,6 +222,7 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
     }
   }
   HttpResponse response = connection->takeResponse();
+  response.endpoint = &endpoint - endpoints_.data();
   // One that has failed would only hold on to descriptors, which may be what it lacked.
   if (response.status == 0) return response;
   if (response.status < 500) usual_delay_.note(std::min(longest_quiet, kLastResortSilence));

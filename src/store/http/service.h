@@ -54,6 +54,8 @@ class HttpService {
   // A failure that `is_own` takes for one of this request alone is returned, and held against no endpoint.
   using IsOwnFailure = std::function<bool(const HttpResponse&)>;
   HttpResponse send(const HttpRequest& request, const IsOwnFailure& is_own = {});
+  // For a second opinion: the answer of some other endpoint that is well, if any gives one. Each is tried once.
+  std::optional<HttpResponse> sendElsewhere(const HttpRequest& request, size_t not_to);
   // One try, whatever comes of it. The caller sees to it that these are few.
   HttpResponse tryAt(size_t endpoint, const HttpRequest& request);
   // For keys that have been renewed.

@@ -44,7 +44,7 @@ class Planner {
       enter(Phase::kBlame, "find damaged files");
       scanVersions({{kBlame, kObjectsTable}, {kBlame, kLostObjectsTable}});
     } else {
-      for (const TableId table : {kProblems, kLostBlocks, kAffected})
+      for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected})
         state_.findings[table] = tableOf(stage_.tables, table);
       stage_.last = true;
     }
@@ -173,7 +173,7 @@ class Check final : public Program {
     }
     CheckRecord record{parameters_.started};
     const auto count = [&](const Problem& problem) { record.problems += problem.harmless ? 0 : 1; };
-    checkRecords(repository_, count);
+    checkRecords(repository_, findings, count);
     findings.forEachProblem(count);
     findings.forEachFile([&](const DamagedFile&) { ++record.damaged_files; });
     std::set<PackId> suspects = findings.damagedPacks();

@@ -67,6 +67,8 @@ class CheckFindings {
   size_t snapshots() const;
   // Those of `listing` that were published after the check began, forgotten or not.
   std::set<std::string> missed(const std::vector<Listed>& listing) const;
+  // By a snapshot that it has checked, forgotten since or not.
+  bool isInUse(const PackId& pack);
   // Up to a limit.
   std::set<PackId> damagedPacks();
   void forEachProblem(const std::function<void(const Problem&)>& visit);

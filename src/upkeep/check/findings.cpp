@@ -30,6 +30,7 @@ struct CheckFindings::State {
   State(Repository& repository, SegmentCache& cache, ByteView result)
       : repository(repository),
         run(decode<check::State>(result)),
+        packs(cache, tableOf(run.findings, check::kPacks)),
         problems(cache, tableOf(run.findings, check::kProblems)),
         lost(cache, tableOf(run.findings, check::kLostBlocks)),
         affected(cache, tableOf(run.findings, check::kAffected)),
@@ -65,6 +66,7 @@ struct CheckFindings::State {
 
   Repository& repository;
   check::State run;
+  TableReader packs;
   TableReader problems;
   TableReader lost;
   TableReader affected;
@@ -91,6 +93,8 @@ std::set<std::string> CheckFindings::missed(const std::vector<Listed>& listing) 
   }
   return any_kept ? ids : std::set<std::string>();
 }
+
+bool CheckFindings::isInUse(const PackId& pack) { return !readPackUse(state_->packs, pack).extents.empty(); }
 
 std::set<PackId> CheckFindings::damagedPacks() {
   std::set<PackId> packs;

@@ -15,6 +15,7 @@
 #include "store/approach.h"
 #include "store/listing_lag.h"
 #include "store/paths.h"
+#include "upkeep/check/leftovers.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/scratch.h"
 
@@ -32,8 +33,9 @@ std::string ownerOf(const std::string& key) {
 
 class RecordCheck {
  public:
-  RecordCheck(Repository& repository, check::Repair repair, const std::function<void(const Problem&)>& visit)
-      : repository_(repository), store_(repository.store()), repair_(repair), visit_(visit) {}
+  RecordCheck(Repository& repository, CheckFindings& findings, check::Repair repair,
+              const std::function<void(const Problem&)>& visit)
+      : repository_(repository), store_(repository.store()), findings_(findings), repair_(repair), visit_(visit) {}
 
   uint64_t run() {
     store_.readFromDisk(true);
@@ -83,6 +85,13 @@ class RecordCheck {
     }
   }
 
+  // Of a record that a later one may replace, or of its segments.
+  void noteUnlessLeftover(const std::string& key, const std::vector<check::PairState>& pairs) {
+    const auto isHalfLost = [](const check::PairState& pair) { return pair.kind == check::PairState::kHalfLost; };
+    if (std::ranges::any_of(pairs, isHalfLost) && check::isLeftover(repository_, findings_, key)) return;
+    for (const check::PairState& pair : pairs) note(pair);
+  }
+
   void checkPairs() {
     Sealer& sealer = repository_.sealer();
     // The config has been read, so one that calls itself newer is damaged.
@@ -114,7 +123,7 @@ class RecordCheck {
     add(roots);
     parallelFor(sealed.size(), kReadsAtOnce, [&](size_t i) {
       const check::PairState pair = checkSealedPair(sealed[i]);
-      note(pair);
+      noteUnlessLeftover(sealed[i], {pair});
       if (pair.kind == check::PairState::kWithoutTwin && twinned.contains(sealed[i]) &&
           !forgottenIds(repository_).contains(twinned.at(sealed[i])))
         visit_({pair.message});
@@ -123,8 +132,10 @@ class RecordCheck {
       Table table;
       damageIn(
           [&] { tolerate(Fault::kNotFound, [&] { table = getSealed<TableRoot>(store_, sealer, key).segments; }); });
+      std::vector<check::PairState> pairs(table.size());
       parallelFor(table.size(), kReadsAtOnce,
-                  [&](size_t i) { note(check::checkSegmentPair(repository_, table[i], repair_)); });
+                  [&](size_t i) { pairs[i] = check::checkSegmentPair(repository_, table[i], repair_); });
+      noteUnlessLeftover(key, pairs);
     }
   }
 
@@ -253,6 +264,7 @@ class RecordCheck {
 
   Repository& repository_;
   Store& store_;
+  CheckFindings& findings_;
   check::Repair repair_;
   const std::function<void(const Problem&)>& visit_;
   uint64_t without_twin_ = 0;
@@ -262,8 +274,9 @@ class RecordCheck {
 
 }  // namespace
 
-uint64_t checkRecords(Repository& repository, const std::function<void(const Problem&)>& visit, check::Repair repair) {
-  return RecordCheck(repository, repair, visit).run();
+uint64_t checkRecords(Repository& repository, CheckFindings& findings, const std::function<void(const Problem&)>& visit,
+                      check::Repair repair) {
+  return RecordCheck(repository, findings, repair, visit).run();
 }
 
 }  // namespace sheaf

@@ -9,7 +9,7 @@ namespace sheaf {
 
 // Each message names the record and what mends it. Damage that stops no backup and no restore is harmless.
 // Returns how many objects lack a twin.
-uint64_t checkRecords(Repository& repository, const std::function<void(const Problem&)>& visit,
+uint64_t checkRecords(Repository& repository, CheckFindings& findings, const std::function<void(const Problem&)>& visit,
                       check::Repair repair = check::Repair::kNo);
 
 }  // namespace sheaf

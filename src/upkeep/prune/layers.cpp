@@ -80,12 +80,13 @@ std::optional<std::string> tidyLayers(Repository& repository, const Stage& stage
     const std::optional<Bytes> met = unread.get(key);
     if (layer && !met) sound.push_back(*layer);
     if (!met || met->empty()) continue;
-    damage = met;
+    // One that has lost its root as well is what a removal has left. If any pack lacks its rows, check tells.
+    if (isWhole(repository.store(), key, 0)) damage = met;
     damaged.push_back(layer.value_or(PackLayer{key}));
   }
   // Otherwise rows that cannot be read today, or whose root is away, may be the only ones of some pack.
   const bool needs_no_more = counter(stage.counters, kPacksUnlisted) == 0 && !state.roots.may_be_copying;
-  if (damage && needs_no_more) {
+  if (!damaged.empty() && needs_no_more) {
     requireRoots(repository, state.roots);
     damage = damageIn([&] { removeLayers(repository, damaged); });
   }

@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "repository/joined_bundle.h"
 #include "repository/pack_layers.h"
+#include "repository/twins.h"
 #include "upkeep/erase/records.h"
 #include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
@@ -97,6 +98,8 @@ void Planner::readPlaces(const TablePart& part, Step& step) {
   if (root && !damage) return;
   // Another prune may have merged it meanwhile.
   if (root && !damageIn(load) && !root) damage.reset();
+  // A run's table whose root has gone too is what a removal has left.
+  if (root && !is_layer && !isWhole(store_, part.root, 0)) damage.reset();
   step.put(kUnread, is_layer ? part.root : runOfKey(part.root), damage.value_or(""));
 }
 

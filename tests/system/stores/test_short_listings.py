@@ -2,11 +2,13 @@
 
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
 from faulty_proxy import FaultyProxy
 from programs import Sheaf
+from servers import Minio
 from trees import write
 
 LAG_SECONDS = 2
@@ -46,6 +48,20 @@ def test_the_ledger_and_the_other_endpoints_make_up_for_a_short_listing(site, mi
         assert [line["id"] for line in listed.lines()] == ids
         assert ["without the ledger" in line for line in listed.stderr.splitlines()] == [True]
     assert repo("dump", ids[1], "file", *both).out == b"night 1"
+
+
+def test_one_endpoint_is_not_believed_that_it_has_removed_something(
+        site: tuple[Sheaf, FaultyProxy, list[str]], minio: Minio, tmp_path: Path) -> None:
+    repo, proxy, ids = site
+    proxy.spoil_path = lambda _, path: "removed" if "?delete=" in path else None
+    both = ["-r", f"s3:http://{proxy.address},{minio.address}/sheaf"]
+    proxy.requests.clear()
+    repo("forget", "--keep-last", 1, "--force", *both)
+    repo("prune", "--jobs", 1, "--walkers", 1, *both)
+    assert any("?delete=" in path for _, path, _ in proxy.requests)
+    stored = [str(path) for path in tmp_path.glob("**/data/sheaf/**/xl.meta") if ".forgotten" not in str(path)]
+    assert {id for id in ids for path in stored if id in path} == {ids[2]}
+    assert not [path for path in stored if "pack-tables" in path]
 
 
 def test_without_the_ledger_latest_is_not_the_night_before(site, tmp_path):
