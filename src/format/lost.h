@@ -8,13 +8,18 @@
 // id, unless the catalog has that too. The directories have ids that no source has. There are no deletions and no
 // notes.
 
+#include <array>
+
 #include "format/catalog.h"
 #include "format/snapshot.h"
 
 namespace sheaf {
 
+// idKey() of a PATH that has an id of its own -> idKey() of the object that it stands for, wherever that is by now.
+constexpr uint8_t kLostOriginalsTable = 125;
 constexpr uint8_t kLostNamesTable = 126;
 constexpr uint8_t kLostObjectsTable = 127;
+constexpr std::array kLostTables{kLostOriginalsTable, kLostNamesTable, kLostObjectsTable};
 
 constexpr uint64_t kLostMark = UINT64_MAX << 25;
 // Its name is in the snapshot's root. It has its id appended if the source has that name too.

@@ -164,6 +164,58 @@ TEST(Erasures, FindInLostWhatADirectoryHadUnderItsOldName) {
   });
 }
 
+// No snapshot that is left has the directory itself.
+TEST(Erasures, FindInLostWhatADirectoryLeftThereUnderEachOfItsPaths) {
+  for (const char* path : {"home", "left"}) {
+    onSite(0, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.make_source = [](MemoryFilesystem& mounted) { return makeMountedSource(mounted, Ids::kStable); };
+      const ObjectId home = makeFiles(filesystem, {kRoot, "home"}, 2);
+      const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 9);
+      const ObjectId other = makeFiles(filesystem, {kRoot, "other"}, 9);
+      site.backUp();
+      filesystem.failing = [&](ObjectId id) { return id == closed; };
+      filesystem.remove({home, "1"});
+      filesystem.remove({other, "1"});
+      filesystem.rename({kRoot, "home"}, {kRoot, "left"});
+      site.backUp();
+      filesystem.rename({kRoot, "left"}, {closed, "left"});
+      ASSERT_EQ(SnapshotRows(site.repository, site.backUp().info).lost.size(), 3);
+      for (const size_t place : {0, 1}) site.repository.forget(site.repository.listing().at(place));
+      EXPECT_EQ(erase(site, path, Elsewhere::kRefuse).outcome, EraseResult::kElsewhere);
+      erase(site, path, Elsewhere::kChoose);
+      EXPECT_EQ(SnapshotRows(site.repository, site.repository.findSnapshot("latest")).lostPaths(),
+                std::set<Bytes>{"other/1"});
+    });
+  }
+}
+
+// A cut night keeps every name at which it has seen a moving file, and the next one loses that.
+TEST(Erasures, TakeALostFileWithTwoNamesAndOneLinkForSound) {
+  size_t doubled = 0;
+  for (uint64_t calls = 10; calls < 60; calls += 2) {
+    onSite(0, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.make_source = [](MemoryFilesystem& mounted) { return makeMountedSource(mounted, Ids::kStable); };
+      const ObjectId top = makeFiles(filesystem, {kRoot, "top"}, 0);
+      const std::array homes{makeFiles(filesystem, {top, "a"}, 1),
+                             makeFiles(filesystem, {makeFiles(filesystem, {top, "b"}, 2), "c"}, 0)};
+      const ObjectId file = filesystem.at({homes[0], "0"});
+      const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+      sleepFor(24h);
+      Night(site, {calls, calls}).run([&] {
+        if (filesystem.at({homes[0], "0"}) && filesystem.captured.contains({file, filesystem.find(file)->version}))
+          filesystem.rename({homes[0], "0"}, {homes[1], "0"});
+      });
+      filesystem.rename({kRoot, "top"}, {closed, "top"});
+      filesystem.failing = [&](ObjectId id) { return id == closed; };
+      site.backUp();
+      for (const auto& [id, lost] : SnapshotRows(site.repository, site.backUp().info).lost)
+        doubled += lost.paths.size() - 1;
+      EXPECT_EQ(erase(site, "closed", Elsewhere::kRefuse).refusal, "");
+    });
+  }
+  EXPECT_GT(doubled, 0);
+}
+
 TEST(Erasures, GiveANameThatWasNeverReadToItsDirectorysOwner) {
   onSite(0, {.owners = 2}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId home = makeFiles(filesystem, {kRoot, "home"}, 0);

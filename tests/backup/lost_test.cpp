@@ -168,6 +168,7 @@ TEST(LostFiles, TheOracleCatchesPlantedMistakes) {
   using testing::HasSubstr;
   EXPECT_EQ(judgeWith([](auto&, auto&) {}), "");
   EXPECT_THAT(judgeWith([](auto&, auto& rows) { rows.lost.clear(); }), HasSubstr("lost its copy"));
+  EXPECT_THAT(judgeWith([](auto& file, auto&) { file.was_in.insert(kRoot); }), HasSubstr("other directories"));
   EXPECT_THAT(judgeWith([](auto& file, auto&) { file.paths = {"closed/file"}; }), HasSubstr("has changed"));
   EXPECT_THAT(judgeWith([](auto& file, auto&) { file.contents = {}; }), HasSubstr("has changed"));
 }

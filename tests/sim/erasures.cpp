@@ -42,6 +42,8 @@ class ErasingSite {
       sleepFor(world_.spread(1ms, 20ms));
       visit(world_, kSource);
     };
+    if (world_.chance(0.4)) closed_ = filesystem_.make({MemoryFilesystem::kRoot, "closed"}, FileType::kDirectory);
+    filesystem_.failing = [this](ObjectId id) { return closed_ && id == closed_; };
     if (world_.chance(0.5))
       tableShape() = {.segment_bytes = size_t{128} << world_.below(3), .list_length = world_.between(2, 4)};
   }
@@ -54,6 +56,7 @@ class ErasingSite {
       ChurnMix mix = kEvenMix;
       mix.hold = 0;
       for (uint64_t left = world_.below(25); left > 0; --left) filesystem_.change(mix);
+      if (closed_) hideAFile();
       if (days == 1 || world_.chance(0.3)) erase(cluster_);
     }
     if (!expected_[&cluster_.mirror].empty()) erase(cluster_.mirror);
@@ -172,20 +175,47 @@ class ErasingSite {
     if (world_.seen.contains("erased")) ++world_.seen["copy after an erasure"];
   }
 
-  std::vector<Bytes> drawPath(const SnapshotRows& rows) {
-    if (rows.names.empty()) return {"a"};
-    std::vector<Bytes> path;
-    for (Place place = world_.pick(rows.names).first;; place = *rows.backlinks.at(place.parent).begin()) {
-      path.insert(path.begin(), place.name);
-      if (place.parent == rows.root) break;
+  // It goes to `~lost` on the night when its directory gets another name.
+  void hideAFile() {
+    for (const auto& [id, object] : filesystem_.objects()) {
+      if (object.attributes.type != FileType::kRegular || object.places.size() != 1) continue;
+      const Place file = *object.places.begin();
+      if (file.parent == MemoryFilesystem::kRoot || !filesystem_.holds(MemoryFilesystem::kRoot, file.parent) ||
+          filesystem_.holds(closed_, file.parent) || filesystem_.find(closed_) == nullptr)
+        continue;
+      const Place directory = *filesystem_.find(file.parent)->places.begin();
+      filesystem_.rename(file, {closed_, std::to_string(id.low)});
+      filesystem_.rename(directory, {directory.parent, directory.name + '+'});
+      return;
     }
+  }
+
+  static std::vector<Bytes> pathTo(const SnapshotRows& rows, Place place) {
+    std::vector<Bytes> path{place.name};
+    while (place.parent != rows.root)
+      path.insert(path.begin(), (place = *rows.backlinks.at(place.parent).begin()).name);
+    return path;
+  }
+
+  // Often that of a directory which has another name in `~lost`.
+  std::vector<Bytes> drawPath(const RowsById& snapshots) {
+    for (const auto& [id, rows] : snapshots) {
+      for (const auto& [lost, original] : rows.originals) {
+        if (!rows.backlinks.contains(original)) continue;
+        const Place& place = *rows.backlinks.at(original).begin();
+        if (place.name != rows.backlinks.at(lost).begin()->name && world_.chance(0.5)) return pathTo(rows, place);
+      }
+    }
+    const SnapshotRows& rows = world_.pick(snapshots).second;
+    if (rows.names.empty()) return {"a"};
+    std::vector<Bytes> path = pathTo(rows, world_.pick(rows.names).first);
     path.resize(world_.between(1, path.size()));
     return path;
   }
 
   void erase(Servers& servers) {
     Repository& truth = servers.truth;
-    const std::vector<Bytes> path = drawPath(world_.pick(expected_[&servers]).second);
+    const std::vector<Bytes> path = drawPath(expected_[&servers]);
     EraseParameters parameters{.source = kName,
                                .selection = selectionOfPath(truth.sealer(), fmt::to_string(fmt::join(path, "/")))};
     if (world_.chance(0.25)) parameters.selection = {.owner = world_.below(2)};
@@ -238,6 +268,7 @@ class ErasingSite {
     if (result.outcome != (is_hindered ? EraseResult::kRefused : model.outcome))
       fail(Fault::kFailed, "the erasure has the outcome {}, not {}: {}", int{result.outcome}, int{model.outcome},
            result.refusal);
+    if (model.has_old_path_in_lost) ++world_.seen["old path in ~lost"];
     if (result.outcome == EraseResult::kElsewhere) ++world_.seen["names elsewhere"];
     if (result.outcome != EraseResult::kErased) return;
     ++world_.seen["erased"];
@@ -277,6 +308,7 @@ class ErasingSite {
   const std::vector<Bytes> excludes_ = world_.chance(0.3) ? std::vector<Bytes>{"c"} : std::vector<Bytes>();
   const bool copies_ = world_.chance(0.4);
   const bool has_class_ = world_.chance(0.5);
+  ObjectId closed_;  // a directory that cannot be listed
   const RetentionClass class_{"long", {"/a"}, {{kUnlimited}}};
   std::map<Servers*, RowsById> expected_;
   Group jobs_;

@@ -105,7 +105,7 @@ TEST(Simulator, OnlyARestoreRecallsAndWithinItsWindow) {
 TEST(Simulator, ErasuresAndExtractsTakeJustWhatWasChosen) {
   const auto seen = sweep(erasuresWorkload, "erasures", 40);
   for (const char* event : {"erased", "owner erased", "erased everywhere", "kept elsewhere", "names elsewhere",
-                            "extract", "night after an erasure", "every block opened", "takeover"})
+                            "old path in ~lost", "extract", "night after an erasure", "every block opened", "takeover"})
     EXPECT_TRUE(seen.contains(event)) << event;
 }
 

@@ -57,16 +57,6 @@ Places chosenIn(const SnapshotRows& rows, const std::vector<Bytes>& path, std::o
   return chosen;
 }
 
-void addCounterpartsInLost(const SnapshotRows& rows, Place place, Places& chosen) {
-  std::vector<Bytes> path{Bytes(kLostName), {}, place.name};
-  while (place.parent != rows.root)
-    path.insert(path.begin() + 2, (place = *rows.backlinks.at(place.parent).begin()).name);
-  for (const Place& night : entriesOf(rows, kLostId)) {
-    path[1] = night.name;
-    if (const ObjectId id = rows.at(path); isInLost(id)) addTree(rows, *rows.backlinks.at(id).begin(), chosen);
-  }
-}
-
 void addEmptiedOfLost(const SnapshotRows& rows, Places& chosen) {
   for (const auto& [place, name] : rows.names) {
     if (!isInLost(name.id)) continue;
@@ -85,6 +75,7 @@ SnapshotRows without(SnapshotRows rows, const Places& places) {
     rows.backlinks.erase(id);
     rows.records.erase(id);
     rows.contents.erase(id);
+    rows.originals.erase(id);
   }
   return rows;
 }
@@ -210,17 +201,16 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
   for (std::map<std::string, Places> before; before != chosen;) {
     before = chosen;
     for (const auto& [id, rows] : snapshots) {
-      for (const Place& place : chosen[id]) objects.insert(rows.names.at(place).id);
+      for (const Place& place : chosen[id]) objects.insert(rows.originalOf(rows.names.at(place).id));
     }
     for (const auto& [id, rows] : snapshots) {
       for (const auto& [place, name] : rows.names) {
-        if (!objects.contains(name.id) || before[id].contains(place) ||
+        if (!objects.contains(rows.originalOf(name.id)) || before[id].contains(place) ||
             (selection.owner && name.type == FileType::kDirectory))
           continue;
         with_other_names.insert(id);
-        if (selection.elsewhere != Elsewhere::kChoose) continue;
-        addTree(rows, place, chosen[id]);
-        if (name.type == FileType::kDirectory) addCounterpartsInLost(rows, place, chosen[id]);
+        has_old_path_in_lost |= isInLost(name.id);
+        if (selection.elsewhere == Elsewhere::kChoose) addTree(rows, place, chosen[id]);
       }
     }
   }
@@ -243,7 +233,7 @@ SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {
 void requireRows(Repository& repository, const SnapshotInfo& info, const SnapshotRows& expected) {
   const SnapshotRows rows = rowsWithLost(repository, info);
   if (rows.names != expected.names || rows.backlinks != expected.backlinks || rows.records != expected.records ||
-      rows.contents != expected.contents)
+      rows.contents != expected.contents || rows.originals != expected.originals)
     fail(Fault::kFailed, "snapshot {} of {} has {} names, and not the {} expected", info.id, info.source,
          rows.names.size(), expected.names.size());
   requireSums(repository, info, rows);

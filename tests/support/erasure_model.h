@@ -19,6 +19,7 @@ struct ModelledErasure {
   EraseResult::Outcome outcome = EraseResult::kAbsent;
   RowsById left;
   std::set<std::string> with_other_names;
+  bool has_old_path_in_lost = false;  // of a directory
 };
 
 // Only the directories in the root that have this name.

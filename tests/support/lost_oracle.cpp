@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "browse/projects.h"
+#include "browse/snapshot_reader.h"
 
 namespace sheaf {
 
@@ -14,11 +15,24 @@ bool LostOracle::hasHadTwoRounds(size_t night, Time SnapshotInfo::* from) const 
   });
 }
 
+std::set<ObjectId> LostOracle::directoriesOf(const SnapshotRows::LostFile& file) {
+  std::set<ObjectId> all;
+  for (const Bytes& path : file.paths) {
+    std::vector<Bytes> way;
+    for (const ByteView name : splitPath(path)) {
+      if (!way.empty()) all.insert(directories_.try_emplace({file.night, way}, last_->at(way)).first->second);
+      way.emplace_back(name);
+    }
+  }
+  return all;
+}
+
 std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
   for (const auto& [id, file] : rows.lost) {
     ++files_seen;
     if (!last_) return "a first snapshot has lost files";
     if (last_->lost.contains(id)) {
+      if (rows.originalOf(id) != last_->originalOf(id)) return fmt::format("stand-in {} has changed", id.low);
       const SnapshotRows::LostFile& was = last_->lost.at(id);
       if (file.night != was.night || file.contents != was.contents || !std::ranges::includes(was.paths, file.paths))
         return fmt::format("lost object {} has changed", id.low);
@@ -29,10 +43,13 @@ std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
       continue;
     }
     lost_in_[id] = nights_.size() - 1;
-    if (isStandIn(id) && !last_->records.contains(id)) continue;
+    if (isStandIn(id) && last_->lost.contains(rows.originalOf(id))) continue;
     if (!last_->contents.contains(id) || file.contents != last_->contents.at(id) ||
         !std::ranges::includes(last_->pathsOf(id), file.paths) || !file.night.ends_with(nights_.end()[-2].info.id))
       return fmt::format("lost object {} is not as the last snapshot had it", id.low);
+  }
+  for (const auto& [id, file] : rows.lost) {
+    if (file.was_in != directoriesOf(file)) return fmt::format("lost object {} names other directories", id.low);
   }
   return {};
 }

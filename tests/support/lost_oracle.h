@@ -20,6 +20,8 @@ class LostOracle {
     Time all_saved;
   };
 
+  // Those on its paths, in the last snapshot that had it.
+  std::set<ObjectId> directoriesOf(const SnapshotRows::LostFile& file);
   std::string checkOrigins(const SnapshotRows& rows);
   std::string checkCopies(const SnapshotRows& rows, const Oracle& night) const;
   // Whether every project has been saved twice since that night. A turn may begin at any time of its night.
@@ -27,7 +29,8 @@ class LostOracle {
 
   std::vector<Night> nights_;
   std::optional<SnapshotRows> last_;
-  std::map<ObjectId, size_t> lost_in_;  // the night
+  std::map<ObjectId, size_t> lost_in_;                                    // the night
+  std::map<std::pair<Bytes, std::vector<Bytes>>, ObjectId> directories_;  // by night and path
   std::set<ObjectId> excused_;
 };
 

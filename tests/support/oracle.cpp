@@ -187,6 +187,7 @@ SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot) : root(sna
     }
   });
   scan(kNotesTable, [&](const Row& row) { notes.push_back(decode<Note>(row.value)); });
+  scan(kLostOriginalsTable, [&](const Row& row) { originals[keyId(row.key)] = keyId(row.value); });
   if (!snapshot.tables.contains(kLostObjectsTable)) return;
   SnapshotRows aside(repository, Snapshot{.root = root,
                                           .tables = {{kNamesTable, snapshot.tables[kLostNamesTable]},
@@ -198,6 +199,8 @@ SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot) : root(sna
   }
   if (const std::string flaw = checkShape(aside, counts); !flaw.empty()) fail(Fault::kFailed, "in ~lost, {}", flaw);
   for (const auto& [id, record] : aside.records) {
+    if (aside.backlinks.at(id).size() > std::max(record.attributes.links, 1U))
+      fail(Fault::kFailed, "in ~lost, {}", about(id, "has more names than links"));
     for (const Bytes& path : isInLost(id) ? std::set<Bytes>{} : aside.pathsOf(id)) {
       const size_t night = path.find('/') + 1;
       const size_t below = path.find('/', night);
@@ -206,6 +209,19 @@ SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot) : root(sna
       lost[id].contents = aside.contents[id];
     }
   }
+  for (auto& [id, file] : lost) {
+    for (const ObjectId directory : aside.above(id)) {
+      if (originals.contains(directory)) file.was_in.insert(originals.at(directory));
+    }
+  }
+}
+
+std::set<ObjectId> SnapshotRows::above(ObjectId id) const {
+  std::set<ObjectId> all;
+  for (const Place& place : backlinks.at(id)) {
+    for (ObjectId at = place.parent; at != root; at = backlinks.at(at).begin()->parent) all.insert(at);
+  }
+  return all;
 }
 
 std::set<Bytes> SnapshotRows::pathsOf(ObjectId id) const {

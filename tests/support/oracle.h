@@ -11,7 +11,8 @@ namespace sheaf {
 struct SnapshotRows {
   struct LostFile {
     Bytes night;
-    std::set<Bytes> paths;  // below that
+    std::set<Bytes> paths;      // below that
+    std::set<ObjectId> was_in;  // the originals of the directories on those
     Contents contents;
     bool operator==(const LostFile&) const = default;
   };
@@ -22,6 +23,9 @@ struct SnapshotRows {
   // The object at a path from the root, or zero.
   ObjectId at(const std::vector<Bytes>& path) const;
   std::set<Bytes> pathsOf(ObjectId id) const;
+  // The directories on all its paths, but for the root.
+  std::set<ObjectId> above(ObjectId id) const;
+  ObjectId originalOf(ObjectId id) const { return originals.contains(id) ? originals.at(id) : id; }
   // The contents, with those in `~lost`.
   std::map<ObjectId, Contents> copies() const;
   std::set<Bytes> lostPaths() const;
@@ -34,7 +38,8 @@ struct SnapshotRows {
   std::vector<Note> notes;
   std::set<ObjectId> with_rows;  // every id that a key of the names or objects starts with
   std::set<ObjectId> with_unused_chunks;
-  std::map<ObjectId, LostFile> lost;  // none of the above has these
+  std::map<ObjectId, LostFile> lost;       // none of the above has these
+  std::map<ObjectId, ObjectId> originals;  // of the ids that only `~lost` has
 };
 
 // Watches a filesystem through one run, and then checks the snapshot against the promises. Make it

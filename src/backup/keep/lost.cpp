@@ -49,7 +49,12 @@ void copyChunks(CatalogView& from, LostChunks task, Step& step) {
 class LostWriter {
  public:
   LostWriter(Walk& walk, const ContentsCheck& is_stored, bool carried, Step& step)
-      : from(originOf(walk, carried)), walk_(walk), is_stored_(is_stored), carried_(carried), step_(step) {}
+      : from(originOf(walk, carried)),
+        walk_(walk),
+        is_stored_(is_stored),
+        carried_(carried),
+        step_(step),
+        originals_(walk.cache, carried ? tableOf(walk.baseSnapshot().tables, kLostOriginalsTable) : Table{}) {}
 
   void keep(ObjectId id) {
     ObjectRecord record = from.record(id).value();
@@ -63,17 +68,19 @@ class LostWriter {
       return step_.count(kGivenUpCounter);
     // What is met and gets no contents, as behind a guard, has its only copy here.
     const NameRow row{met ? standInFor(idKey(id), walk_.state.result.sequence) : id, type};
-    bool has_name = false;
+    uint32_t names = 0;
     for (const Place& place : from.places(id, SIZE_MAX)) {
       Way& way = wayTo(place.parent);
       // A stand-in is only for its path.
       if (!letsIn(way, place, {id, type}) || (!carried_ && isStandIn(id) && atSamePath(way, place.name))) continue;
       write(way);
       putRow({way.id, place.name}, row);
-      has_name = true;
+      ++names;
     }
-    if (has_name) putFile(id, row.id, std::move(record));
-    if (!has_name && !carried_) step_.count(kGivenUpCounter);
+    // A pending file that has moved may have had both names.
+    record.attributes.links = std::max(record.attributes.links, names);
+    if (names > 0) putFile(id, row.id, std::move(record));
+    if (names == 0 && !carried_) step_.count(kGivenUpCounter);
   }
 
   CatalogView from;
@@ -155,7 +162,7 @@ class LostWriter {
     for (Way* way = &lowest; way != nullptr && !std::exchange(way->is_written, true); way = way->above) {
       const Place place{way->above != nullptr ? way->above->id : kLostId, way->name};
       putDirectory(place, way->id, from.record(way->original).value().attributes);
-      if (way->above == nullptr) putTop();
+      way->above == nullptr ? putTop() : putOriginal(way->id, way->original);
     }
   }
 
@@ -174,6 +181,13 @@ class LostWriter {
     step_.put(kLostObjectsTable, backlinkKey(row.id, place.parent, place.name), {});
   }
 
+  // `before` is its id where it comes from.
+  void putOriginal(ObjectId id, ObjectId before) {
+    if (id == before && !isInLost(id) && !isStandIn(id)) return;
+    const Bytes original = originals_.get(idKey(before)).value_or(idKey(before));
+    if (original != idKey(id)) step_.put(kLostOriginalsTable, idKey(id), original);
+  }
+
   void putDirectory(const Place& place, ObjectId id, Attributes attributes) {
     putRow(place, {id, FileType::kDirectory});
     step_.put(kLostObjectsTable, recordKey(id), encodeRecord({.attributes = std::move(attributes)}));
@@ -186,6 +200,7 @@ class LostWriter {
     // It misses its second reading, so it must not pass for unchanged when it is met.
     if (walk_.state.reread.until > 0 || walk_.state.reread.holes_until > 0) forgetVersion(record);
     step_.put(kLostObjectsTable, recordKey(id), encodeRecord(record));
+    putOriginal(id, original);
     if (record.data == ObjectRecord::kChunked) {
       const KeyRange chunks{chunkKey(original, record.attempt, 0), chunkKey(original, record.attempt, UINT64_MAX)};
       copyChunks(from, {carried_, id, chunks}, step_);
@@ -198,6 +213,7 @@ class LostWriter {
   const ContentsCheck& is_stored_;
   const bool carried_;
   Step& step_;
+  TableReader originals_;  // of `from`
   std::map<ObjectId, Way> ways_;
 };
 
@@ -246,7 +262,9 @@ std::vector<LostNight> nightsInLost(const Planner& run) {
 bool keepsAllItDropped(const Planner& run) { return counter(run.stage.counters, kGivenUpCounter) == 0; }
 
 void mergeLost(Planner& run) {
-  if (run.has(kLostObjectsTable)) planMerges(run.stage, {kLostNamesTable, kLostObjectsTable}, kCatalogDepth);
+  for (const TableId id : kLostTables) {
+    if (run.has(id)) planMerges(run.stage, {id}, kCatalogDepth);
+  }
 }
 
 void addLostTasks(TaskKinds& kinds, Walk& walk, const ContentsCheck& is_stored) {

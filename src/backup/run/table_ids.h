@@ -196,6 +196,6 @@ static_assert(kDeferredTable == kFirstScratchTable);
 static_assert(kTakenByParents == kParentsTable && kTakenByParentsInput == kParentsInput);
 static_assert(kTakenByProjects == kProjectsTable);
 static_assert(kTakenByPackPlaces == kPackPlacesTable);
-static_assert(kEndOfTables <= kLostNamesTable && kLostObjectsTable < kFirstInputTable);
+static_assert(kEndOfTables <= kLostTables.front() && kLostTables.back() < kFirstInputTable);
 
 }  // namespace sheaf

@@ -221,7 +221,7 @@ void stageSnapshot(Planner& run) {
   takeProjectRows(run, {snapshot.info.files, snapshot.info.directories, bytesAfter(run)});
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable, kProjectsTable})
     snapshot.tables[id] = tableOf(stage.tables, id);
-  for (const TableId id : {kLostNamesTable, kLostObjectsTable}) {
+  for (const TableId id : kLostTables) {
     if (run.has(id)) snapshot.tables[id] = stage.tables[id];
   }
   const Handover next = handoverAfter(run, snapshot.info);

@@ -41,7 +41,8 @@ void writeTwins(BackupContext& context, const Table& entries, Step& step) {
 
 void planTwins(Planner& run) {
   Table own;
-  for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable, kLostNamesTable, kLostObjectsTable})
+  for (const TableId id :
+       {kNamesTable, kObjectsTable, kNotesTable, kLostOriginalsTable, kLostNamesTable, kLostObjectsTable})
     append(own, writtenBy(tableOf(run.stage.tables, id), run.context.services.run));
   if (segmentCount(own) * kListShareOfLead > tableShape().list_length || storedBytes(own) > kMostBytesOfLead)
     run.stage.tasks = tasksFor(own, run.width);

@@ -76,43 +76,6 @@ void descend(Tools& tools, const Descent& descent, Step& step) {
   below.spawn(step);
 }
 
-// The directories of `~lost` have ids of their own, so only its path tells that one stands for a chosen directory.
-void matchLost(Tools& tools, LostEntries lost, Step& step) {
-  VersionReader& names = tools.history().names();
-  Ways below;
-  size_t count = 0;
-  for (VersionCursor rows = names.scan(lost.range); rows.row(); rows.next(), step.noteProgress()) {
-    if (++count > kRowsInTask && rows.row()->key != lost.range.from) {
-      lost.range.from = rows.row()->key;
-      step.spawn(makeTask(kMatchLost, lost));
-      break;
-    }
-    const ObjectId id = decodeName(rows.row()->value).id;
-    const SnapshotSet snapshots = rows.won() & lost.snapshots;
-    if (!isInLost(id) || snapshots.empty()) continue;
-    const auto enter = [&](ObjectId counterpart, const SnapshotSet& within) {
-      if (counterpart && !within.empty())
-        step.spawn(makeTask(kMatchLost, LostEntries{prefixRange(idKey(id)), counterpart, lost.root, within}));
-    };
-    if (!lost.counterpart) {
-      enter(lost.root, snapshots);
-      continue;
-    }
-    const auto [parent, name] = parseNameKey(rows.row()->key);
-    const Bytes key = nameKey(lost.counterpart, name);
-    for (VersionCursor same = names.scan({key, key + '\0'}); same.row(); same.next()) {
-      const NameRow entry = decodeName(same.row()->value);
-      if (entry.type != FileType::kDirectory) continue;
-      const SnapshotSet both = snapshots & same.won();
-      const SnapshotSet chosen = both & marksAt(tools.table(kMet), backlinkKey(entry.id, lost.counterpart, name));
-      mark(step, kMet, backlinkKey(id, parent, name), chosen);
-      below.add(id, std::nullopt, chosen);
-      enter(entry.id, both - chosen);
-    }
-  }
-  below.spawn(step);
-}
-
 Bytes contentKey(const ContentRef& content) {
   return packRowKey(content.pack) + encode(std::pair(content.block, content.offset));
 }
@@ -167,6 +130,28 @@ void findSharers(Tools& tools, const Task& task, Step& step) {
   });
 }
 
+// Those in which a name or the contents of the object are chosen, and all in which its id means the same.
+SnapshotSet whereChosen(Tools& tools, ObjectId id) {
+  MarkCursor met(tools.table(kMet), prefixRange(idKey(id)));
+  SnapshotSet all;
+  for (; !met.ended(); met.next()) all.add(met.snapshots());
+  return tools.kinOf(all);
+}
+
+// What has an id of its own in `~lost` is one object with its original, and so with all else that stands for that.
+void followLost(Tools& tools, const Task& task, Step& step) {
+  scanVersionRows(tools.cache, task, 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
+    const ObjectId lost = keyId(row.key);
+    const ObjectId original = keyId(row.value);
+    if (task.kind == kFindOriginals) {
+      mark(step, kMet, recordKey(original), tools.kinOf(snapshots & whereChosen(tools, lost)));
+    } else {
+      mark(step, kMet, recordKey(lost), snapshots & whereChosen(tools, original));
+    }
+    step.noteProgress();
+  });
+}
+
 void findCold(Tools& tools, const Task& task, Step& step) {
   TableReader& contents = tools.table(kContents);
   const auto range = decode<KeyRange>(task.state);
@@ -217,7 +202,8 @@ void widen(Tools& tools, const Task& task, Step& step) {
 
 void addChoosing(TaskKinds& kinds, Tools& tools) {
   kinds.add(kDescend, tools, descend);
-  kinds.add(kMatchLost, tools, matchLost);
+  for (const TaskKind kind : {kFindOriginals, kFindStandIns})
+    kinds.add(kind, std::bind_front(followLost, std::ref(tools)));
   kinds.add(kNoteChunks, tools, noteChunks);
   kinds.add(kNoteContents, std::bind_front(noteContents, std::ref(tools)));
   kinds.add(kFindSharers, std::bind_front(findSharers, std::ref(tools)));

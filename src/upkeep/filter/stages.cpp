@@ -39,7 +39,7 @@ struct Lead {
   void scanTrees(TableId table, TaskKind kind) const {
     VersionPlanner versions;
     for (size_t place = 0; place < state.snapshots.size(); ++place)
-      versions.add(place, table == kLostNamesTable ? load(place) : withLost(load(place)), table);
+      versions.add(place, std::ranges::count(kLostTables, table) > 0 ? load(place) : withLost(load(place)), table);
     spawn(versions, kind);
   }
 };
@@ -56,21 +56,11 @@ void begin(Lead& run) {
   }
 }
 
-std::map<ObjectId, SnapshotSet> rootsOf(const Lead& run) {
-  std::map<ObjectId, SnapshotSet> roots;
-  for (size_t place = 0; place < run.state.snapshots.size(); ++place) roots[run.state.snapshots[place].root].add(place);
-  return roots;
-}
-
-void planMatchingLost(Lead& run) {
-  if (run.filter.selection.owner || counter(run.stage.counters, kWidened) == 0) return;
-  for (const auto& [root, snapshots] : rootsOf(run))
-    run.stage.tasks.push_back(makeTask(kMatchLost, LostEntries{prefixRange(idKey(kLostId)), {}, root, snapshots}));
-}
-
 void planDescent(Lead& run) {
   const Bytes state = Matcher(run.filter.selection, run.filter.repository.sealer()).rootState();
-  for (const auto& [root, snapshots] : rootsOf(run))
+  std::map<ObjectId, SnapshotSet> roots;
+  for (size_t place = 0; place < run.state.snapshots.size(); ++place) roots[run.state.snapshots[place].root].add(place);
+  for (const auto& [root, snapshots] : roots)
     run.stage.tasks.push_back(makeTask(kDescend, Descent{{{root, state, snapshots}}}));
 }
 
@@ -142,17 +132,24 @@ std::span<const StageRow<Lead>> stages() {
        .shown = "find",
        .plan = planChoosingOwned,
        .finish = [](Lead& run) { run.stage.tables.erase(kOwned); }},
-      {.id = "old paths", .shown = "find", .plan = planMatchingLost},
       {.id = "contents", .shown = "find", .due = erases, .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
       {.id = "sharers",
        .shown = "find",
        .due = [](Lead& run) { return hasRows(run.stage.tables, kContents); },
        .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSharers); }},
+      {.id = "originals",
+       .shown = "find",
+       .due = erases,
+       .plan = [](Lead& run) { run.scanTrees(kLostOriginalsTable, kFindOriginals); }},
+      {.id = "stand-ins",
+       .shown = "find",
+       .due = erases,
+       .plan = [](Lead& run) { run.scanTrees(kLostOriginalsTable, kFindStandIns); }},
       {.id = "widen",
        .shown = "find",
        .due = erases,
        .plan = [](Lead& run) { run.scan(kMet, kWiden); },
-       .jumps = {{hasWidened, "old paths"}}},
+       .jumps = {{hasWidened, "contents"}}},
       {.id = "lost",
        .shown = "find",
        .due = erases,

@@ -31,7 +31,7 @@ inline Bytes digestOfName(Sealer& sealer, ByteView name) { return sealer.digest(
 
 // The audit of the new catalogs has those of check and of catalog/reach.h. "Marks" are as in marks.h.
 enum : TableId {
-  kMet = 32,       // marks: backlinkKey() of each chosen name, and recordKey() of a file with chosen contents
+  kMet = 32,       // marks: backlinkKey() of each chosen name, and recordKey() of what is chosen under another id
   kOwned,          // marks: recordKey(); and staysKey() of a directory with others' objects below it
   kContents,       // contentKey() -> (empty): those of the chosen files
   kColdBundles,    // key -> (empty): those under "large/" that hold any of them
@@ -53,7 +53,8 @@ enum TaskKind : uint8_t {
   kFindOthers,
   kChooseOwned,
   kFindLost,
-  kMatchLost,
+  kFindOriginals,
+  kFindStandIns,
   kNoteContents,
   kNoteChunks,
   kFindSharers,
@@ -114,14 +115,6 @@ struct Way {
 struct Descent {
   std::vector<Way> ways;  // by id
   Bytes from;             // in the names
-};
-
-// Entries of a directory of `~lost`, and the directory that has its path in the tree. That is zero above the nights.
-struct LostEntries {
-  KeyRange range;
-  ObjectId counterpart;
-  ObjectId root;
-  SnapshotSet snapshots;
 };
 
 struct Subject {

@@ -231,7 +231,6 @@ def test_mistakes_erase_nothing(repo, home, tmp_path):
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, reason="known issue: ~lost knows a file's directories only by their old path")
 def test_a_file_that_was_lost_as_its_directory_moved_is_erased_with_that(plain, tmp_path):
     home = write(tmp_path / "home/user/SECRET").parents[1]
     (home / "closed").mkdir(0o700)
@@ -242,5 +241,6 @@ def test_a_file_that_was_lost_as_its_directory_moved_is_erased_with_that(plain, 
     (home / "user").rename(home / "leaver")
     back_up(plain, home, code=3)
     plain("forget", "--force", first)
+    assert f"{first}/user in snapshot" in plain(*ERASE, "--path", "/leaver", code=1).stdout
     plain(*ERASE, "--path", "/leaver", "--everywhere")
     assert "SECRET" not in plain("ls", "-R", "--with-lost", "latest").stdout
