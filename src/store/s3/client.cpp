@@ -1,0 +1,95 @@
+#include "store/s3/client.h"
+
+#include <algorithm>
+
+#include "base/warnings.h"
+#include "store/s3/checksums.h"
+#include "store/s3/reply.h"
+#include "store/write_blocked.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kBlockLimit = 15s;
+constexpr int kBlocksWaitedOut = 3;
+
+std::string regionOf(const AwsProfile& profile) {
+  const std::string region = profile.setting({"AWS_REGION", "AWS_DEFAULT_REGION"}, "region");
+  if (region != escapeUrlPart(region))
+    fail(Fault::kUsage, "{:?} is not a region; is there a line break in it?", region);
+  return region.empty() ? "us-east-1" : region;
+}
+
+// Only by a server's own word, since a balancer in front of MinIO may give any other.
+bool bearsRepeats(std::string_view server) { return server == "AmazonS3" || server.starts_with("Ceph Object Gateway"); }
+
+}  // namespace
+
+S3Client::S3Client(std::string_view location, const AwsProfile& profile)
+    : address_(parseS3Address(location, profile)),
+      region_(regionOf(profile)),
+      keys_(profile),
+      tls_(std::ranges::all_of(address_.endpoints, [](const auto& url) { return url.starts_with("https:"); })),
+      service_({.name = "the S3 store",
+                .endpoints = address_.endpoints,
+                .connection = {.ca_file = profile.setting({"AWS_CA_BUNDLE"}, "ca_bundle"),
+                               .aws_scope = fmt::format("aws:amz:{}:s3", region_)},
+                // One key for all processes would lie on one set of disks.
+                .probe = objectRequest("GET", "probe-" + randomName()),
+                .stall_limit = kStallLimit,
+                .refusal = s3Refusal,
+                .block_limit = kBlockLimit,
+                .warn = warnUser,
+                .ping = "/minio/health/live"}) {}
+
+HttpRequest S3Client::request(const char* method, std::string target, ByteView body) const {
+  // Without TLS only the signed hash keeps somebody on the way from changing the body.
+  std::string hash = "UNSIGNED-PAYLOAD";
+  if (!tls_ || body.size() < kOffloadHashFromBytes) hash = sha256Hex(body);
+  HttpRequest made{method, std::move(target), {"x-amz-content-sha256: " + hash}, body};
+  if (!made.onlyReads()) made.headers.emplace_back("Content-Type: application/octet-stream");
+  return made;
+}
+
+HttpRequest S3Client::objectRequest(const char* method, const std::string& key, ByteView body) const {
+  HttpRequest made = request(method, address_.objectTarget(key), body);
+  made.of_object = true;
+  return made;
+}
+
+HttpService::Ask S3Client::signing(HttpService::Ask ask) {
+  return [this, ask = std::move(ask)](HttpRequest request) {
+    const auto attempt = [&] {
+      request.keys = keys_.current();
+      service_.signProbesWith(request.keys);
+      return ask(request);
+    };
+    HttpResponse response = attempt();
+    if (S3Error(response).refusesKeys() && keys_.renew(request.keys)) response = attempt();
+    // MinIO no longer knows keys that have expired.
+    if (const S3Error error(response); error.knowsNoSuchKeys() && (bucket_seen_ || !request.keys.token.empty())) {
+      fail(Fault::kExpired, "the S3 store no longer knows these keys: {} (Renew the credentials)", error.text());
+    }
+    bucket_seen_ |= response.status != 0 && response.status < 300;
+    if (response.status != 0 && response.status < 300) bears_repeats_ = bearsRepeats(response.header("server"));
+    const std::string version = response.header("x-amz-version-id");
+    versioned_ |= !version.empty() && version != "null";
+    return response;
+  };
+}
+
+HttpResponse S3Client::send(const HttpRequest& request) {
+  for (int blocks = 1;; ++blocks) {
+    try {
+      return signing([this](const HttpRequest& signed_request) { return service_.send(signed_request); })(request);
+    } catch (const WriteBlocked&) {
+      if (leaves_blocked_writes_ || blocks == kBlocksWaitedOut) throw;
+    }
+  }
+}
+
+HttpResponse S3Client::tryAt(size_t endpoint, const HttpRequest& made) {
+  return signing([&](const HttpRequest& signed_request) { return service_.tryAt(endpoint, signed_request); })(made);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "store/http/service.h"
+#include "store/s3/address.h"
+#include "store/s3/credentials.h"
+
+namespace sheaf {
+
+// Makes, signs and sends the requests of one store, and keeps what their answers tell of the server.
+class S3Client {
+ public:
+  static constexpr Duration kStallLimit = 30s;
+
+  S3Client(std::string_view location, const AwsProfile& profile);
+
+  const S3Address& address() const { return address_; }
+  const std::string& region() const { return region_; }
+  HttpService& service() { return service_; }
+  bool hasSeenBucket() const { return bucket_seen_; }
+  bool hasSeenVersions() const { return versioned_; }
+  bool bearsRepeatedWrites() const { return bears_repeats_; }
+  bool leavesBlockedWrites() const { return leaves_blocked_writes_; }
+  void leaveBlockedWrites() { leaves_blocked_writes_ = true; }
+
+  HttpRequest request(const char* method, std::string target, ByteView body = {}) const;
+  HttpRequest objectRequest(const char* method, const std::string& key, ByteView body = {}) const;
+  // Signs what goes through `ask`, and tries once more with new keys if the server refuses those.
+  HttpService::Ask signing(HttpService::Ask ask);
+  HttpResponse send(const HttpRequest& request);
+  HttpResponse tryAt(size_t endpoint, const HttpRequest& made);
+
+ private:
+  S3Address address_;
+  std::string region_;
+  AwsKeySource keys_;
+  bool tls_;
+  bool bucket_seen_ = false;
+  bool bears_repeats_ = false;
+  bool versioned_ = false;
+  bool leaves_blocked_writes_ = false;
+  HttpService service_;
+};
+
+}  // namespace sheaf

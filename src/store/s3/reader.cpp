@@ -1,0 +1,159 @@
+#include "store/s3/reader.h"
+
+#include <charconv>
+
+#include "base/retry.h"
+#include "store/key.h"
+#include "store/limited_wait.h"
+#include "store/s3/checksums.h"
+#include "store/s3/reply.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kRecalledDays = 7;
+
+std::string restoreRequest(RecallTier tier, bool with_days) {
+  constexpr std::array kTiers{"Standard", "Bulk", "Expedited"};
+  return fmt::format(
+      "<RestoreRequest xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">{}"
+      "<GlacierJobParameters><Tier>{}</Tier></GlacierJobParameters></RestoreRequest>",
+      with_days ? fmt::format("<Days>{}</Days>", kRecalledDays) : "", kTiers.at(static_cast<size_t>(tier)));
+}
+
+}  // namespace
+
+Bytes S3Reader::get(const std::string& key) { return getWhole(key, Patience::kFull); }
+
+std::optional<Bytes> S3Reader::getUnlessStuck(const std::string& key) {
+  std::optional<Bytes> bytes;
+  tolerate(Fault::kUnreadable, [&] { bytes = getWhole(key, Patience::kNone); });
+  return bytes;
+}
+
+Bytes S3Reader::getRange(const std::string& key, uint64_t offset, uint64_t size) {
+  if (offset > kMaxObjectBytes || size > kMaxObjectBytes) failShortObject(key);
+  // HTTP has no empty range.
+  if (size == 0) return (offset == 0 ? get(key) : getRange(key, offset - 1, 1)).substr(0, 0);
+  HttpRequest read = readRequest("GET", key);
+  read.weight = size;
+  read.headers.push_back(fmt::format("Range: bytes={}-{}", offset, offset + size - 1));
+  HttpResponse response = fetch(read, key, offset, offset + size - 1, Patience::kFull);
+  if (response.status != 200 && response.status != 206) failRead(response, key);
+  return cut(response, key, offset, size);
+}
+
+uint64_t S3Reader::size(const std::string& key) {
+  const auto isAnswered = [](const HttpResponse& failed) { return failed.status != 0; };
+  const auto ask = [&](const HttpRequest& signed_head) { return client_.service().send(signed_head, isAnswered); };
+  const HttpResponse head = client_.signing(ask)(readRequest("HEAD", key));
+  const std::string length = head.header("content-length");
+  uint64_t size = 0;
+  if (head.status == 200 && std::from_chars(length.data(), length.data() + length.size(), size).ec == std::errc())
+    return size;
+  // An answer to HEAD has no body, so only a read tells a missing object from a rotten one, or from no bucket.
+  HttpRequest read = readRequest("GET", key);
+  read.headers.emplace_back("Range: bytes=0-0");
+  const HttpResponse response = fetch(read, key, 0, 0, Patience::kFull);
+  if (response.status == 416) return 0;
+  if (response.status != 200 && response.status != 206) failRead(response, key);
+  return contentRange(response).value().object_size;
+}
+
+bool S3Reader::isOffline(const std::string& key) {
+  return !tolerate(Fault::kArchived, [&] { getRange(key, 0, 1); });
+}
+
+void S3Reader::recall(const std::string& key, RecallTier tier) {
+  const auto ask = [&](bool with_days) {
+    const std::string body = restoreRequest(tier, with_days);
+    HttpRequest restore =
+        client_.request("POST", client_.address().objectTarget(key) + "?restore=" + versionQuery('&', key), body);
+    restore.headers.push_back(md5Header({&restore.body, 1}));
+    const S3Error answer(client_.send(restore));
+    return answer.status < 300 || answer.code == "RestoreAlreadyInProgress" ? std::nullopt : std::optional(answer);
+  };
+  const std::optional<S3Error> refusal = ask(/*with_days=*/true);
+  // Intelligent-Tiering moves the object itself back, and refuses a number of days.
+  if (!refusal || (refusal->status == 400 && !ask(/*with_days=*/false))) return;
+  if (isOffline(key)) refusal->raise("recall " + key);
+}
+
+Bytes S3Reader::getWhole(const std::string& key, Patience patience) {
+  HttpResponse response = fetch(readRequest("GET", key), key, 0, std::nullopt, patience);
+  if (response.status != 200) failRead(response, key);
+  return cut(response, key, 0, contentRange(response).value().object_size);
+}
+
+Bytes S3Reader::cut(HttpResponse& response, const std::string& key, uint64_t offset, uint64_t size) {
+  const ContentRange range = contentRange(response).value();
+  if (offset + size > range.object_size) failShortObject(key);
+  if (range.offset > offset || range.offset + response.body.size() < offset + size) {
+    fail(Fault::kFailed, "the S3 store has sent another part of {} than was asked for", key);
+  }
+  return response.body.size() == size ? std::move(response.body) : response.body.substr(offset - range.offset, size);
+}
+
+std::string S3Reader::versionQuery(char separator, const std::string& key) const {
+  return choice_ ? fmt::format("{}versionId={}", separator, escapeUrlPart(choice_(key))) : "";
+}
+
+HttpRequest S3Reader::readRequest(const char* method, const std::string& key) const {
+  HttpRequest made = client_.objectRequest(method, key);
+  made.target += versionQuery('?', key);
+  return made;
+}
+
+UnreadableObjects::Server S3Reader::singleTries() {
+  const auto read = [this](size_t endpoint, const std::string& key, const std::string& range) {
+    HttpRequest made = readRequest("GET", key);
+    made.headers.push_back("Range: bytes=" + range);
+    return client_.tryAt(endpoint, made);
+  };
+  const auto get = [this](size_t endpoint, const std::string& target) {
+    return client_.tryAt(endpoint, client_.request("GET", target));
+  };
+  return {client_.address().endpoints.size(), read, get};
+}
+
+HttpResponse S3Reader::fetch(const HttpRequest& read, const std::string& key, uint64_t first,
+                             std::optional<uint64_t> last, Patience patience) {
+  const Instant began = now();
+  bool suspect = false;
+  bool may_be_own = false;
+  std::optional<LimitedWait> waiting;
+  const auto isSuspect = [&](const HttpResponse& failed) {
+    // A request leaves an endpoint sooner if that is silent to probes too.
+    may_be_own = UnreadableObjects::mayBeOfObject(failed) && (!failed.silent || now() - began >= S3Client::kStallLimit);
+    if (may_be_own) waiting.emplace();
+    return suspect = unreadable_.isSuspect(key, failed);
+  };
+  HttpResponse response;
+  std::optional<Error> outage;
+  try {
+    response = client_.signing(
+        [&](const HttpRequest& signed_read) { return client_.service().send(signed_read, isSuspect); })(read);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnavailable || !may_be_own) throw;
+    outage = error;
+  }
+  if (suspect || outage) unreadable_.examine(key, first, last, patience);
+  if (outage) throw Error(*outage);
+  if (suspect) response = client_.send(read);
+  // A member of MinIO that has just started, and sees too few of the others, denies objects that they hold.
+  if (response.status != 404) return response;
+  client_.service().askEach([&](const HttpService::Ask& ask) {
+    if (HttpResponse other = client_.signing(ask)(read); other.status < 300) response = std::move(other);
+  });
+  return response;
+}
+
+void S3Reader::failRead(const HttpResponse& response, const std::string& key) const {
+  const S3Error error(response);
+  if (error.code == "NoSuchKey" || (error.code == "NoSuchBucket" && !client_.hasSeenBucket())) failMissingObject(key);
+  if (error.code == "NoSuchVersion") failMissingObject(key);
+  if (response.status == 416) failShortObject(key);
+  error.raise("read " + key);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "store/backends.h"
+#include "store/s3/client.h"
+#include "store/s3/unreadable.h"
+
+namespace sheaf {
+
+// The calls of Store that read an object, or have it brought back from tape.
+class S3Reader {
+ public:
+  S3Reader(S3Client& client, VersionChoice choice) : client_(client), choice_(std::move(choice)) {}
+
+  Bytes get(const std::string& key);
+  std::optional<Bytes> getUnlessStuck(const std::string& key);
+  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size);
+  uint64_t size(const std::string& key);
+  // Servers differ in what their x-amz-restore says, but none serves a byte of what is not there.
+  bool isOffline(const std::string& key);
+  void recall(const std::string& key, RecallTier tier);
+
+ private:
+  using Patience = UnreadableObjects::Patience;
+
+  Bytes getWhole(const std::string& key, Patience patience);
+  // A server may send more than was asked for, as one does that ignores ranges.
+  static Bytes cut(HttpResponse& response, const std::string& key, uint64_t offset, uint64_t size);
+  std::string versionQuery(char separator, const std::string& key) const;
+  HttpRequest readRequest(const char* method, const std::string& key) const;
+  UnreadableObjects::Server singleTries();
+  HttpResponse fetch(const HttpRequest& read, const std::string& key, uint64_t first, std::optional<uint64_t> last,
+                     Patience patience);
+  [[noreturn]] void failRead(const HttpResponse& response, const std::string& key) const;
+
+  S3Client& client_;
+  VersionChoice choice_;  // unset for the newest
+  UnreadableObjects unreadable_{singleTries()};
+};
+
+}  // namespace sheaf

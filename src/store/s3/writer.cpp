@@ -1,0 +1,145 @@
+#include "store/s3/writer.h"
+
+#include <algorithm>
+
+#include "base/retry.h"
+#include "store/key.h"
+#include "store/layout.h"
+#include "store/s3/checksums.h"
+#include "store/s3/reply.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kRepeatsOfDeniedWrite = 8;
+constexpr Duration kPauseAfterDeniedWrite = 10ms;
+
+bool configuredMd5() {
+  const std::string kind = environmentVariable("SHEAF_S3_CHECKSUM");
+  if (!kind.empty() && kind != "crc32c" && kind != "md5") {
+    fail(Fault::kUsage, "SHEAF_S3_CHECKSUM is {:?}: give crc32c or md5", kind);
+  }
+  return kind == "md5";
+}
+
+}  // namespace
+
+S3Writer::S3Writer(S3Client& client, Store& store) : client_(client), store_(store), md5_(configuredMd5()) {}
+
+void S3Writer::put(const std::string& key, ByteView bytes) {
+  if (bytes.size() > kMaxObjectBytes) fail(Fault::kFailed, "object {} is larger than S3's limit of 5 GiB", key);
+  const bool is_config = key == stored::kConfig.key() || key == twinKey(stored::kConfig.key());
+  // Runs write most objects, and one of theirs that a late request brings back is only swept again.
+  const bool spares_requests =
+      client_.bearsRepeatedWrites() && kindOfKey(key).by_run && bytes.size() < Upload::kLeastPartBytes;
+  if (!bytes.empty() && !is_config && !spares_requests) return putByUpload(object(key), bytes);
+  const HttpResponse response = putPlainly(key, bytes, {});
+  if (response.status != 200) S3Error(response).raise("write " + key);
+}
+
+HttpResponse S3Writer::putPlainly(const std::string& key, ByteView bytes, const std::vector<std::string>& headers) {
+  HttpRequest write = client_.objectRequest("PUT", key, bytes);
+  write.headers.insert(write.headers.end(), headers.begin(), headers.end());
+  write.headers.push_back(checksumHeader({&bytes, 1}));
+  write.weight = bytes.size() + 1;
+  return refusals_.watch(key, write, [&] { return sendWrite(write); });
+}
+
+std::unique_ptr<Upload> S3Writer::begin(const std::string& key) { return makeS3Upload(object(key)); }
+
+std::vector<Store::OpenUpload> S3Writer::openUploads() {
+  std::vector<Store::OpenUpload> uploads;
+  const auto add = [&](const HttpService::Ask& ask) {
+    const auto get = [&](const std::string& query) {
+      HttpRequest listing = client_.request("GET", client_.address().bucketTarget() + '?' + query);
+      listing.result = "ListMultipartUploadsResult";
+      return ask(listing);
+    };
+    std::ranges::move(listUploads(get, client_.address().prefix), std::back_inserter(uploads));
+  };
+  if (client_.address().endpoints.size() == 1) add([&](const HttpRequest& page) { return client_.send(page); });
+  client_.service().askEach([&](const HttpService::Ask& ask) { add(client_.signing(ask)); });
+  std::ranges::sort(uploads, {}, &Store::OpenUpload::id);
+  uploads.erase(std::ranges::unique(uploads, {}, &Store::OpenUpload::id).begin(), uploads.end());
+  return uploads;
+}
+
+void S3Writer::dropUpload(const Store::OpenUpload& upload) {
+  const S3Error error(client_.send(
+      client_.request("DELETE", client_.address().objectTarget(upload.key) + "?uploadId=" + escapeUrlPart(upload.id))));
+  if (error.status >= 300 && error.status != 404) error.raise("abort the upload of " + upload.key);
+}
+
+S3Object S3Writer::object(const std::string& key) {
+  const auto refused = std::make_shared<bool>(false);
+  const auto send_for_key = [this, key, refused](const char* method, const std::string& query,
+                                                 std::vector<std::string> headers, ByteView body, const char* result) {
+    HttpRequest made = client_.request(method, client_.address().objectTarget(key) + "?" + query, body);
+    made.weight = 1;
+    made.result = result;
+    std::ranges::move(headers, std::back_inserter(made.headers));
+    if (made.method == "DELETE") return client_.send(made);
+    return refusals_.watch(key, made, [&] { return sendWrite(made, refused.get()); });
+  };
+  const auto send_part = [this, key](const std::string& query, const std::string& checksum, Pieces part) {
+    HttpRequest made = client_.request("PUT", client_.address().objectTarget(key) + "?" + query);
+    // A part's checksum is signed. Hashing it as well would cost as much as all else that is done to its bytes.
+    made.headers.front() = "x-amz-content-sha256: UNSIGNED-PAYLOAD";
+    made.headers.push_back(checksum);
+    // libcurl sends a small `body` along with the headers.
+    if (part.size() == 1) made.body = part.front();
+    if (part.size() > 1) made.pieces = part;
+    made.weight = sizeOf(part);
+    made.of_object = true;
+    return refusals_.watch(key, made, [&] { return sendWrite(made); });
+  };
+  const auto exists = [this, key](uint64_t size) {
+    return tolerate(Fault::kNotFound, [&] { requireLength(store_, key, size); });
+  };
+  const auto may_begin_again = [this, refused] { return *refused && !client_.leavesBlockedWrites(); };
+  return {key,    !md5_,          send_for_key, send_part, [this](Pieces part) { return checksumHeader(part); },
+          exists, may_begin_again};
+}
+
+bool S3Writer::answers(RefusedWrites::Witness witness) {
+  HttpRequest made = client_.objectRequest("GET", stored::kConfig.key());
+  if (witness == RefusedWrites::Witness::kEmptyWrite)
+    made = client_.objectRequest("PUT", stored::kMarkers.key("probe"));
+  for (size_t endpoint = 0; endpoint < client_.address().endpoints.size(); ++endpoint) {
+    const HttpResponse response = client_.tryAt(endpoint, made);
+    if (response.status != 0 && !S3Error(response).passing()) return true;
+  }
+  return false;
+}
+
+HttpResponse S3Writer::sendWrite(const HttpRequest& write, bool* refused) {
+  HttpResponse response = client_.send(write);
+  if (refused != nullptr) *refused = S3Error(response).lostFolder();
+  // A new repository gets its bucket, as it would its directory. One that was lost must be noticed.
+  if (!client_.hasSeenBucket() && S3Error(response).code == "NoSuchBucket") {
+    makeBucket();
+    response = client_.send(write);
+  }
+  for (int repeats = 1; client_.hasSeenBucket() && repeats <= kRepeatsOfDeniedWrite && S3Error(response).lostFolder();
+       ++repeats) {
+    sleepFor(repeats * kPauseAfterDeniedWrite);
+    response = client_.send(write);
+  }
+  return response;
+}
+
+std::string S3Writer::checksumHeader(Pieces bytes) const { return md5_ ? md5Header(bytes) : crc32cHeader(bytes); }
+
+void S3Writer::makeBucket() {
+  // The first region is the only one that must not be named.
+  const std::string body = client_.region() == "us-east-1"
+                               ? ""
+                               : fmt::format(
+                                     "<CreateBucketConfiguration><LocationConstraint>{}</LocationConstraint>"
+                                     "</CreateBucketConfiguration>",
+                                     escapeUrlPart(client_.region()));
+  const S3Error error(client_.send(client_.request("PUT", client_.address().bucketTarget(), body)));
+  if (error.status != 200 && error.code != "BucketAlreadyOwnedByYou") error.raise("make the bucket");
+}
+
+}  // namespace sheaf
