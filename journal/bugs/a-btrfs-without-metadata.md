@@ -17,3 +17,5 @@ So filling the present spare files does not help. Hundreds more would each cost 
 many a large btrfs needs. It was not built.
 
 **Test.** `test_forget_frees_a_disk_to_which_the_reserve_gives_nothing_back` is expected to fail. Since btrfs does not refuse every time, it uses an ext4 on which other links keep the reserve's inodes.
+
+**A second try.** 4 MiB of xattrs on the reserve would hold metadata at the cost of one synced write. But in four runs, two on each of those disks, `forget` worked without them as it did with them, so nothing could show that they help. That was not built either.

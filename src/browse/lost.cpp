@@ -15,4 +15,20 @@ std::vector<Bytes> lostNights(SnapshotReader& snapshot) {
   return paths;
 }
 
+std::vector<Bytes> lostPaths(SnapshotReader& snapshot, const std::vector<Bytes>& nights, ByteView path) {
+  std::vector<Bytes> found;
+  for (const Bytes& night : nights) {
+    if (Bytes lost = joinPath(night, path); snapshot.find(lost)) found.push_back(std::move(lost));
+  }
+  return found;
+}
+
+std::optional<Bytes> findInLost(Repository& repository, const SnapshotInfo& info, ByteView path) {
+  if (info.verdict == Verdict::kComplete) return std::nullopt;
+  SegmentCache cache(repository.store(), repository.sealer());
+  SnapshotReader snapshot(cache, withLost(repository.load(info)));
+  const std::vector<Bytes> found = lostPaths(snapshot, lostNights(snapshot), path);
+  return found.empty() ? std::nullopt : std::optional(found.back());
+}
+
 }  // namespace sheaf

@@ -11,5 +11,9 @@ Snapshot loadTree(Repository& repository, const SnapshotInfo& info, bool with_lo
 
 // The paths of its nights, the oldest first. Each stands for the source's root. None unless it was loaded with those.
 std::vector<Bytes> lostNights(SnapshotReader& snapshot);
+// Where those nights have that path.
+std::vector<Bytes> lostPaths(SnapshotReader& snapshot, const std::vector<Bytes>& nights, ByteView path);
+// Where the newest of them has it.
+std::optional<Bytes> findInLost(Repository& repository, const SnapshotInfo& info, ByteView path);
 
 }  // namespace sheaf

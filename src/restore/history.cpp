@@ -31,11 +31,14 @@ RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* tar
   RestoreHistory history{
       .run = std::move(run), .held = restoresWithHolds(repository), .snapshots = {{asked.snapshot.id, asked.snapshot}}};
   const std::optional<RestoreParameters>& open = history.run.parameters;
-  if (open) history.snapshots.emplace(open->snapshot.id, open->snapshot);
   const auto find_snapshot = [&](const std::string& id) {
     if (id.empty() || history.snapshots.contains(id)) return;
     tolerate(Fault::kNotFound, [&] { history.snapshots.emplace(id, repository.findSnapshot(id)); });
   };
+  if (open) {
+    tolerate(Fault::kDamaged, [&] { find_snapshot(open->snapshot.id); });
+    history.snapshots.emplace(open->snapshot.id, open->snapshot);
+  }
   for (const OpenRestore& held : history.held) {
     if (held.name == asked.staging.restore) find_snapshot(held.snapshot);
   }

@@ -20,6 +20,8 @@ class Decider {
     resumed_.record = open_ ? open_->record : history_.record.value_or(parameters_.record);
     resumed_.takes_up_run = open_ && open_->root.handle.id == parameters_.root.handle.id && !history_.work_is_gone;
     chooseSnapshot();
+    // An erasure has written its snapshot anew, so its tasks and its staging may hold what has gone.
+    if (open_ && resumed_.snapshot.edition != open_->snapshot.edition) resumed_.takes_up_run = false;
     if (!parameters_.wishes.order.empty()) skipWhatIsHandedOver();
     chooseBeginning();
     followOpenRestores();
@@ -48,7 +50,10 @@ class Decider {
 
   void chooseSnapshot() {
     if (open_) {
-      if (resumed_.takes_up_run || asked_.lacks_paths) resumed_.snapshot = open_->snapshot;
+      if (!resumed_.takes_up_run && !asked_.lacks_paths) return;
+      const auto today = history_.snapshots.find(open_->snapshot.id);
+      const bool is_newer = today != history_.snapshots.end() && today->second.edition > open_->snapshot.edition;
+      resumed_.snapshot = is_newer ? today->second : open_->snapshot;
       return;
     }
     if (history_.run.state != EarlierRun::kNone && !asked_.lacks_paths) return;

@@ -283,7 +283,8 @@ class RestoreProgram final : public Program {
 
   Resumption mayResume(ByteView encoded, const Stage& stage) override {
     const auto begun = decode<RestoreParameters>(encoded);
-    RestoreHistory history{{EarlierRun::kOpen, begun}};
+    RestoreHistory history{.run = {EarlierRun::kOpen, begun},
+                           .snapshots = {{parameters_.snapshot.id, parameters_.snapshot}}};
     // Another directory at the target's path cannot be opened as this run's.
     history.work_is_gone = begun.root.handle.id == parameters_.root.handle.id && hasLostItsWork(begun, stage, target());
     const Resumed resumed = decideResumption({parameters_, /*any_source=*/true}, history);

@@ -48,12 +48,18 @@ void removeLandmarks(Repository& repository, const std::string& source) {
   Workspace workspace = workspaceOf(repository);
   const std::string key = runKey(backupRunName(source));
   auto [run, version] = readRecord<Run>(workspace, key);
-  if (run.live() || !run.legible() || run.parameters.empty()) return;
-  auto parameters = decode<BackupParameters>(run.parameters);
+  if (run.live() || !run.legible() || (run.parameters.empty() && run.parameters_object.empty())) return;
+  auto parameters = decode<BackupParameters>(loadParameters(workspace, run));
   parameters.landmarks.clear();
   parameters.vantage.clear();
   run.parameters = encode(parameters);
-  prepareSwap(workspace, key, version, run)();
+  const std::string folder = stored::kParameters.folder(run.name);
+  const std::vector<std::string> older = listKeys(workspace.store, folder);
+  if (std::string& object = run.parameters_object; !object.empty()) {
+    object = folder + randomName();
+    workspace.store.put(object, workspace.sealer.seal(object, std::exchange(run.parameters, {})));
+  }
+  if (prepareSwap(workspace, key, version, run)()) workspace.store.remove(older);
 }
 
 }  // namespace

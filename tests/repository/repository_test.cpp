@@ -4,6 +4,7 @@
 #include "repository/damage.h"
 #include "repository/listing.h"
 #include "repository/sealed_object.h"
+#include "store/fixtures.h"
 #include "table/fixture.h"
 
 namespace sheaf {
@@ -56,6 +57,31 @@ TEST(Repository, PublishingBearsRepeatingAndRevivesNothing) {
     EXPECT_EQ(world.repository.head("home")->id, "bb");
     EXPECT_THAT(errorOf([&] { world.repository.findSnapshot("aa"); }).what(), HasSubstr("forgotten"));
     EXPECT_THAT(errorOf([&] { world.publish("cc", "home", 2, 3); }).what(), HasSubstr("taken its place"));
+  });
+}
+
+TEST(Repository, ASecondPublisherListsTheManifestOfTheFirst) {
+  simulate(0, [] {
+    World world;
+    const SnapshotInfo first = world.publish("a", "home", 1, 1);
+    removeWithTwins(world.store, world.repository.listing().at(0).entries);
+    world.publish("a", "home", 1, 1);
+    EXPECT_EQ(world.repository.snapshots().at(0).manifest, first.manifest);
+  });
+}
+
+TEST(Repository, OpensThoughAFirstPullMakesItAnewWhileThePasswordIsTyped) {
+  runFibers([] {
+    const ScratchPath folder;
+    const auto password = [] { return Bytes("word"); };
+    initRepository(folder.path, "", /*encrypt=*/true, password());
+    RepositoryAccess copy;
+    const RepositoryAccess opened = unlockRepository(folder.path, [&] {
+      copy = openCopy({.id = "origin", .key = {randomBytes(32), true}}, folder.path, "", password);
+      return password();
+    });
+    EXPECT_EQ(opened.id, copy.id);
+    EXPECT_EQ(opened.key.secret, copy.key.secret);
   });
 }
 

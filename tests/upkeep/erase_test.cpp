@@ -30,6 +30,8 @@ class ErasingSite : public Site {
     return decided_[open.id];
   }
 
+  bool isDecided(const std::string& name) { return decided_[findRun(workspace, name).value().id].last; }
+
   EraseResult erase() {
     return decode<EraseResult>(
         drive(makeErase, kEraseKind, EraseParameters{"home", selectionOfPath(repository.sealer(), nameOf(kErased))})
@@ -146,6 +148,22 @@ TEST(Erase, IsNotCalledPrunedWhileALostRunMayStillPublish) {
     site.stage();
     site.erase();
     EXPECT_THAT(decode<PruneResult>(site.prune(0).state).doubt, testing::HasSubstr("erased"));
+  });
+}
+
+TEST(Extract, ThatIsGivenUpAtAnyCallLeavesNothingAfterAPrune) {
+  sweep([](ErasingSite& site, uint64_t call) {
+    ExtractParameters parameters{"home", "home.long", {"/p"}};
+    for (const SnapshotInfo& info : site.repository.snapshots()) parameters.snapshots.push_back(info.id);
+    const bool killed = site.interrupt(
+        call, [] { fail(Fault::kExpired, "killed"); }, [&] { site.drive(makeExtract, kExtractKind, parameters); });
+    const bool is_decided = site.isDecided("extract-home");
+    is_decided ? void(site.drive(makeExtract, kExtractKind, parameters))
+               : void(abortRun(site.workspace, "extract-home"));
+    EXPECT_EQ(decode<PruneResult>(site.prune().state).doubt, "");
+    EXPECT_EQ(listKeys(site.store, stored::kManifests.folder()).size(), is_decided ? 6 : 3);
+    EXPECT_EQ(site.repository.snapshots().size(), is_decided ? 6 : 3);
+    return killed;
   });
 }
 

@@ -158,15 +158,6 @@ void checkChoice(Session& session, const RestoreRequest& request, ByteView hint)
   }
 }
 
-// Those of the paths that `~lost` has, at each of their places there.
-std::vector<Bytes> lostPaths(SnapshotReader& with_lost, const std::vector<Bytes>& nights, ByteView path) {
-  std::vector<Bytes> found;
-  for (const Bytes& night : nights) {
-    if (Bytes lost = joinPath(night, path); with_lost.find(lost)) found.push_back(std::move(lost));
-  }
-  return found;
-}
-
 // A path that only `~lost` has is no failure.
 PathList withLostPaths(SnapshotReader& with_lost, PathList& paths) {
   const std::vector<Bytes> nights = lostNights(with_lost);
@@ -177,6 +168,11 @@ PathList withLostPaths(SnapshotReader& with_lost, PathList& paths) {
     for (const Bytes& each : lost) all.add(each);
   });
   return all;
+}
+
+[[noreturn]] void failAsLost(const SnapshotInfo& info, std::string_view options) {
+  fail(Fault::kNotFound, "snapshot {} has that only in ~lost, since it was deleted or moved: give {}", info.id,
+       options);
 }
 
 // Of a long list, it asks only for the first paths.
@@ -240,6 +236,9 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
   request.locate = [&session, &options, names_link, paths, widened](SnapshotReader& snapshot,
                                                                     RestoreParameters& found) {
     const RestoreWishes& wished = found.wishes;
+    if (!wished.top.empty() && !snapshot.find(wished.top) &&
+        findInLost(session.repository(), found.snapshot, wished.top))
+      failAsLost(found.snapshot, "--with-lost, and the path with --path");
     if (!wished.top.empty() && !wished.only_file && !snapshot.resolve(wished.top).isDirectory()) {
       chooseOneFile(Bytes(wished.top), options.target, names_link, *paths, found);
     }
@@ -250,7 +249,12 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
     if (found.omits_lost && wished.with_lost)
       fail(Fault::kUsage, "with SNAPSHOT:PATH the target has no place for ~lost: give the path with --path");
     if (has_place_for_lost && found.selective) *widened = withLostPaths(snapshot, *paths);
-    return isSmall(snapshot, wished.top, *widened ? **widened : *paths, wished.with_lost);
+    try {
+      return isSmall(snapshot, wished.top, *widened ? **widened : *paths, wished.with_lost);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kNotFound && found.omits_lost) failAsLost(found.snapshot, "--with-lost");
+      throw;
+    }
   };
   request.open_snapshot = [&session, &options](const SnapshotInfo& info) {
     const auto open = std::make_shared<OpenSnapshot>(session.repository(), info, options.with_lost);

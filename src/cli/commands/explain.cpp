@@ -260,12 +260,7 @@ Explanation withLastSeen(Explanation explanation, const std::optional<LastSeen>&
 }
 
 std::optional<Explanation> explainLost(Repository& repository, const SnapshotInfo& latest, const Bytes& path) {
-  if (latest.verdict == Verdict::kComplete) return std::nullopt;
-  OpenSnapshot open(repository, latest, /*with_lost=*/true);
-  std::optional<Bytes> newest;
-  for (const Bytes& night : lostNights(open.reader)) {
-    if (open.reader.find(joinPath(night, path))) newest = joinPath(night, path);
-  }
+  const std::optional<Bytes> newest = findInLost(repository, latest, path);
   if (!newest) return std::nullopt;
   Explanation lost{"deleted", fmt::format("has been deleted or moved. For now, `restore --with-lost` gives it as {}",
                                           shownPath(*newest))};

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "base/fiber.h"
 #include "browse/snapshot_diff.h"
@@ -131,6 +132,12 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
   });
 
   const std::vector<Version> versions = groupVersions(history, sightings);
+  for (const Sighting& sighting : sightings | std::views::reverse) {
+    const std::optional<Bytes> own = roots.at(sighting.info.source).pathIn(sighting.info);
+    if (!versions.empty() || !own || !findInLost(session.repository(), sighting.info, *own)) continue;
+    fail(Fault::kNotFound, "only ~lost has {0}: `sheaf restore {1} TARGET --with-lost --path {0}` restores it",
+         shownPath(*own), sighting.info.id);
+  }
   if (versions.empty()) fail(Fault::kNotFound, "no snapshot has {}: `sheaf explain` tells why", shownPath(path));
   LinePrinter out;
   std::string source;

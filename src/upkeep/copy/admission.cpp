@@ -66,10 +66,18 @@ std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source
   return wanted;
 }
 
+bool tookOtherNames(const Erasure& erasure) {
+  return erasure.everywhere &&
+         std::ranges::any_of(erasure.shares, [](const Erasure::Share& share) { return share.elsewhere > 0; });
+}
+
 // Rule 6: the receipt of an erasure in the copy that the origin has not made too.
 std::optional<std::string> erasureUndone(Repository& origin, Repository& copy, const std::string& source) {
   for (const Erasure& own : listErasures(copy, source)) {
-    if (std::ranges::count(listErasures(origin, source), own.subject, &Erasure::subject) == 0 ||
+    const auto isAsWide = [&](const Erasure& other) {
+      return other.subject == own.subject && (other.everywhere || !tookOtherNames(own));
+    };
+    if (std::ranges::none_of(listErasures(origin, source), isAsWide) ||
         hasUnfinishedErasure(origin, source, own.subject))
       return own.id;
   }
@@ -125,9 +133,12 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
   for (const SnapshotInfo& info : infos) sources.insert(info.extract_of.empty() ? info.source : info.extract_of);
   for (const std::string& name : sources) {
     if (const auto receipt = erasureUndone(origin, copy, name)) {
-      due.refusals.try_emplace(name, fmt::format("that could bring back what the copy has erased with receipt {}. Run "
-                                                 "the same `sheaf erase` on the origin",
-                                                 *receipt));
+      due.refusals.try_emplace(
+          name,
+          fmt::format(
+              "that could bring back what the copy has erased with receipt {}. Run "
+              "the same `sheaf erase` on the origin, and erase there each other name that the copy has lost by it",
+              *receipt));
     }
   }
   std::erase_if(infos, [&](const SnapshotInfo& info) {

@@ -78,9 +78,10 @@ class Erase final : public filter::Filter {
 
   std::string idFor(const SnapshotInfo& original) override { return original.id; }
 
-  void describe(Snapshot& snapshot, const SnapshotInfo& /*original*/, const Counts& counts) override {
+  Bytes prepare(Snapshot snapshot, const SnapshotInfo& /*original*/, const Counts& counts) override {
     ++snapshot.info.edition;
     addToSavedBytes(snapshot, counts.sums.bytes);
+    return encode(repository.stageManifest(snapshot, services.run));
   }
 
   Bytes result(const Stage& stage, const State& state) override {
@@ -96,7 +97,10 @@ class Erase final : public filter::Filter {
     storeErasure(repository, result.erasure);
     putWithTwin(store, unprunedKey(result.erasure), {});
     std::map<std::string, SnapshotInfo> editions;
-    for (const SnapshotInfo& info : staged(last)) editions[info.id] = info;
+    forEachPrepared(last, [&](ByteView prepared) {
+      const auto info = decode<SnapshotInfo>(prepared);
+      editions[info.id] = info;
+    });
     for (const Listed& listed : listingOf(repository.heads())) {
       if (editions.contains(listed.id) && listed.holds.empty()) repository.publishEdition(listed, editions[listed.id]);
     }

@@ -60,7 +60,8 @@ class Extract final : public filter::Filter {
     return toHex(repository.sealer().digest(fmt::format("extract {} {}", services.run, original.id)).substr(0, 8));
   }
 
-  void describe(Snapshot& snapshot, const SnapshotInfo& original, const Counts& counts) override {
+  // Its manifest waits until the run is decided: prune could not tell that one under this id has been given up.
+  Bytes prepare(Snapshot snapshot, const SnapshotInfo& original, const Counts& counts) override {
     SnapshotInfo& info = snapshot.info;
     info.extract_of = std::exchange(info.source, parameters_.into);
     info.extracted_from = original.id;
@@ -75,6 +76,7 @@ class Extract final : public filter::Filter {
     info.supersedes = true;
     snapshot.facts.doubts.clear();
     snapshot.facts.is_filtered = true;
+    return encode(snapshot);
   }
 
   Bytes result(const Stage& stage, const State& state) override {
@@ -85,7 +87,13 @@ class Extract final : public filter::Filter {
   }
 
   void conclude(const Stage& last) override {
-    for (const SnapshotInfo& info : staged(last)) repository.publish(info);
+    forEachPrepared(last, [&](ByteView prepared) {
+      const auto snapshot = decode<Snapshot>(prepared);
+      if (repository.nextSequence(parameters_.into) <= snapshot.info.sequence)
+        return repository.publish(repository.stageManifest(snapshot, services.run));
+      const std::optional<SnapshotInfo> head = repository.head(parameters_.into);
+      if (head && head->id == snapshot.info.id) repository.publish(*head);
+    });
   }
 
  private:

@@ -22,15 +22,16 @@ class Filter : public Program {
   virtual void begin(State& state) = 0;
   // Likewise, once kCounts tells what is chosen. False if nothing is to be written.
   virtual bool approve(const Stage& stage, State& state) = 0;
-  // In a walker: the id of a new snapshot, and the last word on its manifest.
+  // In a walker: the id of a new snapshot; and the last word on its manifest, which returns what conclude() needs of
+  // it.
   virtual std::string idFor(const SnapshotInfo& original) = 0;
-  virtual void describe(Snapshot& snapshot, const SnapshotInfo& original, const Counts& counts) = 0;
+  virtual Bytes prepare(Snapshot snapshot, const SnapshotInfo& original, const Counts& counts) = 0;
   // The state of the last stage.
   virtual Bytes result(const Stage& stage, const State& state) = 0;
 
   std::vector<Counts> counts(const Stage& stage, const State& state);
-  // Of the manifests that it has stored, by their places. None after a refusal.
-  std::vector<SnapshotInfo> staged(const Stage& last);
+  // By their places. None after a refusal.
+  void forEachPrepared(const Stage& last, const std::function<void(ByteView)>& visit);
 
   Repository& repository;
   Services& services;

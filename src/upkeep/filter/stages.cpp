@@ -216,11 +216,9 @@ std::vector<Counts> Filter::counts(const Stage& stage, const State& state) {
   return all;
 }
 
-std::vector<SnapshotInfo> Filter::staged(const Stage& last) {
+void Filter::forEachPrepared(const Stage& last, const std::function<void(ByteView)>& visit) {
   TableReader table(services.cache, tableOf(last.tables, kStaged));
-  std::vector<SnapshotInfo> infos;
-  for (Cursor rows = table.scan({}); rows.row(); rows.next()) infos.push_back(decode<SnapshotInfo>(rows.row()->value));
-  return infos;
+  for (Cursor rows = table.scan({}); rows.row(); rows.next()) visit(rows.row()->value);
 }
 
 }  // namespace sheaf::filter

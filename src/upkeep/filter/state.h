@@ -42,7 +42,7 @@ enum : TableId {
   kProjectSums,    // placeKey(), the project's id, a random number -> Sums
   kOutput,         // a table, a hash of the snapshots, a key -> Written
   kEntries,        // placeKey(), a table, a random number -> some entries of that table
-  kStaged,         // placeKey() -> the SnapshotInfo of a manifest that is stored
+  kStaged,         // placeKey() -> what Filter::prepare() has returned
   kTableEnd
 };
 using check::kProblems;

@@ -42,8 +42,8 @@ class FilterWorker final : public Worker {
   void stageManifest(uint32_t place, Step& step) {
     const SnapshotInfo& original = tools_.state.snapshots[place].info;
     Snapshot snapshot = filtered(tools_, place, filter_.idFor(original));
-    filter_.describe(snapshot, original, countsOf(tools_.table(kCounts), place));
-    step.put(kStaged, placeKey(place), encode(tools_.repository.stageManifest(snapshot, tools_.services.run)));
+    step.put(kStaged, placeKey(place),
+             filter_.prepare(std::move(snapshot), original, countsOf(tools_.table(kCounts), place)));
   }
 
   Filter& filter_;

@@ -7,6 +7,7 @@
 #include "base/retry.h"
 #include "browse/file_reader.h"
 #include "engine/partition.h"
+#include "format/lost.h"
 #include "repository/damage.h"
 #include "store/offline.h"
 #include "table/lists.h"
@@ -57,7 +58,7 @@ class VerifyWorker final : public Worker {
       : parameters_(parameters),
         share_(share),
         catalog_(repository.store(), repository.sealer()),
-        snapshot_(catalog_, repository.load(parameters.snapshot)),
+        snapshot_(catalog_, withLost(repository.load(parameters.snapshot))),
         contents_(repository.store(), repository.sealer()),
         source_(parameters.source ? openReadingHoles(*parameters.source) : nullptr) {
     repository.store().readFromDisk(true);

@@ -9,6 +9,8 @@ import shutil
 import pytest
 
 from mounts import needs_root
+from odd_sources import Quirky
+from programs import wait_until
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 2)
@@ -110,6 +112,50 @@ def test_no_stored_object_has_an_erased_byte_or_name(plain, home, tmp_path):
     assert back_up(plain, home, "--exclude", "*.tmp")["files"] == 32
     plain("check", "--read-data")
     assert holders(plain.path) == []
+
+
+@needs_root
+@pytest.mark.parametrize("patterns", [1, 1000])
+def test_the_paths_by_which_a_run_knew_its_mount_go_too(plain, owned, tmp_path, patterns):
+    """A run's parameters lie in the ledger, or in the store if they are long."""
+    mount = owned(Quirky)
+    write(mount.shown / "other")
+    os.chown(write(mount.shown / LEAVER / "file").parent, 4711, 0)
+    rules = write(tmp_path / "rules", b"".join(b"/no/such/directory/%d\n" % number for number in range(patterns)))
+    back_up(plain, mount.path, "--exclude-file", rules)
+    assert {"ledger", "parameters"} & {path.relative_to(plain.path).parts[0] for path in holders(plain.path)}
+    plain(*ERASE, "--path", LEAVER)
+    plain("prune")
+    assert holders(plain.path, plain.folder / "cache") == []
+
+
+def test_a_stopped_restore_starts_anew_with_what_an_erasure_has_left(plain, home, tmp_path):
+    first = back_up(plain, home)["snapshot"]
+    restore = ("restore", "latest", tmp_path / "out", "--scratch", tmp_path / "scratch", *SMALL)
+    stopped = plain.start(*restore, "--max-ops", 1)
+    wait_until(lambda: list(plain.path.glob("snapshots/home/*.held")), "the restore's hold")
+    stopped.kill()
+    plain("hold", "--release", first)
+    plain(*ERASE, "--path", LEAVER)
+    back_up(plain, home)
+    assert plain(*restore, "--max-ops", 0, "--json").summary["snapshot"] == first
+    assert os.listdir(tmp_path / "out") == ["other"]
+
+
+def test_a_copy_that_has_erased_more_than_its_origin_takes_none_of_that_back(plain, home, tmp_path):
+    os.link(home / LEAVER / "0-SECRET/0-SECRET", home / "linked")
+    back_up(plain, home)
+    plain.new_copy(copy := tmp_path / "copy", *SMALL)
+    shutil.rmtree(home / LEAVER)
+    plain(*ERASE, "--path", LEAVER, "--keep-elsewhere")
+    plain("-r", copy, *ERASE, "--path", LEAVER, "--everywhere")
+    back_up(plain, home)
+    assert "could bring back" in plain("copy", "--to", copy, *SMALL, code=1).stderr
+    plain(*ERASE, "--path", "linked")
+    plain(*ERASE, "--path", LEAVER, "--everywhere", "--even-if-absent")
+    assert plain("copy", "--to", copy, *SMALL, "--json").summary["snapshots"] == 1
+    plain("-r", copy, "prune")
+    assert holders(copy) == []
 
 
 def test_what_is_still_in_the_source_is_saved_again(repo, home):

@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from mounts import NOBODY, needs_root
+from mounts import NOBODY, needs_root, unmount
+from programs import wait_until
 from trees import flip, write
 
 pytestmark = needs_root
@@ -69,6 +70,32 @@ def test_a_restore_names_a_damaged_file_of_it_by_its_path(repo, tree, tmp_path):
     flip(max((repo.path / "packs").glob("*/*"), key=os.path.getsize))
     remarks = repo("restore", "latest", tmp_path / "a", "--with-lost", "--json", *SMALL, code=None).lines("remark")
     assert any(line["path"].startswith("~lost/") and "/project/" in line["path"] for line in remarks), remarks
+
+
+def test_a_drill_draws_from_it(repo, tree):
+    assert repo("verify", "latest", "--json", *SMALL).summary["bytes_read"] > len(THESIS)
+    flip(max((repo.path / "packs").glob("*/*"), key=os.path.getsize))
+    assert "~lost/" in repo("verify", "latest", *SMALL, code=1).stdout
+
+
+def test_whoever_asks_for_a_path_that_only_it_has_is_told(repo, tree, tmp_path):
+    for command in (("restore", "latest", tmp_path / "a", "--path", "project/thesis"),
+                    ("restore", "latest:project", tmp_path / "a"), ("versions", tree / "project/thesis")):
+        assert "--with-lost" in repo(*command, code=1).stderr
+    assert "lost" not in repo("versions", "project/other", code=1).stderr
+    assert not (tmp_path / "a").exists()
+
+
+def test_a_mount_never_shows_it(repo, tree, tmp_path):
+    (point := tmp_path / "mount").mkdir()
+    mount = repo.start("mount", point)
+    try:
+        wait_until(point.is_mount, "the mount")
+        (root,) = {path.parent.resolve() for path in point.rglob("files")}
+        assert sorted(os.listdir(root)) == ["closed", "files"] and not os.path.lexists(root / "~lost")
+    finally:
+        mount.kill()
+        unmount(point)
 
 
 def test_an_erasure_finds_it_by_its_old_path(repo, tree):

@@ -1,0 +1,18 @@
+# Small faults around erasing, extracts and `~lost`
+
+Most were suspected in a review and had no test. Each was first seen in a test that failed.
+
+| Fault | Cause | Mend |
+|---|---|---|
+| An erased home's name stayed in the store | A run knows its mount by a few paths, which the erasure cleared in the ledger. But parameters over 16 KiB, as with a thousand exclude patterns, lie in an object. | That object is written anew |
+| A copy took back what it had erased with `--everywhere` | Its origin had erased the same path with `--keep-elsewhere`, and only the paths were compared | The origin's erasure must be as wide |
+| A restore that an erasure overtook failed on every repetition | It resumed with the old edition | A later edition starts it anew, with the same snapshot and beginning |
+| Prune kept the manifests of an extract that was given up | They lie under the extracts' ids, of which the ledger knows nothing. So they looked like snapshots that an old ledger has missed, and two of them stopped every prune. | They are stored once the run is decided, as a pull's are |
+| A command failed on a copy during its first pull | That makes the copy anew, with another id and key, while the password is tried | Opening starts again if the id has changed |
+| `verify` never drew from `~lost`; `restore --path` and `versions` said that there was no such path | They did not load it | They do |
+
+**Not chosen for the extract:** letting prune delete any unlisted extract while no such run is open. That is absence as proof, which an old ledger beside a short listing would defeat.
+Storing manifests in the conclusion has a trap of its own, which pulls had too. Two leads each store one, and the slower could list its own after prune had removed that. The entry now names the head's.
+
+**Left.** A command that has already opened the empty copy when the first pull replaces it still fails, and says that the config has changed. The new id is what keeps such a command from writing under the old key.
+A copy that knows more of a file's former names than its origin erases more by the same command. The next pull is then refused if that thinned a pack, and otherwise brings the file as the origin has it now. The receipt says so.
