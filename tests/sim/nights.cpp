@@ -290,8 +290,9 @@ class Site {
       fail(Fault::kFailed, "{}", broken);
     checkExcuses(info);
     // Where the rules go by paths, a file that lives may have left one that they exclude.
-    const std::string flaw = lost_.check(cluster_.truth, info, archive_.rowsOf(info), oracle);
-    if (!flaw.empty() && !(new_excludes_ && flaw.ends_with("its copy"))) fail(Fault::kFailed, "{}", flaw);
+    const std::string flaw = lost_.check(cluster_.truth, info, archive_.rowsOf(info), oracle,
+                                         new_excludes_ ? ExcludeRules(excludes_) : ExcludeRules());
+    if (!flaw.empty()) fail(Fault::kFailed, "{}", flaw);
     if (!archive_.rowsOf(info).lost.empty()) ++world_.seen["lost files"];
     const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
                           world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete ||

@@ -7,6 +7,18 @@
 #include "browse/snapshot_reader.h"
 
 namespace sheaf {
+namespace {
+
+bool excludesFile(const ExcludeRules& rules, ByteView path) {
+  Bytes state = rules.rootState();
+  for (const auto names = splitPath(path); const auto& name : names) {
+    if (rules.match(state, name, /*is_directory=*/&name != &names.back())) return true;
+    state = rules.descend(state, name);
+  }
+  return false;
+}
+
+}  // namespace
 
 bool LostOracle::hasHadTwoRounds(size_t night, Time SnapshotInfo::* from) const {
   return std::ranges::any_of(nights_ | std::views::drop(night + 1), [&](const Night& first) {
@@ -54,9 +66,13 @@ std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
   return {};
 }
 
-std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& night) const {
+std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& night,
+                                    const ExcludeRules& new_rules) const {
   for (const auto& [id, contents] : last_ ? last_->copies() : std::map<ObjectId, Contents>{}) {
     if (rows.contents.contains(id) || rows.lost.contains(id) || !night.stayedInside(id) || excused_.contains(id))
+      continue;
+    const std::set<Bytes> paths = last_->lost.contains(id) ? last_->lost.at(id).paths : last_->pathsOf(id);
+    if (!paths.empty() && std::ranges::all_of(paths, [&](const Bytes& path) { return excludesFile(new_rules, path); }))
       continue;
     const auto stands_in = [&](const auto& file) { return isStandIn(file.first) && file.second.contents == contents; };
     if (rows.records.contains(id) && std::ranges::any_of(rows.lost, stands_in)) continue;
@@ -70,15 +86,15 @@ std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& nigh
 }
 
 std::string LostOracle::check(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows,
-                              const Oracle& night) {
+                              const Oracle& night, const ExcludeRules& new_rules) {
   Time all_saved{INT64_MAX};
   for (const auto& [path, row] : readProjects(repository, info)) {
     if (!row.gone) all_saved = std::min(all_saved, row.saved.value_or(Time{}));
   }
   nights_.push_back({info, all_saved});
-  // Origins come first: they note when each file was lost, and a caller may excuse a missing copy and go on.
+  // Origins come first: they note when each file was lost.
   std::string flaw = checkOrigins(rows);
-  if (flaw.empty()) flaw = checkCopies(rows, night);
+  if (flaw.empty()) flaw = checkCopies(rows, night, new_rules);
   last_ = rows;
   return flaw;
 }

@@ -4,11 +4,13 @@
 
 namespace sheaf {
 
-// Judges `~lost` over the snapshots of one source, whose ids last and whose rules stay as they are.
+// Judges `~lost` over the snapshots of one source, whose ids last.
 class LostOracle {
  public:
   // For each snapshot in turn, with the oracle of its night. The first broken promise, or an empty string.
-  std::string check(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows, const Oracle& night);
+  // A copy may go if `new_rules` exclude the paths that it had.
+  std::string check(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows, const Oracle& night,
+                    const ExcludeRules& new_rules = {});
   // Its copy has been reported as damaged.
   void excuse(ObjectId id) { excused_.insert(id); }
 
@@ -23,7 +25,7 @@ class LostOracle {
   // Those on its paths, in the last snapshot that had it.
   std::set<ObjectId> directoriesOf(const SnapshotRows::LostFile& file);
   std::string checkOrigins(const SnapshotRows& rows);
-  std::string checkCopies(const SnapshotRows& rows, const Oracle& night) const;
+  std::string checkCopies(const SnapshotRows& rows, const Oracle& night, const ExcludeRules& new_rules) const;
   // Whether every project has been saved twice since that night. A turn may begin at any time of its night.
   bool hasHadTwoRounds(size_t night, Time SnapshotInfo::* from) const;
 
