@@ -83,6 +83,28 @@ TEST_F(AllowanceTest, LargeReadsOfManyWalkersDoNotFallDueTogether) {
   });
 }
 
+// In a large run, idle jobs then steal nothing.
+TEST_F(AllowanceTest, ACapIsUsedUpOnlyWhileEveryServerOrTheBytesAreWaitedFor) {
+  simulate([&](Group& group) {
+    addWalker(group, meterOfServer(0), 8, 1, 1ms);
+    addWalker(group, meterOfServer(1), 1, 1, 100ms);
+    const Limits limits{.operations_per_second = 100, .bytes_per_second = 100};
+    play(limits);
+    EXPECT_TRUE(mint_.scarce());
+    EXPECT_FALSE(mint_.exhausted());
+    for (const Meter meter : {meterOfServer(1), kByteMeter}) {
+      std::optional<Group> more(std::in_place);
+      addWalker(*more, meter, 8, 1, 1ms);
+      play(limits);
+      EXPECT_TRUE(mint_.exhausted()) << meter;
+      more.reset();
+      accounts_.back().wanted.clear();
+      play(limits);
+      EXPECT_FALSE(mint_.exhausted()) << meter;
+    }
+  });
+}
+
 TEST_F(AllowanceTest, LiftingTheCapFreesThoseWhoWait) {
   simulate([&](Group& group) {
     addWalker(group, kByteMeter, 1, kMiB, 1s);
