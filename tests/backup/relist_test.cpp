@@ -1,6 +1,8 @@
 // Backups of a mount that has no change log, by the rules of backup/relist/passes.h.
 
+#include "backup/run/kinds.h"
 #include "backup/watch.h"
+#include "table/buffered_sink.h"
 
 namespace sheaf {
 namespace {
@@ -66,6 +68,36 @@ void expectOrdinaryWorkToEndComplete(Mounts::ParamType ids, uint64_t half) {
 TEST_P(Mounts, OrdinaryWorkIsNoErrorAndEndsCompleteOnceItPauses) { expectOrdinaryWorkToEndComplete(GetParam(), 0); }
 
 TEST_P(Mounts, OrdinaryWorkDoesSoWithTheOddSeeds) { expectOrdinaryWorkToEndComplete(GetParam(), 1); }
+
+// Such a task may take minutes, and a walker that shows no progress is replaced.
+TEST(Settling, ShowsProgressWithEachObject) {
+  onSite(1, kMount, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    constexpr int kFiles = 20;
+    mount(site, Ids::kStable);
+    const ObjectId from = makeFiles(filesystem, {kRoot, "from"}, kFiles);
+    uint64_t progress = 0;
+    Stage stage;
+    site.before_stage = [&](const Stage& next) {
+      stage = next;
+      if (!decode<BackupState>(stage.state).in("relist")) return;
+      for (const auto& [name, id] : std::map(filesystem.find(from)->children))
+        filesystem.rename({from, name}, {kRoot, name});
+    };
+    site.deadly = [&](const Task& task) {
+      if (task.kind != static_cast<uint8_t>(BackupTask::kArbitrate)) return false;
+      SegmentCache cache(*site.store, site.repository.sealer());
+      Services services{randomName(), site.repository.sealer(), cache};
+      BufferedSink sink(services.run);
+      const std::unique_ptr<Source> source = site.make_source(filesystem);
+      const std::unique_ptr<Program> backup = makeBackup(site.repository, *source, site.parameters, services);
+      Step step(stage.stamp, &progress);
+      backup->makeWorker(stage, sink)->run(task, step);
+      return false;
+    };
+    site.backUp();
+    EXPECT_GE(progress, kFiles);
+  });
+}
 
 TEST_P(Mounts, AQuietRunTakesTwoPasses) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {

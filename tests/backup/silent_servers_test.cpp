@@ -175,6 +175,26 @@ TEST(SilentServers, ANightFromTheLogDoesWithoutTheRootsServer) {
   });
 }
 
+TEST(SilentServers, ANameThatTheRulesNowAdmitIsNotAskedForOverAndOver) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId scratch = filesystem.make({kRoot, "scratch"}, FileType::kDirectory);
+    const ObjectId job = filesystem.make({scratch, "job"}, FileType::kDirectory);
+    const ObjectId result = filesystem.make({job, "out"}, FileType::kRegular);
+    site.parameters.excludes = {"/scratch/job/out"};
+    backUp(site);
+    filesystem.rename({kRoot, "scratch"}, {kRoot, "kept"});
+    site.parameters.patience_ms = kPatience / 1ms;
+    filesystem.metadata_server_down = filesystem.serverOf(job);
+    int rounds = 0;
+    site.before_stage = [&](const Stage& stage) { rounds += stage.name == "excluding"; };
+    EXPECT_EQ(backUp(site, Verdict::kIncomplete).info.errors, 1);
+    EXPECT_GE(rounds, 2);
+    EXPECT_LE(rounds, 4);
+    filesystem.metadata_server_down.reset();
+    EXPECT_EQ(SnapshotRows(site.repository, backUp(site).info).at({"kept", "job", "out"}), result);
+  });
+}
+
 TEST(SilentServers, ALastCopyIsClosedIfItHasLostAGuard) {
   enum Step : uint8_t { kStays, kMovesToALikeDirectory, kMovesOut, kIsLinkedOut, kItsDirectoryMovesOut, kIsOpenedUp };
   for (const Step step :

@@ -251,7 +251,15 @@ void planNewCuts(Planner& run) {
   state.follow_rounds = 0;
 }
 
-void endExcluding(Planner& run) { run.state.catch_up.rule_rounds += run.has(kDirtyPlaces); }
+void endExcluding(Planner& run) {
+  if (!run.has(kDirtyPlaces)) return;
+  CatchUpState& state = run.state.catch_up;
+  const uint64_t since = std::exchange(state.rules_stamp, run.stage.stamp - 1);
+  // Where lookups get no answer, a round that has changed no name would only be repeated.
+  const bool lacks_answers = run.state.lacksALog() || windDownOf(run.stage.counters) == WindDown::kAtOnce;
+  const bool in_vain = lacks_answers && newerThan(tableOf(run.stage.tables, kNamesTable), since).empty();
+  state.rule_rounds = in_vain ? kMostRuleRounds : state.rule_rounds + 1;
+}
 
 void endRanking(Planner& run) {
   addTables(run.stage.tables, {{kLateHistory, tableOf(run.stage.tables, kLateMarks)}});

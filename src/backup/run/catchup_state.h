@@ -35,7 +35,8 @@ struct CatchUpState {
   bool undone = false;              // a server may have undone changes that the run has seen
   // The logs whose servers did not answer. The run keeps its place in them, and does without what follows.
   std::set<uint32_t> silent;
-  Cut last_seen;  // the last snapshot's Handover::log_seen
+  Cut last_seen;             // the last snapshot's Handover::log_seen
+  uint64_t rules_stamp = 0;  // at the end of the last of the rule_rounds
 };
 
 // Handover::logs. Snapshots store it.

@@ -18,8 +18,10 @@ void forEachId(Walk& walk, TableReader& table, AnyKind kind, const KeyRange& ran
     if (groups.empty() || keyId(groups.back()[0].key) != keyId(rows.row()->key)) groups.emplace_back();
     groups.back().push_back({Bytes(rows.row()->key), Bytes(rows.row()->value)});
   }
-  parallelFor(groups.size(), std::max<size_t>(how.weight, kRelistConcurrency),
-              [&](size_t i) { body(keyId(groups[i][0].key), groups[i]); });
+  parallelFor(groups.size(), std::max<size_t>(how.weight, kRelistConcurrency), [&](size_t i) {
+    body(keyId(groups[i][0].key), groups[i]);
+    step.noteProgress();
+  });
 }
 
 void takeSomeNames(Walk& walk, TableReader& table, const KeyRange& range, AnyKind kind,
