@@ -1,0 +1,148 @@
+"""Faults to plant in the record of a storm, each with the kind of finding that it must bring.
+
+One raises StopIteration if the record has no place for it.
+"""
+
+import tempfile
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Callable
+
+from programs import Line
+from storm_users import LINE_BYTES, Found, contents, inventory
+
+if TYPE_CHECKING:
+    from storm_check import Checker
+
+Plant = Callable[["Checker"], None]
+PLANTS: list[tuple[str, Plant]] = []
+
+
+def brings(kind: str) -> Callable[[Plant], None]:
+    return lambda plant: PLANTS.append((kind, plant))
+
+
+def restore_of(checker: "Checker", accept: Callable[[Line, Line], Any]) -> tuple[list[Any], Found]:
+    """The files of the first restore whose request and snapshot are accepted, less one of a quiet project; that one."""
+    for line in checker.of["restored"]:
+        asked = checker.numbered[line["request"]]
+        quiet = [row for row in line["files"] if row[0].startswith("p/p0/") and row[3] == 0o644]
+        if quiet and accept(asked, checker.snapshots[asked["snapshot"]]):
+            line["files"].remove(quiet[0])
+            checker.only = checker.snapshots[asked["snapshot"]]
+            return line["files"], Found(*quiet[0])
+    raise StopIteration
+
+
+def complete(checker: "Checker") -> tuple[list[Any], Found]:
+    return restore_of(checker, lambda asked, snapshot: snapshot["verdict"] == "complete"
+                      and checker.told_of(snapshot["id"], "projects"))
+
+
+@brings("lost")
+def drop_a_file(checker: "Checker") -> None:
+    complete(checker)
+
+
+@brings("project")
+def drop_a_saved_projects_file(checker: "Checker") -> None:
+    restore_of(checker, lambda asked, snapshot: snapshot["verdict"] != "complete" and any(
+        row["path"] == "p/p0" and row["saved"] and not row["errors"] and not row["pending"]
+        for row in checker.told_of(snapshot["id"], "projects") or ()))
+
+
+@brings("last copy")
+def drop_a_last_copy(checker: "Checker") -> None:
+    whole = {(each["source"], each["sequence"] + 1) for each in checker.snapshots.values()
+             if each["verdict"] == "complete" and checker.told_of(each["id"], "projects")}
+    restore_of(checker, lambda asked, snapshot: snapshot["verdict"] != "complete"
+               and (snapshot["source"], snapshot["sequence"]) in whole)
+
+
+@brings("doubled")
+def double_a_file(checker: "Checker") -> None:
+    files, file = complete(checker)
+    files += [file, file._replace(path=f"f{file.serial}")]
+
+
+@brings("misplaced")
+def move_a_file(checker: "Checker") -> None:
+    files, file = complete(checker)
+    files.append(file._replace(path=f"f{file.serial}"))
+
+
+@brings("torn")
+def tear_a_file_on_disk(checker: "Checker") -> None:
+    files, file = complete(checker)
+    with tempfile.TemporaryDirectory() as folder:
+        (path := Path(folder, file.path)).parent.mkdir(parents=True)
+        path.write_bytes(contents(file.serial, 0)[:-LINE_BYTES] + contents(file.serial, 1)[:LINE_BYTES])
+        files += inventory(Path(folder))
+
+
+@brings("stale")
+def miss_a_write(checker: "Checker") -> None:
+    files, file = complete(checker)
+    files.append(file)
+    for history in checker.histories.values():
+        history.changes[file.serial].append({**history.changes[file.serial][0], "change": "write", "version": 1})
+
+
+@brings("mode")
+def close_a_quiet_file_in_a_short_night(checker: "Checker") -> None:
+    files, file = restore_of(checker, lambda asked, snapshot: snapshot["verdict"] != "complete"
+                             and "." not in snapshot["source"])
+    files.append(file._replace(mode=0o600))
+
+
+@brings("altered")
+def drop_a_file_from_the_vault(checker: "Checker") -> None:
+    restore_of(checker, lambda asked, snapshot: asked["repo"] == "vault"
+               and checker.told_of(snapshot["id"], "projects"))
+
+
+@brings("altered")
+def drop_a_file_from_an_inventory(checker: "Checker") -> None:
+    restore_of(checker, lambda asked, snapshot: asked["lock"])
+
+
+@brings("altered")
+def drop_a_file_from_an_extract(checker: "Checker") -> None:
+    restore_of(checker, lambda asked, snapshot: "." in snapshot["source"])
+
+
+@brings("not erased")
+def keep_an_erased_file(checker: "Checker") -> None:
+    erased = next(iter(checker.of["erased"]))
+    files, file = restore_of(checker, lambda asked, snapshot: asked["began"] > checker.calm and (
+        asked["repo"], snapshot["source"]) == (erased["repo"], erased["source"]))
+    files += [file, Found(f"~lost/f{erased['serials'][0]}", erased["serials"][0], 0, 0o600)]
+
+
+@brings("sums")
+def miscount_every_project(checker: "Checker") -> None:
+    files, file = restore_of(checker, lambda asked, snapshot: snapshot["verdict"] == "complete"
+                             and checker.told_of(snapshot["id"], "skipped") == [])
+    files.append(file)
+    for _, row in checker.answers("projects", "project"):
+        row["files"] += 1
+
+
+@brings("unlisted")
+def lose_a_snapshot(checker: "Checker") -> None:
+    next(listed.pop(asked["snapshot"]) for asked, listed in checker.listings("origin") if asked.get("snapshot"))
+
+
+@brings("vault")
+def lose_an_arrival(checker: "Checker") -> None:
+    checker.listings("vault")[-1][1].popitem()
+
+
+@brings("retention")
+def forget_all(checker: "Checker") -> None:
+    for _, line in checker.answers("forget", "snapshot"):
+        line["action"] = "forget"
+
+
+@brings("verdict")
+def exit_with_0_too_early(checker: "Checker") -> None:
+    next(asked for asked in checker.requests("backup") if asked["code"] == 4)["code"] = 0

@@ -1,0 +1,183 @@
+"""The machines and servers of a storm, each in a network namespace; what clients ask there; and the faults."""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+from pathlib import Path
+from typing import Any, Iterator, Sequence
+
+from cluster import Hosts
+from mounts import Local, unmount
+from programs import BIN, PASSWORD, Background, Line, Simfs, run
+from servers import Etcd, Minio, Server
+
+WITH_JOBS = {"backup", "join", "restore", "prune", "check", "copy", "verify", "erase", "forget"}
+MEMBERS = ["etcd0", "etcd1", "etcd2"]
+PATIENCE_SECONDS = 240
+
+
+def send(pids: Sequence[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def pause(pids: Sequence[int], seconds: float) -> None:
+    send(pids, signal.SIGSTOP)
+    time.sleep(seconds)
+    send(pids, signal.SIGCONT)
+
+
+class Site:
+    def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+        self.folder: Path = options.folder
+        self.work, self.program = self.folder / "work", (options.old or BIN) / "sheaf"
+        self.record = stack.enter_context((self.folder / "record.jsonl").open("w", buffering=1))
+        self.writing, self.numbers, self.chance = threading.Lock(), itertools.count(), random.Random(options.seed)
+        self.calm = threading.Event()
+        self.power = threading.Lock()  # no command starts without it
+        self.source_up = threading.Lock()  # the users wait out an outage, so that their record is exact
+        self.running: dict[Background, str] = {}
+        self.struck: set[Background] = set()
+        self.work.mkdir()
+        run("mount", "-t", "tmpfs", "storm", self.work)
+        self.hosts = hosts = Hosts("storm", 3)
+        hosts.create()
+        self.env = {"SHEAF_PASSWORD": PASSWORD, "SHEAF_S3_LISTING_LAG": "2"}
+        if options.seed % 3:
+            self.env |= {"SHEAF_TEST_SEGMENT_BYTES": "20000", "SHEAF_TEST_LIST_LENGTH": "3"}
+        self.places = {name: str(self.work / name) for name in ("origin", "vault")}
+        self.ledger = str(self.work / "ledger")
+        self.servers: dict[str, Server] = {}
+        if options.store == "s3":
+            self.start_servers(stack)
+        inside = ["nsenter", "--net=/run/netns/storm-source"]
+        self.simfs = Simfs(self.work / "simfs", "--host", hosts.address("source"), "--preset", "empty", "--mds", 3,
+                           "--oss", 3, prefix=inside)
+        stack.callback(self.simfs.stop)
+        self.mount = self.work / "mount"
+        self.mount.mkdir()
+        run(*inside, BIN / "simfs", "mount", self.simfs, self.mount)
+        stack.callback(unmount, self.mount)
+        self.disk = Local(self.work / "disk", self.chance.choice(["ext4", "xfs"]))
+        stack.callback(self.disk.stop)
+        stack.callback(self.crash, hosts.jobs)
+
+    def start_servers(self, stack: contextlib.ExitStack) -> None:
+        hosts = self.hosts
+        minio = Minio(self.work / "minio", hosts.address("store"), prefix=hosts.prefix("store"))
+        stack.callback(minio.stop)
+        self.etcd = Etcd(self.work / "etcd", [hosts.address(name) for name in MEMBERS],
+                         prefixes=[hosts.prefix(name) for name in MEMBERS])
+        stack.callback(self.etcd.stop)
+        run(*hosts.prefix("store"), "curl", "-fsS", "--retry", 9, "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3",
+            "-u", f"{minio.USER}:{minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            "-H", "x-amz-bucket-object-lock-enabled: true", f"{minio.url}/locked")
+        self.servers = {"store": minio, **dict(zip(MEMBERS, self.etcd.members))}
+        self.places["origin"], self.ledger = f"s3:{minio.url}/locked/origin", self.etcd.location
+        self.env |= minio.env
+
+    def note(self, kind: str, **fields: Any) -> None:
+        with self.writing:
+            self.record.write(json.dumps({"type": kind, "at": time.time(), **fields}) + "\n")
+
+    def ask(self, *words: object, repo: str = "origin", host: str = "", **more: Any) -> Line:
+        """One request, with all that came back. The code is negative if a signal ended it."""
+        host, number = host or self.chance.choice(self.hosts.jobs), next(self.numbers)
+        if words[0] in WITH_JOBS:
+            words += ("--jobs", self.chance.choice([1, 1, 2]), "--walkers", self.chance.choice([1, 2]))
+        with self.power:
+            began = time.time()
+            command = Background([*self.hosts.prefix(host), self.program, "-r", self.places[repo], *words, "--json"],
+                                 self.folder / f"logs/{number}", {**self.env, "XDG_CACHE_HOME": str(self.work / host)})
+            self.running[command] = host
+        while command.running() and not (
+                self.calm.is_set() if words[0] == "join" else time.time() > began + PATIENCE_SECONDS):
+            time.sleep(0.05)
+        left = command.running()
+        command.kill()
+        del self.running[command]
+        lines = [{key: value for key, value in line.items() if key != "stages"}
+                 for line in command.lines() if line["type"] not in ("progress", "checkpoint", "steal")]
+        asked: Line = dict(
+            number=number, repo=repo, host=host, words=list(map(str, words)), began=began, ended=time.time(),
+            code=command.process.returncode, left=left, struck=command in self.struck, lines=lines,
+            said=command.err.read_text(errors="replace")[-1500:], **more)
+        self.note("request", **asked)
+        return asked
+
+    def commands_on(self, hosts: Sequence[str]) -> list[Background]:
+        return [command for command, host in list(self.running.items()) if host in hosts]
+
+    def crash(self, hosts: Sequence[str]) -> None:
+        for command in self.commands_on(hosts):
+            self.struck.add(command)
+            command.kill()
+
+    @contextlib.contextmanager
+    def lasting(self, kind: str, **fields: Any) -> Iterator[None]:
+        began = time.time()
+        yield
+        self.note("fault", fault=kind, began=began, ended=time.time(), **fields)
+
+    def strike(self, chance: random.Random) -> None:
+        kinds = ["walker", "job", "command", "terminate", "machine", "pause", "cut", "source", "source"]
+        kind = chance.choice(2 * kinds + ["ledger"] + 2 * ["server", "pause server"] * bool(self.servers))
+        host, seconds = chance.choice(self.hosts.jobs), chance.uniform(1, 7) if chance.random() < 0.8 else 15
+        here = self.commands_on([host])
+        with self.lasting(kind, host=host):
+            match kind:
+                case "walker" | "job":
+                    send([pid for command in here for pid in command.pids(kind)[:1]], signal.SIGKILL)
+                case "command" | "terminate" if here:
+                    self.struck.add(command := chance.choice(here))
+                    (command.kill if kind == "command" else command.process.terminate)()
+                case "machine":
+                    with self.power:
+                        self.crash([host])
+                        if chance.random() < 0.5:
+                            shutil.rmtree(self.work / host, ignore_errors=True)
+                case "pause":
+                    pause([pid for command in here for pid in command.pids()], seconds)
+                case "cut":
+                    others = [other for other in self.hosts.all if other != host]
+                    self.hosts.partition([host], chance.sample(others, chance.randint(1, 7)), chance.random() < 0.3)
+                    time.sleep(seconds)
+                    self.hosts.heal()
+                case "source":
+                    self.stop_source_server(chance.choice(["mds0", "mds1", "mds2", "oss0", "oss1", "oss2"]), seconds)
+                case "server":
+                    (server := chance.choice(list(self.servers.values()))).stop()
+                    time.sleep(seconds)
+                    server.start()
+                case "pause server":
+                    pause(chance.choice(list(self.servers.values())).background.pids(), seconds)
+                case "ledger":
+                    self.lose_ledger()
+
+    def stop_source_server(self, name: str, seconds: float) -> None:
+        with self.source_up:
+            run(*self.simfs.prefix, BIN / "simfs", "down", self.simfs.folder, name)
+            time.sleep(seconds)
+            run(*self.simfs.prefix, BIN / "simfs", "up", self.simfs.folder)
+
+    def lose_ledger(self) -> None:
+        """The runs live on for a moment. Then they are stopped, as the manual asks before a rebuild."""
+        if self.servers:
+            while run(*self.hosts.prefix("etcd0"), "etcdctl", "--endpoints", ",".join(self.etcd.urls), "del",
+                      "--prefix", "sheaf/", code=None).code:
+                time.sleep(1)
+        else:
+            os.rename(self.ledger, f"{self.ledger}-{next(self.numbers)}")
+        time.sleep(2)
+        with self.power:
+            self.crash(self.hosts.jobs)
+            run(*self.hosts.prefix("job0"), self.program, "-r", self.places["origin"], "rebuild-ledger",
+                env={**self.env, "XDG_CACHE_HOME": str(self.work / "job0")})
