@@ -65,7 +65,7 @@ class Checker:
     def may_fail(self, asked: Line) -> bool:
         said, command = asked["said"], asked["words"][0]
         return bool(asked.get("unchecked") or command in REFUSALS and re.search(REFUSALS[command], said)
-                    or self.met(asked, "ledger") and "ledger" in said
+                    or self.met(asked, "ledger") and "ledger" in said or self.met(asked, "abort") and "abort" in said
                     or self.met(asked, "cut", "server", "pause server", "pause") and re.search(UNREACHABLE, said))
 
     def endings(self) -> Iterator[str]:
@@ -119,6 +119,19 @@ class Checker:
                 elif name in listed and listed[name]["verdict"] != summary["verdict"]:
                     yield f"verdict: {name} is listed otherwise than it was reported"
 
+    def outages(self) -> Iterator[str]:
+        """Only a dead server explains an error, and it costs a night nothing that lies on a disk."""
+        for asked, summary in self.answers("backup", "summary"):
+            if not summary["errors"] or not (snapshot := self.snapshots.get(summary["snapshot"])):
+                continue
+            self.counts["nights with a dead server"] += 1
+            # A short night may not get to the errors of the one before.
+            since = max((seconds(other["started"]) for other in self.snapshots.values()
+                         if other["source"] == "sim" and other["sequence"] <= snapshot["sequence"]
+                         and other["verdict"] != "incomplete"), default=0)
+            if snapshot["source"] != "sim" or not self.met({**asked, "began": since}, "source"):
+                yield f"excuse: {snapshot['id']} has errors, though no server was down"
+
     def vault(self) -> Iterator[str]:
         arrived: set[str] = set()
         for asked, listed in self.listings("vault"):
@@ -170,7 +183,7 @@ class Checker:
     def findings(self) -> Iterator[str]:
         self.counts.update(f"faults: {line['fault']}" for line in self.of["fault"])
         self.counts.update({kind: len(self.of[kind]) for kind in ("fault", "change", "erased")})
-        return itertools.chain(self.endings(), self.retention(), self.vault(), self.restores())
+        return itertools.chain(self.endings(), self.retention(), self.outages(), self.vault(), self.restores())
 
 
 def uncaught(text: str, true: list[str]) -> Iterator[str]:

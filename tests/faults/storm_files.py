@@ -75,7 +75,8 @@ class Files:
         self.listed_names = {line["path"].rpartition("/")[2].partition("~")[0] for line in skipped or ()}
 
     def is_listed(self, serial: int) -> bool:
-        return f"f{serial}" in self.listed_names
+        """Faults may have kept the list from being read."""
+        return self.skipped is None or f"f{serial}" in self.listed_names
 
     def living(self, start: float) -> Iterator[tuple[int, list[Line]]]:
         return ((serial, self.history.states(serial, start, self.end)) for serial in self.history.files
@@ -109,14 +110,14 @@ class Files:
             yield from self.check_project(row)
 
     def check_modes(self) -> Iterator[str]:
-        """A night that lacks something may close a file at a place that it may have left, or that it has not read."""
+        """A listed file may be closed to others, at a place that it may have left, or if it is newer than the run."""
         for file in self.files:
             if file.mode == mode_of(file.serial):
                 continue
             has_changed = len(self.history.states(file.serial, 0, self.end)) > 1 or (
                 self.history.changes[file.serial][0]["ended"] >= self.start)
             has_cause = has_changed or not self.history.fixed_path(file.serial, 0, self.end)
-            owns_up = not self.complete or self.is_listed(file.serial)
+            owns_up = lies_in(file.path, LOST) or self.is_listed(file.serial)
             self.counts["closed files"] += 1
             if not (file.mode == mode_of(file.serial) & 0o700 and has_cause and owns_up):
                 yield f"mode: {file.path} has {file.mode:o}"

@@ -146,3 +146,9 @@ def forget_all(checker: "Checker") -> None:
 @brings("verdict")
 def exit_with_0_too_early(checker: "Checker") -> None:
     next(asked for asked in checker.requests("backup") if asked["code"] == 4)["code"] = 0
+
+
+@brings("excuse")
+def list_an_error_without_a_cause(checker: "Checker") -> None:
+    next(line for _, line in checker.answers("backup", "summary")
+         if line["source"] == "disk" and line["snapshot"] in checker.snapshots)["errors"] = 1

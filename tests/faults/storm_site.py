@@ -129,7 +129,8 @@ class Site:
 
     def strike(self, chance: random.Random) -> None:
         kinds = ["walker", "job", "command", "terminate", "machine", "pause", "cut", "source", "source"]
-        kind = chance.choice(2 * kinds + ["ledger"] + 2 * ["server", "pause server"] * bool(self.servers))
+        kinds += ["server", "pause server"] if self.servers else []
+        kind = chance.choice(2 * kinds + ["ledger", "log", "abort"])
         host, seconds = chance.choice(self.hosts.jobs), chance.uniform(1, 7) if chance.random() < 0.8 else 15
         here = self.commands_on([host])
         with self.lasting(kind, host=host):
@@ -152,13 +153,18 @@ class Site:
                     time.sleep(seconds)
                     self.hosts.heal()
                 case "source":
-                    self.stop_source_server(chance.choice(["mds0", "mds1", "mds2", "oss0", "oss1", "oss2"]), seconds)
+                    self.stop_source_server(f"{chance.choice(['mds', 'oss'])}{chance.randrange(3)}", 1.5 * seconds)
                 case "server":
                     (server := chance.choice(list(self.servers.values()))).stop()
                     time.sleep(seconds)
                     server.start()
                 case "pause server":
                     pause(chance.choice(list(self.servers.values())).background.pids(), seconds)
+                case "log":
+                    run(*self.simfs.prefix, BIN / "simfs", "set", self.simfs, "--drop-readers")
+                case "abort":
+                    self.ask("abort", f"backup-{chance.choice(['sim', 'disk'])}", *chance.choice([(), ("--keep",)]),
+                             unchecked=True)
                 case "ledger":
                     self.lose_ledger()
 
@@ -175,7 +181,10 @@ class Site:
                       "--prefix", "sheaf/", code=None).code:
                 time.sleep(1)
         else:
-            os.rename(self.ledger, f"{self.ledger}-{next(self.numbers)}")
+            # Every other time, the one that was lost before comes back in its place.
+            older, newer = Path(f"{self.ledger}-older"), f"{self.ledger}-{next(self.numbers)}"
+            os.rename(self.ledger, newer)
+            os.rename(*((older, self.ledger) if older.exists() else (newer, older)))
         time.sleep(2)
         with self.power:
             self.crash(self.hosts.jobs)
