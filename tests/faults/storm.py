@@ -77,6 +77,7 @@ class Storm:
             requests += [site.ask("forget", "--keep-last", 2, unchecked=True), site.ask("prune", "--max-unused", 0),
                          site.ask("copy", "--to", site.places["vault"])]
             site.program = BIN / "sheaf"
+            site.note("upgraded", copied=[snapshot["id"] for snapshot in self.snapshots(repo="vault")])
         if (BIN / "cheap_key").exists():
             run(*site.hosts.prefix("job0"), BIN / "cheap_key",
                 env={**site.env, "SHEAF_REPOSITORY": site.places["origin"], "XDG_CACHE_HOME": str(site.work / "job0")})
@@ -130,7 +131,11 @@ class Storm:
         is_deleted = False
         while not site.calm.is_set():
             short = ("--stop-at", f"{chance.randint(5, 10)}s", "--max-ops", chance.choice([30, 100, 100, 400]))
-            asked = self.night(name, *kind, *chance.choice([*3 * [short], UNCAPPED, ("--max-ops", 1500)]))
+            if name == "sim" and chance.random() < 0.2:
+                with site.lasting("source"), site.without_a_server(chance):
+                    asked = self.night(name, *kind, *UNCAPPED, "--stop-at", "30s")
+            else:
+                asked = self.night(name, *kind, *chance.choice([*3 * [short], UNCAPPED, ("--max-ops", 1500)]))
             if not any(line.get("snapshot") for line in lines(asked, "summary")):
                 kind = () if asked["code"] == 2 else kind
                 continue

@@ -65,7 +65,8 @@ class Checker:
     def may_fail(self, asked: Line) -> bool:
         said, command = asked["said"], asked["words"][0]
         return bool(asked.get("unchecked") or command in REFUSALS and re.search(REFUSALS[command], said)
-                    or self.met(asked, "ledger") and "ledger" in said or self.met(asked, "abort") and "abort" in said
+                    or self.met(asked, "ledger") and ("ledger" in said or command == "join")
+                    or self.met(asked, "abort") and "abort" in said
                     or self.met(asked, "cut", "server", "pause server", "pause") and re.search(UNREACHABLE, said))
 
     def endings(self) -> Iterator[str]:
@@ -137,7 +138,8 @@ class Checker:
         for asked, listed in self.listings("vault"):
             if arrived - listed.keys():
                 yield f"vault: request {asked['number']} lacks {sorted(arrived - listed.keys())}"
-            arrived = set(listed)
+            # Release 0.4.0 noted no time of arrival, so only the policy keeps what it has copied.
+            arrived = set(listed) - {name for line in self.of["upgraded"] for name in line["copied"]}
         self.counts["snapshots in the vault"] = len(arrived)
 
     def erasable(self, asked: Line, source: str) -> set[int]:

@@ -153,7 +153,8 @@ class Site:
                     time.sleep(seconds)
                     self.hosts.heal()
                 case "source":
-                    self.stop_source_server(f"{chance.choice(['mds', 'oss'])}{chance.randrange(3)}", 1.5 * seconds)
+                    with self.without_a_server(chance):
+                        time.sleep(seconds)
                 case "server":
                     (server := chance.choice(list(self.servers.values()))).stop()
                     time.sleep(seconds)
@@ -161,17 +162,20 @@ class Site:
                 case "pause server":
                     pause(chance.choice(list(self.servers.values())).background.pids(), seconds)
                 case "log":
-                    run(*self.simfs.prefix, BIN / "simfs", "set", self.simfs, "--drop-readers")
+                    with self.source_up:
+                        run(*self.simfs.prefix, BIN / "simfs", "set", self.simfs, "--drop-readers")
                 case "abort":
                     self.ask("abort", f"backup-{chance.choice(['sim', 'disk'])}", *chance.choice([(), ("--keep",)]),
                              unchecked=True)
                 case "ledger":
                     self.lose_ledger()
 
-    def stop_source_server(self, name: str, seconds: float) -> None:
+    @contextlib.contextmanager
+    def without_a_server(self, chance: random.Random) -> Iterator[None]:
+        name = f"{chance.choice(['mds', 'oss'])}{chance.randrange(3)}"
         with self.source_up:
             run(*self.simfs.prefix, BIN / "simfs", "down", self.simfs.folder, name)
-            time.sleep(seconds)
+            yield
             run(*self.simfs.prefix, BIN / "simfs", "up", self.simfs.folder)
 
     def lose_ledger(self) -> None:
