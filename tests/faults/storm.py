@@ -21,10 +21,11 @@ import traceback
 from pathlib import Path
 from typing import Callable
 
-import storm_check
 from programs import BIN, Line, run
+from storm_check import KEPT, judge
+from storm_files import CLASS
 from storm_site import Site
-from storm_users import Users
+from storm_users import Users, inventory
 from tapes import Hsm
 
 CONFIGURATION = """
@@ -57,8 +58,8 @@ class Storm:
         self.always: dict[str, list[str]] = {"sim": [], "disk": ["--cross-mounts"] if options.seed % 4 else []}
         self.configured = ("-c", site.work / "site.toml")
         self.configured[1].write_text("".join(
-            CONFIGURATION.format(name=name, path=path, kept=storm_check.KEPT, kept_longer=storm_check.KEPT + 2,
-                                 projects=[f"/{project}" for project in storm_check.CLASS])
+            CONFIGURATION.format(name=name, path=path, kept=KEPT, kept_longer=KEPT + 2,
+                                 projects=[f"/{project}" for project in CLASS])
             for name, path in self.sources.items()))
         self.tape, self.tape_lock = Hsm(Path(site.places["vault"]), site.work / "tapes"), threading.Lock()
         self.recalls_served = 0
@@ -97,7 +98,7 @@ class Storm:
         for _ in range(TRIES):
             asked = ask("restore", snapshot, target, "--with-lost", "--no-layouts", *view, *recall)
             if asked["code"] in (0, 3):
-                site.note("restored", request=asked["number"], began=began, files=storm_check.inventory(target))
+                site.note("restored", request=asked["number"], began=began, files=inventory(target))
             if asked["code"] in (0, 3) or "forgotten" in asked["said"]:
                 break
         shutil.rmtree(target, ignore_errors=True)
@@ -291,7 +292,7 @@ def main() -> int:
         storm.set_up()
         storm.rage()
         storm.clear_up()
-    return storm_check.judge(options.folder / "record.jsonl", plants=True)
+    return judge(options.folder / "record.jsonl", plants=True)
 
 
 if __name__ == "__main__":

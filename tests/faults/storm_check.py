@@ -12,11 +12,9 @@ from pathlib import Path
 from typing import Iterator
 
 from programs import Line
-from storm_files import CLASS, Files, History, seconds
+from storm_files import Files, History, seconds
 from storm_plants import PLANTS
-from storm_users import Found, inventory
-
-__all__ = ["CLASS", "KEPT", "inventory", "judge"]
+from storm_users import Found
 
 KEPT = 3
 UNREACHABLE = "out of reach|cannot use the"
@@ -64,6 +62,9 @@ class Checker:
 
     def may_fail(self, asked: Line) -> bool:
         said, command = asked["said"], asked["words"][0]
+        if "anew: repeat the command" in said:
+            return any(erasure["began"] < asked["ended"] and asked["began"] < erasure["ended"]
+                       for erasure in self.requests("erase", asked["repo"]))
         return bool(asked.get("unchecked") or command in REFUSALS and re.search(REFUSALS[command], said)
                     or self.met(asked, "ledger") and ("ledger" in said or command == "join")
                     or self.met(asked, "abort") and "abort" in said

@@ -152,3 +152,8 @@ def exit_with_0_too_early(checker: "Checker") -> None:
 def list_an_error_without_a_cause(checker: "Checker") -> None:
     next(line for _, line in checker.answers("backup", "summary")
          if line["source"] == "disk" and line["snapshot"] in checker.snapshots)["errors"] = 1
+
+
+@brings("tape")
+def read_an_offline_bundle(checker: "Checker") -> None:
+    next(line for line in checker.of["tape"] if line["offline"])["read"] = ["large/0.bundle"]

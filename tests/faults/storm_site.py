@@ -186,7 +186,7 @@ class Site:
                 time.sleep(1)
         else:
             # Every other time, the one that was lost before comes back in its place.
-            older, newer = Path(f"{self.ledger}-older"), f"{self.ledger}-{next(self.numbers)}"
+            older, newer = Path(f"{self.ledger}-older"), Path(f"{self.ledger}-{next(self.numbers)}")
             os.rename(self.ledger, newer)
             os.rename(*((older, self.ledger) if older.exists() else (newer, older)))
         time.sleep(2)

@@ -1,0 +1,33 @@
+# The checks that were eased for 0.5.0
+
+**Problem.** Each new rule made some oracle accept more, and an easing has [hidden a fault before](judging-what-is-held-back.md). So each was read against
+its promise by someone who had written neither.
+
+## As strict as the promise
+
+| Easing | Why it holds |
+|---|---|
+| A last copy may lie in `~lost`, in a dozen tests and three oracles | `LostOracle` requires its bytes, old paths and night, and bounds its stay at both ends. That is more than was asked before. |
+| The newest complete snapshot expires, and every verdict counts for a policy | [The promise changed](every-snapshot-counts.md). The simulator's model requires what a project or a short night still needs. |
+| Without a log, a file may lack a link that is listed as `slipped` | It must have had that name, and the name must be gone. |
+| A look may lack a name that came back behind it | Only if the tree lacked it at the snapshot's time, and the file has another. |
+| `EHOSTDOWN` in `simfs judge` | Only if a server of that object or its directory was down during the run. |
+| An unread file may have two names in `simfs judge` | Only if all but one lie behind an error. |
+| A night that only lists the root for a gap need not gain | It must have ended before its deadline, and the season must still become complete. |
+| `checkSecrets` passes a write that a slow clock dates before the run | That is a stated limit. It used to pass everything under such a clock. |
+| The tests of giving way, of the sources' order, and of trees kept for three nights are gone | So are those rules. Sources now run side by side, which has stricter tests. |
+
+## Wider than the promise
+
+| Easing | What it could hide |
+|---|---|
+| `simfs judge` lets any listed file be closed to others after a snapshot that was not complete. The promise is of those whose guard changed, or was not read. | A mode that is too closed |
+| The oracle of the mounts lets any directory that moved be closed, if it is listed so | The same |
+| `simulate nights` accepts an error of anything that an outage has hidden since the last complete night | An error that is listed for too long, so a false `partial` |
+| `simulate nights` excused any file's lost copy on a night with new excludes. The promise excuses one whose old path they exclude. | A lost last copy |
+
+## Closed files in a fault record
+
+An earlier checker [was taught](seasons.md#the-record-under-faults) that a pending file may be closed to others. It was not kept, so its form could not be read. Being pending is too wide an excuse: an untouched file must keep its mode.
+[The storms' checker](storms.md) requires that the file is listed, that only the bits of group and others are gone, and that it has changed, is newer than the run's start, or lies below something that has moved.
+Of the first 132 closed files in its records, each had moved since the last complete night, itself or with a directory. The one file of the earlier record that had only been written did not come again, and is still not traced.

@@ -1,0 +1,46 @@
+# Storms: every command at once, under faults
+
+**Problem.** `check.py` compares counts, and [a season](seasons.md) runs one command at a time on a still tree. Neither has projects' rows under churn, or
+`~lost`, extracts, erasures, locks and a vault beside each other. The [earlier records](fault-check.md) of that kind came from a script that was not kept, so nobody could repeat them, or review what their checker excused.
+
+| Option | Why not, or why |
+|---|---|
+| More workloads in the simulator | It has each feature, but no workload had cut nights without a log before an erasure. It has no command line, so it cannot show that an error's advice leads nowhere. |
+| Churn and parallel commands in a season | Its worth is an exact model, which that would end. |
+| **Record every request and every user's call, and judge afterwards** | A record can be judged again, and spoilt on purpose. |
+
+`tests/faults/storm.py` is that. Three machines back up a simfs and an ext4 or XFS, mostly without its log, into a directory or a locked bucket with etcd. Every snapshot is restored, with `~lost`.
+The faults: walkers, jobs, commands and machines are killed or paused; wires are cut; the cache, the change log and the ledger are lost; an old ledger comes back; runs are aborted; and servers of the source, the store and the ledger stop.
+
+## What is held against the record
+
+| Promise | The record must show | Planted fault |
+|---|---|---|
+| Saved means committed | An acknowledged snapshot stays listed, with its verdict, until a policy drops it. That is never one of the last three. | One is missing; all are forgotten |
+| Exactly once | A complete snapshot has each file that lived throughout once, and at its path if nothing on that moved. Only one that was touched may be listed instead. | A file is dropped, doubled or moved |
+| Never torn or stale | Each file, in `~lost` too, is a version that it had. In a complete snapshot it is one of the run. | Two versions are spliced on disk; a write is missed |
+| Restores are identical | The mode is the file's. A later restore of a snapshot equals its first. | A quiet file is closed in a short night |
+| A project's row is true | What has not changed since its time is at its path; if it is proved, also what was only carried about. In a night that skips nothing, its count equals the restore's. | A saved project lacks a file; counts are one off |
+| The last copy stays | What the last tree had, and lives, has a copy that is no older, in the tree or `~lost`. A complete snapshot has no `~lost`. | A short night drops one |
+| Extracts | One equals its snapshot's projects of the class. | It lacks a file |
+| Erasing | No later restore has the leaver's files, under any name. All others are as before. | One is left in `~lost` |
+| A vault | No arrival leaves. Each restores as the origin's did, whatever that has erased or pruned since. | It lacks a snapshot, or a file |
+| Locks | An inventory lists what was acknowledged before it. After the origin has lost every snapshot, it still passes `check --read-data`, and restores. | It lacks a file |
+| Tape | No pull, erasure or prune reads an offline bundle. `--recall` restores all. | One is read |
+| A dead server | Only an outage explains an error. The rows and last copies hold in such a night too. | An error has no cause |
+| Resumes, and there is a way on | Exit code 0 means `complete`. No command crashes, hangs or fails but as the manual says. After the faults a night is complete, and `check` never finds damage. | A short night exits with 0 |
+
+**What it cannot see.** Its users make no hard links, closed directories, xattrs or layouts; the seasons, the mounts and `simfs judge` have those. It does not compare checkpoints' counts, as `check.py` does, or
+search the store for erased bytes, as `test_erase.py` does. It follows a lost file for one night, not for two rounds. It times nothing.
+
+## What it found
+
+| Find | Why no other test had it |
+|---|---|
+| A restore that an erasure overtook said "repeat the command", and each repeat failed alike | The window is the few milliseconds between opening its run and placing its hold |
+| `erase` called a sound snapshot damaged, and erased nothing. A moved file had been pending under two names, and had gone to `~lost` with a count of one link. | It takes two cut nights without a log. Only an erasure audits `~lost`. |
+
+Each showed in the first minute of a storm, and both are mended. Neither lost anything.
+
+**Wrong guesses.** Servers of the source that stop for some seconds at random gave no night with an error in a record with six such stops: the users wait meanwhile, and so does a night. So one night in five now has a dead server throughout.
+A vault was expected to keep for 7 days what release 0.4.0 had copied into it. That noted no time of arrival, so only the policy keeps those.
