@@ -5,7 +5,7 @@
 
 | Option | Why not, or why |
 |---|---|
-| More workloads in the simulator | It has each feature, but no workload had cut nights without a log before an erasure. It has no command line, so it cannot show that an error's advice leads nowhere. |
+| More workloads in the simulator | It has most features, but no real stores, mounts or command line. So it cannot show that an error's advice leads nowhere. |
 | Churn and parallel commands in a season | Its worth is an exact model, which that would end. |
 | **Record every request and every user's call, and judge afterwards** | A record can be judged again, and spoilt on purpose. |
 

@@ -188,7 +188,10 @@ class Site:
             # Every other time, the one that was lost before comes back in its place.
             older, newer = Path(f"{self.ledger}-older"), Path(f"{self.ledger}-{next(self.numbers)}")
             os.rename(self.ledger, newer)
-            os.rename(*((older, self.ledger) if older.exists() else (newer, older)))
+            if older.exists():
+                older.rename(self.ledger)
+            else:
+                newer.rename(older)
         time.sleep(2)
         with self.power:
             self.crash(self.hosts.jobs)
