@@ -1,6 +1,6 @@
 #pragma once
 
-// Restoring a snapshot, as a program for the engine (docs/restore.md). It only reads the repository:
+// Restoring a snapshot, as a program for the engine (docs/restore-internals.md). It only reads the repository:
 // its own tables go to the run's workspace.
 
 #include "browse/snapshot_reader.h"

@@ -279,7 +279,8 @@ ChosenPath SnapshotChoice::findTop(Session& session, ByteView hint) const {
   const SnapshotInfo snapshot = meant.size() > 1 ? findAmong(session, which, meant, path)
                                                  : findIn(session, which, meant.empty() ? source : *meant.begin());
   if (by_time && snapshot.verdict == Verdict::kIncomplete) {
-    warn(fmt::format("snapshot {0} is incomplete: `sheaf skipped {0}` lists what is pending", snapshot.id));
+    warn(fmt::format("snapshot {0} is incomplete: `sheaf skipped {0}` lists what its backup did not get to",
+                     snapshot.id));
   }
   return {snapshot, PathsInSource(session, snapshot).find(typed)};
 }

@@ -59,9 +59,10 @@ Totals printFindings(Session& session, bool repair, const RunReport& report, Che
                                     session.repository(), findings, [&](const Problem& problem) { print(problem, ""); },
                                     repair ? check::Repair::kYes : check::Repair::kNo);
   if (without_twin > 0) {
-    warn(fmt::format(
-        "{} objects have no twin, so the loss of one could cost a snapshot; `sheaf check --repair` writes them",
-        without_twin));
+    warn(
+        fmt::format("{} objects have no twin (second copy), so the loss of one could cost a snapshot; `sheaf check "
+                    "--repair` writes them",
+                    without_twin));
   }
   findings.forEachProblem([&](const Problem& problem) {
     print(problem, problem.harmless && !problem.mended ? ", but no snapshot uses that part"
@@ -101,12 +102,12 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
     line["stages"] = stagesJson(report.costs);
     return printJson(line);
   }
-  fmt::print("Checked {} snapshots, {} segments and {} packs, and read {} of those packs whole.\n", snapshots,
-             counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
+  fmt::print("Checked {} snapshots, {} catalog objects and {} packs of file contents, and read {} of those packs.\n",
+             snapshots, counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
   if (counted(kPacksOffline) > 0)
-    fmt::print("{} packs are unread, since their bundles are offline.\n", counted(kPacksOffline));
+    fmt::print("{} packs were not read, since they are offline, on tape.\n", counted(kPacksOffline));
   if (counted(kPacksRead) + counted(kPacksOffline) < counted(kPacksChecked))
-    fmt::print("Only reading the others tells whether they are sound, or archived.\n");
+    fmt::print("The other packs were not read. Only --read-data tells whether they are sound, or archived.\n");
   fmt::print("The check began at {}.\n", started);
   if (totals.problems == 0) return fmt::print("No problems were found.\n");
   if (totals.unserved_files > 0)
@@ -142,8 +143,8 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
                  "Read only the next Nth of the contents; N checks in a row read all")
       ->check(CLI::Range(uint64_t{1}, kMostInstalments))
       ->excludes(all);
-  CLI::Option* repair =
-      app.add_flag("--repair", options->request.repair, "Write again whatever is lost or damaged and has a sound twin");
+  CLI::Option* repair = app.add_flag("--repair", options->request.repair,
+                                     "Write again whatever is lost or damaged and has a sound second copy");
   CLI::Option* from = app.add_option("--from", options->from, "Also mend contents, from this copy or origin")
                           ->type_name("REPO")
                           ->needs(repair);

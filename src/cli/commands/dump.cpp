@@ -124,7 +124,7 @@ Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes&
   const size_t slash = path.rfind('/');
   const Place place{snapshot.resolve(slash == path.npos ? "" : path.substr(0, slash)).id, path.substr(slash + 1)};
   const bool pending = isPending(snapshot, top.id, place) || staleNoteAbove(snapshot, place.parent);
-  if (pending) warn("this is what was last saved: the snapshot's run did not get there. `sheaf explain` tells why");
+  if (pending) warn("this is what was last saved: the backup did not get there. `sheaf explain` tells why");
   if (!top.isDirectory()) {
     const std::optional<SkippedName> note = firstNoteOn(snapshot, top.id, {});
     const bool differs = note && differsFromSource(*note);
@@ -144,7 +144,7 @@ Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes&
   });
   if (gaps > kShown) warn(fmt::format("{} more: `sheaf skipped` lists them", gaps - kShown));
   const bool unproved = snapshot.snapshot().info.unproved > 0;
-  if (unproved) warn("the snapshot is unproved: what moved during its run may be missing from the archive");
+  if (unproved) warn("files that moved during the backup may be missing from the archive (the snapshot is unproved)");
   return gaps == 0 && !pending && !unproved ? Exit::kComplete : Exit::kPartial;
 }
 

@@ -19,11 +19,12 @@ void printSummary(const Session& session, const PruneParameters& parameters, con
     line["stages"] = stagesJson(report.costs);
     return printJson(line);
   }
-  fmt::print("{} {}: {} objects removed, {} packs rewritten. {} stays unused in other bundles.\n",
-             parameters.dry_run ? "Would free about" : "Freed", formatBytes(counted(kBytesFreed)),
-             counted(kObjectsRemoved), counted(kPacksRewritten), formatBytes(counted(kBytesUnused)));
+  fmt::print(
+      "{} {}: {} objects removed, {} packs rewritten. {} of unused data stays, in objects that are still in use.\n",
+      parameters.dry_run ? "Would free about" : "Freed", formatBytes(counted(kBytesFreed)), counted(kObjectsRemoved),
+      counted(kPacksRewritten), formatBytes(counted(kBytesUnused)));
   if (counted(kColdBytesUnused) > 0) {
-    fmt::print("{} stays unused in cold bundles, each of which goes only once all of it is unused.\n",
+    fmt::print("{} of unused data stays in objects for tape, each of which is deleted only once all of it is unused.\n",
                formatBytes(counted(kColdBytesUnused)));
   }
 }

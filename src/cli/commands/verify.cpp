@@ -55,10 +55,10 @@ void printReport(Session& session, const VerifyParameters& parameters, const Run
   }
   fmt::print("Restore drill of {}, in repository {}\n", formatTime(drill.started), session.access().id);
   fmt::print("Snapshot {} of {}, from {}\n", info.id, info.source, formatTime(info.time()));
-  fmt::print("{} {:g}% of it{} {} small files and chunks, {}. Compared {} of those with the source.\n",
+  fmt::print("{} {:g}% of it{} {} small files and parts of large ones, {}. Compared {} of those with the source.\n",
              offline > 0 ? "Drew" : "Read", share * 100, offline > 0 ? ", and read" : ":", drill.pieces,
              formatBytes(bytes), drill.pieces_compared);
-  if (offline > 0) fmt::print("{} more are unread, since their bundles are offline.\n", offline);
+  if (offline > 0) fmt::print("{} more were not read, since they are offline, on tape.\n", offline);
   const char* passed = offline > 0 ? "It passed for what is online." : "It passed.";
   fmt::print("{}\n", drill.failures == 0 ? passed : fmt::format("It failed for {} files.", drill.failures));
 }

@@ -30,10 +30,22 @@ Json trustJson(const Trust& trust) {
           {"changes", std::array{"none", "list", "this-run", "lasting"}.at(static_cast<size_t>(trust.changes))}};
 }
 
+// Each sentence ends with the word that the JSON and the manual have for it.
 void printTrust(const Trust& trust) {
-  const Json parts = trustJson(trust);
-  fmt::print("the source's ids: {}; versions: {}; record of changes: {}\n", parts["ids"].get<std::string>(),
-             parts["versions"].get<std::string>(), parts["changes"].get<std::string>());
+  constexpr std::array kIds{"files are recognised by their paths, so a renamed file is read again",
+                            "files are recognised after a rename",
+                            "files are recognised after a rename, and can be opened wherever they have moved"};
+  constexpr std::array kVersions{"changed contents are detected by a file's size and times",
+                                 "changed contents are detected by a version that every write changes",
+                                 "the source is a read-only snapshot, in which nothing can change"};
+  constexpr std::array kChanges{"no change log of the filesystem is used", "the changes come from a list",
+                                "the filesystem reports changes only while a backup is running",
+                                "the filesystem logs its changes between backups"};
+  const Json words = trustJson(trust);
+  fmt::print("{} (ids: {})\n{} (versions: {})\n{} (record of changes: {})\n", kIds.at(static_cast<size_t>(trust.ids)),
+             words["ids"].get<std::string>(), kVersions.at(static_cast<size_t>(trust.versions)),
+             words["versions"].get<std::string>(), kChanges.at(static_cast<size_t>(trust.changes)),
+             words["changes"].get<std::string>());
 }
 
 void printForPeople(const SnapshotInfo& info, const RunReport& report, bool rescan_is_late) {
@@ -42,16 +54,17 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report, bool resc
   fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
              formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
              report.seconds);
-  if (info.proof == Proof::kRelisting && info.unproved == 0) {
-    fmt::print("with no change log, completeness was checked by listing again\n");
+  if (info.proof == Proof::kRelisting && info.unproved == 0 && info.pending == 0) {
+    fmt::print("the directories were checked again at the end, to find what had moved during the run\n");
   }
   if (rescan_is_late) {
     fmt::print(
-        "the tree is unproved: the rolling rescan is late by more than its period, so changes that left no record may "
-        "be missing\nfor a complete snapshot, give the run more time, or raise --rescan-every\n");
+        "changes that left no record may be missing (unproved), since the rolling rescan has not checked some files "
+        "for "
+        "twice its period\nfor a complete snapshot, give the run more time, or raise --rescan-every\n");
   } else if (info.unproved > 0) {
     fmt::print(
-        "the tree is unproved: {} directories did not hold still, so what moved during the run may be missing. See "
+        "files that moved during the run may be missing (unproved), since {} directories kept changing: see "
         "`sheaf skipped {}`\nfor a complete snapshot, give the run a change log (as root, on a local filesystem or "
         "Lustre), read a snapshot of the filesystem (--make-view), exclude those directories, or run at a quieter "
         "time\n",
@@ -59,22 +72,24 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report, bool resc
   }
   if (info.out_of_reach > 0) {
     fmt::print(
-        "{} out of reach: on tape, locked, leased, behind a mount, not in the view or with unproved holes, so their "
-        "present contents may not be stored. See `sheaf skipped {}`\n"
+        "{} entries were out of reach, for instance on tape, locked or behind a mount, so their present contents may "
+        "not be stored: see `sheaf skipped {}`\n"
         "for a complete snapshot, give --recall or --cross-mounts, unlock them, or exclude them\n",
         info.out_of_reach, info.id);
   }
   if (info.pending > 0) {
-    fmt::print("{} pending, {}: the next run goes on. See `sheaf skipped {}`\n", info.pending,
-               pendingSize(info.pending_bytes), info.id);
+    fmt::print("{} files or directories {} are left for the next backup (pending): see `sheaf skipped {}`\n",
+               info.pending, pendingSize(info.pending_bytes), info.id);
   }
   if (const uint64_t lost = counter(report.run.counters, kLostFilesCounter); lost > 0) {
     fmt::print(
         "{} files were not found, and are kept since they may only have moved: `sheaf ls -R --with-lost {} '~lost'`\n",
         lost, info.id);
   }
-  if (info.skipped + info.errors > 0) {
-    fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);
+  if (info.errors > 0) fmt::print("{} entries could not be read: see `sheaf skipped {}`\n", info.errors, info.id);
+  if (info.skipped > 0) {
+    fmt::print("{} entries were skipped without an error, as busy files and mount points are: see `sheaf skipped {}`\n",
+               info.skipped, info.id);
   }
 }
 
@@ -101,7 +116,7 @@ Exit printDryRun(const Session& session, Source& source, const BackupParameters&
   if (!session.json && !session.quiet) printTrust(source.info().trust);
   printRule(session, "summary", result.kept, more);
   if (!session.json) {
-    fmt::print("would store about {}, by a sample of {}\n", formatBytes(result.predicted_bytes),
+    fmt::print("would store about {}, estimated from a sample of {}\n", formatBytes(result.predicted_bytes),
                formatBytes(result.sampled_bytes));
   }
   if (result.errors == 0) return Exit::kComplete;
@@ -160,7 +175,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     if (!result.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", result.rescan_reason);
     if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
     if (oldest_review && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
-      fmt::print("every entry has been looked at since {}\n", formatTime(*oldest_review));
+      fmt::print("every file has been compared with the source since {}\n", formatTime(*oldest_review));
     }
     printTrust(trust);
   }

@@ -38,7 +38,8 @@ std::string pendingSentence(const SnapshotInfo& info, const PendingWork& work) {
                   formatLocalTime(info.oldest_pending.value_or(info.started)));
   if (!work.main_directory.empty())
     text += fmt::format(" Most of it is in {}.", sheaf::quoted('/' + work.main_directory));
-  if (work.nights_left) text += fmt::format(" Nights left at that night's pace: at least {}.", *work.nights_left);
+  if (work.nights_left)
+    text += fmt::format(" Nights left at the pace of the last backup: at least {}.", *work.nights_left);
   return work.sampled ? text + " The shares are estimated from a sample." : text;
 }
 

@@ -18,9 +18,9 @@ constexpr std::array<const char*, PlannedAction::kKinds> kActionNames{"create", 
 
 constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
     "restored beside what is there, as",
-    "restored from an earlier version, since the snapshot's run could not read it",
-    "restored as far as it was saved, since the snapshot's run closed before it got there",
-    "not restored, since no run could read it",
+    "restored from an earlier version, since the backup could not read it",
+    "restored as far as it was saved, since the backup stopped before it got there",
+    "not restored, since no backup could read it",
     "left as the target has it, which differs in",
     "restored, but differs in",
     "not in the snapshot",

@@ -198,7 +198,7 @@ def test_churn_check_notices_planted_faults(owned, tmp_path):
 
 
 @needs_root
-@pytest.mark.skipif(not os.environ.get("SHEAF_CEPH"), reason="set SHEAF_CEPH=1: see docs/filesystems.md")
+@pytest.mark.skipif(not os.environ.get("SHEAF_CEPH"), reason="set SHEAF_CEPH=1: see docs/walk.md")
 def test_cephfs_with_a_second_client(repo, owned, tmp_path):
     ceph = owned(Ceph)
     tree = ceph.other / "tree"
