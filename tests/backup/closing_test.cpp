@@ -158,7 +158,8 @@ TEST(Closing, EachUntouchedFileIsThereOrPendingAndTheLastNightIsExact) {
 }
 
 TEST(Closing, WithSeedsThatHaveFoundFaults) {
-  for (const uint64_t seed : {575, 605, 2160, 4074, 6430, 7060, 7202107, 9416403, 9201353, 9300350, 9415289, 40004715})
+  for (const uint64_t seed :
+       {575, 605, 2160, 4074, 6430, 7060, 7202107, 9416403, 9201353, 9300350, 9415289, 40004715, 172000856})
     runSeed(seed);
 }
 

@@ -96,6 +96,27 @@ TEST_P(Lost, GoOnTheFirstProvedNight) {
   });
 }
 
+// The small nights are merged with the one that dropped the file, and not with the large one that found it again.
+TEST_P(Lost, LackAFileThatAnEarlierNightHasFoundAgain) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId tree = makeFiles(filesystem, {kRoot, "tree"}, 600);
+    filesystem.make({tree, "back"}, FileType::kRegular);
+    mount(site, GetParam());
+    site.backUp();
+    filesystem.rename({tree, "back"}, {MemoryFilesystem::kTop, "back"});
+    site.backUp();
+    filesystem.rename({MemoryFilesystem::kTop, "back"}, {tree, "back"});
+    makeFiles(filesystem, {kRoot, "more"}, 200);
+    site.backUp();
+    for (int night = 0; night < 4; ++night) {
+      filesystem.remove({tree, std::to_string(night)});
+      const std::set<Bytes> lost = backUpUnproved(site).lostPaths();
+      EXPECT_TRUE(lost.contains(fmt::format("tree/{}", night)));
+      EXPECT_FALSE(lost.contains("tree/back"));
+    }
+  });
+}
+
 TEST_P(Lost, LackWhatIsExcludedOrSeenElsewhere) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId tree = makeFiles(filesystem, {kRoot, "tree"}, 3);

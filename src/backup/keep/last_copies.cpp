@@ -3,6 +3,7 @@
 #include "backup/keep/last_entries.h"
 #include "backup/run/stand_ins.h"
 #include "backup/walk/predecessors.h"
+#include "backup/walk/scans.h"
 
 namespace sheaf {
 namespace {
@@ -103,6 +104,7 @@ void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(notes, range, finding(walk.source.info().width), step)) return;
   std::vector<ObjectId> ids;
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
+    if (!isTonights(walk, *rows.row())) continue;
     const auto note = decode<Note>(rows.row()->value);
     if (note.id && lackOf(note).explains_skip && (ids.empty() || ids.back() != note.id)) ids.push_back(note.id);
   }

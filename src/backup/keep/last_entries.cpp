@@ -4,6 +4,7 @@
 
 #include "backup/run/stand_ins.h"
 #include "backup/walk/predecessors.h"
+#include "backup/walk/scans.h"
 
 namespace sheaf {
 namespace {
@@ -111,7 +112,9 @@ void findHeirs(Walk& walk, const KeyRange& range, Step& step) {
   TableReader table(walk.cache, tonightsNotes(walk.tables, walk.state));
   if (spawnPartitions(table, range, finding(walk.source.info().width), step)) return;
   std::vector<Note> notes;
-  for (Cursor rows = table.scan(range); rows.row(); rows.next()) notes.push_back(decode<Note>(rows.row()->value));
+  for (Cursor rows = table.scan(range); rows.row(); rows.next()) {
+    if (isTonights(walk, *rows.row())) notes.push_back(decode<Note>(rows.row()->value));
+  }
   Predecessors predecessors(walk);
   parallelFor(notes.size(), kAtOnce, [&](size_t i) { findHeir(walk, predecessors, byId(walk, notes[i]), step); });
 }

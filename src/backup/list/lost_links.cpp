@@ -6,6 +6,7 @@
 #include "backup/run/summaries.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/paths.h"
+#include "backup/walk/scans.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -39,6 +40,7 @@ void runFind(Walk& walk, const KeyRange& range, Step& step) {
   std::set<ObjectId> unlinked;
   std::set<ObjectId> written;
   for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
+    if (!isTonights(walk, *rows.row())) continue;
     const ObjectPart part = parseObjectKey(rows.row()->key).part;
     if (part == ObjectPart::kRecord) written.insert(keyId(rows.row()->key));
     if (part == ObjectPart::kBacklink && rows.row()->deleted) unlinked.insert(keyId(rows.row()->key));

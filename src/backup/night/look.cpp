@@ -8,6 +8,7 @@
 #include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/predecessors.h"
+#include "backup/walk/scans.h"
 #include "backup/walk/waiting.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
@@ -116,7 +117,7 @@ void findSlipped(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(notes, range, findingSlipped(walk.source.info().width), step)) return;
   for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
     const auto note = decode<Note>(rows.row()->value);
-    if (note.reason != Note::kSlipped) continue;
+    if (note.reason != Note::kSlipped || !isTonights(walk, *rows.row())) continue;
     noteDisturbed(walk, note.place.parent, step);
     return markLook(walk, false, step);
   }

@@ -62,7 +62,7 @@ std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind 
   Cursor before = walk.base().objects.scan(range);
   for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
     const Row& row = *rows.row();
-    if (!row.deleted || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
+    if (!row.deleted || !isTonights(walk, row) || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
     before.seek(row.key);
     if (!before.row() || before.row()->key != row.key) continue;
     if (files_too || decodeRecord(before.row()->value).attributes.type == FileType::kDirectory)

@@ -31,6 +31,10 @@ void takeSomeNames(Walk& walk, TableReader& table, const KeyRange& range, AnyKin
 void takeSomeNames(Walk& walk, TableReader& table, const NamesTask& task, AnyKind kind, Step& step,
                    const std::function<bool(const Row&)>& take);
 
+// For the rows of a table from newerThan(). Merges put older rows beside the run's, and what has overruled those may
+// lie in a segment that is left out.
+inline bool isTonights(const Walk& walk, const Row& row) { return row.stamp > walk.state.base_stamp; }
+
 // The directories of the last snapshot that the run has dropped, unless the range must be divided first.
 std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step);
 void planOverChangedObjects(Planner& run, AnyKind kind);
