@@ -19,6 +19,7 @@
 #include <cerrno>
 #include <cstddef>
 #include <cstdio>
+#include <queue>
 #include <string_view>
 #include <vector>
 
@@ -112,9 +113,30 @@ void afterStatx(pid_t pid) {
   ::ptrace(PTRACE_CONT, pid, 0, 0);
 }
 
+// waitpid() prefers the newest threads, so busy ones would starve the rest. Here all that wait are served in turn.
+class Stops {
+ public:
+  pid_t next(int& status) {
+    if (waiting_.empty()) {
+      for (pid_t pid = 0; (pid = ::waitpid(-1, &status, __WALL | (waiting_.empty() ? 0 : WNOHANG))) > 0;) {
+        waiting_.emplace(pid, status);
+      }
+    }
+    if (waiting_.empty()) return -1;
+    const pid_t pid = waiting_.front().first;
+    status = waiting_.front().second;
+    waiting_.pop();
+    return pid;
+  }
+
+ private:
+  std::queue<std::pair<pid_t, int>> waiting_;
+};
+
 int traceToItsEnd(pid_t command) {
+  Stops stops;
   int status = 0;
-  for (pid_t pid = 0; (pid = ::waitpid(-1, &status, __WALL)) > 0;) {
+  for (pid_t pid = 0; (pid = stops.next(status)) > 0;) {
     const int event = status >> 16;
     if (!WIFSTOPPED(status)) {
       if (pid == command) return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
