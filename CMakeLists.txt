@@ -13,6 +13,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(SHEAF_TESTS "Build the tests" ON)
 option(SHEAF_LTO "Optimise across files; it needs lld" OFF)
+option(SHEAF_PRECOMPILE "Precompile the common headers; it needs clang" OFF)
 set(SHEAF_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror -fno-omit-frame-pointer)
@@ -32,23 +33,11 @@ find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(COMMON REQUIRED IMPORTED_TARGET fmt libzstd libcrypto libxxhash)
 
-# Only under sanitizers, so that the plain build still notices a missing include (journal/quicker-tests.md).
-function(precompile_common_headers target)
-  get_target_property(sources ${target} SOURCES)
-  list(LENGTH sources count)
-  if(SHEAF_SANITIZE AND count GREATER 4)
-    target_precompile_headers(${target} PRIVATE <algorithm> <chrono> <deque> <filesystem> <functional> <future> <map>
-                              <random> <ranges> <set> <variant> <boost/intrusive/list.hpp> <boost/pfr/core.hpp>
-                              <fmt/format.h> ${ARGN})
-  endif()
-endfunction()
-
 # Each folder of src/ is a library with a CMakeLists.txt of its own, and uses only those before it.
 function(sheaf_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(sheaf_${name} STATIC ${sources})
   target_link_libraries(sheaf_${name} PUBLIC ${ARGN})
-  precompile_common_headers(sheaf_${name})
 endfunction()
 
 # tests/system/project/test_layers.py holds the includes to this order.
@@ -71,4 +60,8 @@ endif()
 if(SHEAF_SANITIZE OR NOT SHEAF_LTO)
   target_compile_options(sheaf PRIVATE -O0)
   target_compile_options(simfs PRIVATE -O0)
+endif()
+
+if(SHEAF_PRECOMPILE)
+  include(precompile.cmake)
 endif()

@@ -2,12 +2,12 @@ find_package(GTest REQUIRED)
 include_directories(.)
 
 # Runs a test program as several tests, each with its share of the cases. Under a sanitizer some take many minutes in
-# one process.
-function(add_shards name count)
+# one process. Those of a higher cost begin first.
+function(add_shards name count cost)
   math(EXPR last "${count} - 1")
   foreach(shard RANGE ${last})
     add_test(NAME ${name}.${shard} COMMAND ${name}_test)
-    set_tests_properties(${name}.${shard} PROPERTIES
+    set_tests_properties(${name}.${shard} PROPERTIES COST ${cost}
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endfunction()
@@ -17,9 +17,10 @@ function(sheaf_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
-  precompile_common_headers(${name}_test <gmock/gmock.h>)
-  if(name MATCHES "^(backup|catchup|restore|upkeep)$")
-    add_shards(${name} 16)
+  if(name STREQUAL "backup")
+    add_shards(${name} 32 3)
+  elseif(name MATCHES "^(catchup|restore|upkeep)$")
+    add_shards(${name} 16 1)
   else()
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()

@@ -3,16 +3,11 @@ list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
 add_library(sheaf_sim STATIC ${sources})
 target_link_libraries(sheaf_sim PUBLIC sheaf_test_support sheaf_runner)
 target_compile_definitions(sheaf_sim PUBLIC SHEAF_FIXTURES="${CMAKE_SOURCE_DIR}/tests/fixtures")
-precompile_common_headers(sheaf_sim)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE sheaf_sim)
 
 add_executable(sim_test sim_test.cpp)
 target_link_libraries(sim_test PRIVATE GTest::gmock_main sheaf_sim)
-# So many leave the longest case, the nights, a shard of its own.
-add_shards(sim 16)
-# They take longest, so they begin first.
-foreach(shard RANGE 15)
-  set_tests_properties(sim.${shard} PROPERTIES COST 100)
-endforeach()
+# So many leave each long case a shard of its own.
+add_shards(sim 24 2)

@@ -10,9 +10,9 @@ namespace sheaf::sim {
 namespace {
 
 // Requires that all seeds pass, and returns what happened in them.
-std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint64_t seeds) {
+std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint64_t seeds, uint64_t first = 0) {
   std::map<std::string, uint64_t> seen;
-  for (uint64_t seed = 0; seed < seeds; ++seed) {
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
     const Trial trial = simulate(workload, seed);
     EXPECT_EQ(trial.failure, "") << "replay it: simulate " << name << " --trace --seed " << seed;
     seen.insert(trial.seen.begin(), trial.seen.end());
@@ -59,8 +59,18 @@ TEST(Simulator, ANightWaitsOnceForAServerThatIsDown) {
   EXPECT_TRUE(sweep(outageWorkload, "outage", 12).contains("server given up"));
 }
 
+// In shares, since all seeds in one test would hold up the end of a run under a sanitizer.
+constexpr uint64_t kNightSeeds = 120;
+constexpr uint64_t kNightShare = 20;
+
+using LaterNights = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Simulator, LaterNights, testing::Range(kNightShare, kNightSeeds, kNightShare));
+
+TEST_P(LaterNights, KeepThePromises) { sweep(nightsWorkload, "nights", kNightShare, GetParam()); }
+
 TEST(Simulator, NightsKeepThePromises) {
-  const auto seen = sweep(nightsWorkload, "nights", 120);
+  auto seen = sweep(nightsWorkload, "nights", kNightShare);
+  uint64_t next = kNightShare;
   for (const char* event : {"steal",
                             "takeover",
                             "snapshot",
@@ -86,6 +96,7 @@ TEST(Simulator, NightsKeepThePromises) {
                             "prune of a copy",
                             "drill",
                             "edit during a restore"}) {
+    while (!seen.contains(event) && next < kNightSeeds) seen.merge(sweep(nightsWorkload, "nights", 1, next++));
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }

@@ -10,6 +10,7 @@
 #include "backup/run/relist_state.h"
 #include "backup/run/rota.h"
 #include "backup/run/walk_state.h"
+#include "base/codec.h"
 #include "catalog/byte_sum.h"
 #include "engine/stage_table.h"
 #include "format/catalog.h"
@@ -63,6 +64,9 @@ struct BackupState {
   // Whether the run is walking, with nothing to compare the tree with.
   bool firstWalk() const { return in("walk") && !walksOverRows(); }
 };
+
+// Compiled once, since it costs each source that has it two seconds.
+extern template BackupState decode<BackupState>(ByteView bytes);
 
 // Whether the walk writes down what it has left (backup/night/look.h).
 inline bool keepsPlace(const BackupState& state) {
