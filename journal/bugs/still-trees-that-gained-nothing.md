@@ -21,7 +21,10 @@ eleven empty directories, set each aside as owed, and closed before it had liste
 
 **Not chosen for the fourth:** remembering the directories that a night has missed. That makes a moved directory cheap, but not a million deleted files. Ending the look wastes one night in either case.
 
-## A season in which the test was wrong
+## Seasons in which the test was wrong
 
 Season 320019092 has one file. The test took its log away during three nights in a row. Each did all its work in a fifth of its time, and rightly listed the root as pending, so there was nothing to gain.
 Such a night, which met a gap, never closed, and lists one entry, now counts neither as idle nor as a gain.
+
+In season 173001844 a look's first night ended where the last look's had, which is allowed, and left the look open for a night that would have completed it. That night drew a `--full`, began at the root as it was told to,
+and ended at the same place. No further `--full` begins until that one is complete, so this cannot repeat. Such a night now counts as the first idle one, and the next must still gain.

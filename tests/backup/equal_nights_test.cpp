@@ -207,6 +207,8 @@ class Season {
     }
     for (const Note& note : rows.notes) left.insert(noteKey(note));
     const bool gained = snapshot.info.pending == 0 || counter(counters, "bytes_read") > 0 || left != left_;
+    // A new --full is an order to begin at the root, whatever the last night has left.
+    if (snapshot.info.mode == BackupMode::kFull) idle_ = 0;
     idle_ = gained ? 0 : idle_ + 1;
     // The first night of a look may end where that of an earlier one did.
     EXPECT_LT(idle_, 2) << "the night has gained nothing";
@@ -361,7 +363,7 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
         14824, 16285, 16618, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846, 906307})
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
-  for (const uint64_t seed : {918670, 7010828, 100040344, 160004194}) runSeason(seed, {});
+  for (const uint64_t seed : {918670, 7010828, 100040344, 160004194, 173001844}) runSeason(seed, {});
   for (const uint64_t seed :
        {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875, 20021510, 320019092})
     runSeason(seed, {.gaps = true});
