@@ -108,7 +108,7 @@ def pruning(bench: Bench) -> Figures:
         simfs("churn", site.source, "--delete", bench.scaled(40_000))
         site.night(0, *LOG_ALONE)
         site.repo("forget", "--keep-last", 1)
-        pruned = site.command("prune")
+        pruned = site.command("prune", "--max-unused", 0)
         assert pruned["packs_rewritten"] > 0, pruned
         scenes["prune"] = {**costs(pruned), "freed_MB": pruned["bytes_freed"] / 1e6}
         scenes["next_night"] = costs(site.night(0, *LOG_ALONE))

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "backup/run/parameters.h"
+#include "engine/records.h"
 #include "repository/joined_bundle.h"
 #include "repository/twins.h"
 #include "store/forwarding.h"
+#include "upkeep/copy/copy.h"
 #include "upkeep/prune/prune.h"
 
 namespace sheaf::sim {
@@ -14,12 +17,17 @@ using Lies = std::function<bool()>;
 
 class ForgetfulLedger final : public Ledger {
  public:
-  ForgetfulLedger(Ledger& inner, Lies lies) : inner_(inner), lies_(std::move(lies)) {}
+  // The planted bug: the open run of the name `overlooked` is taken for one that was given up.
+  ForgetfulLedger(Repository& honest, Lies lies, std::string overlooked)
+      : inner_(honest.ledger()), sealer_(honest.sealer()), lies_(std::move(lies)), overlooked_(std::move(overlooked)) {}
 
-  Value get(const std::string& key) override { return key.starts_with("run") && lies_() ? Value() : inner_.get(key); }
+  Value get(const std::string& key) override {
+    return key.starts_with("run") && lies_() ? Value() : shown(key, inner_.get(key));
+  }
   std::map<std::string, Value> list(const std::string& folder) override {
     std::map<std::string, Value> values = inner_.list(folder);
     std::erase_if(values, [&](const auto& pair) { return pair.first.starts_with("run") && lies_(); });
+    for (auto& [key, value] : values) value = shown(key, value);
     return values;
   }
   std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) override {
@@ -28,8 +36,18 @@ class ForgetfulLedger final : public Ledger {
   void remove(const std::string& key) override { inner_.remove(key); }
 
  private:
+  Value shown(const std::string& key, Value value) {
+    if (value.version == kAbsent || key != runKey(overlooked_)) return value;
+    auto run = decode<Run>(sealer_.open(key, value.bytes));
+    if (run.live()) run.state = Run::kAborted;
+    value.bytes = sealer_.seal(key, encode(run));
+    return value;
+  }
+
   Ledger& inner_;
+  Sealer& sealer_;
   Lies lies_;
+  std::string overlooked_;
 };
 
 class ForgetfulStore final : public ForwardingStore {
@@ -68,11 +86,11 @@ class HastyStore final : public ForwardingStore {
 
 class MisledPrune final : public Program {
  public:
-  MisledPrune(Repository& honest, const Lies& lies, std::shared_ptr<std::set<std::string>> doomed, ByteView parameters,
-              Services& services)
+  MisledPrune(Repository& honest, const Lies& lies, std::shared_ptr<std::set<std::string>> doomed,
+              const char* overlooked, ByteView parameters, Services& services)
       : hasty_(honest.store(), std::move(doomed)),
         store_(hasty_, lies),
-        ledger_(honest.ledger(), lies),
+        ledger_(honest, lies, overlooked),
         repository_(store_, ledger_, honest.access().key),
         prune_(makePrune(repository_, parameters, services)) {}
 
@@ -100,8 +118,11 @@ MakeProgram makePruneAmongFalseAnswers(World& world) {
   };
   const auto doomed =
       world.plant == Plant::kBundleWithoutRowsGoes ? std::make_shared<std::set<std::string>>() : nullptr;
-  return [lies, doomed](Repository& repository, ByteView parameters, Services& services) {
-    return std::make_unique<MisledPrune>(repository, lies, doomed, parameters, services);
+  const char* overlooked = "";
+  if (world.plant == Plant::kPruneOverlooksBackup) overlooked = kBackupKind;
+  if (world.plant == Plant::kPruneOverlooksCopy) overlooked = kCopyKind;
+  return [lies, doomed, overlooked](Repository& repository, ByteView parameters, Services& services) {
+    return std::make_unique<MisledPrune>(repository, lies, doomed, overlooked, parameters, services);
   };
 }
 

@@ -99,6 +99,9 @@ int main(int argc, char** argv) {
                                                {"phase-ends-early", Plant::kPhaseEndsEarly},
                                                {"list-loses-segment", Plant::kListLosesSegment},
                                                {"bundle-without-rows-goes", Plant::kBundleWithoutRowsGoes},
+                                               {"prune-overlooks-backup", Plant::kPruneOverlooksBackup},
+                                               {"prune-overlooks-copy", Plant::kPruneOverlooksCopy},
+                                               {"prune-overlooks-restore", Plant::kPruneOverlooksRestore},
                                                {"erasure-beside-backup", Plant::kErasureBesideBackup},
                                                {"prune-overlooks-erasure", Plant::kPruneOverlooksErasure}};
   Options options;

@@ -84,7 +84,7 @@ class Site {
       copies_ &= !is_cold_;
       cluster_.store.tape().archive(0.9);
       const SnapshotInfo snapshot = world_.pick(snapshots_);
-      holdForRun(cluster_.truth, snapshot, kRestoreKind, "");
+      if (world_.plant != Plant::kPruneOverlooksRestore) holdForRun(cluster_.truth, snapshot, kRestoreKind, "");
       restores_ = true;
       harass([&] { restore(snapshot); });
     }
@@ -120,15 +120,9 @@ class Site {
       if (with_upkeep) group.spawn([&] { keepUp(forgetting.kept); });
       if (drilled) group.spawn([&] { archive_.verify(*drilled); });
       if (!due.empty()) {
-        group.spawn([&] {
+        group.spawn([&, prunes_copy = world_.chance(0.4)] {
           sleepFor(world_.spread(1ms, 10s));
-          archive_.copy(due);
-        });
-      }
-      if (!due.empty() && world_.chance(0.4)) {
-        group.spawn([&] {
-          sleepFor(world_.spread(1ms, 10s));
-          prune(cluster_.mirror, kPruneKind);
+          copy(due, prunes_copy);
         });
       }
       group.wait();
@@ -141,6 +135,23 @@ class Site {
     forgetting.raced = snapshots_.size() > earlier;
     if (with_upkeep) noteForgotten(forgetting);
     checkSnapshots();
+  }
+
+  // A pull is short, so the prune waits until that has stored something.
+  void copy(const std::vector<SnapshotInfo>& due, bool with_prune) {
+    const auto segments = [this] { return listKeys(cluster_.mirror.truth.store(), stored::kSegments.folder()); };
+    bool has_ended = false;
+    Group group;
+    if (with_prune) {
+      group.spawn([&, before = segments()] {
+        while (!has_ended && segments() == before) sleepFor(world_.spread(5ms, 200ms));
+        if (!has_ended) ++world_.seen["prune beside a copy"];
+        prune(cluster_.mirror, kPruneKind);
+      });
+    }
+    archive_.copy(due);
+    has_ended = true;
+    group.wait();
   }
 
   void keepUp(uint64_t kept) {
@@ -165,7 +176,6 @@ class Site {
       fail(Fault::kFailed, "prune says: {}{}", result.refusal, result.damage);
     if (counter(run.counters, kObjectsRemoved) > 0) ++world_.seen["objects pruned"];
     if (counter(run.counters, kPacksRewritten) > 0) ++world_.seen["packs rewritten"];
-    if (&servers != &cluster_) ++world_.seen["prune of a copy"];
   }
 
   std::set<uint64_t> listedSequences() {

@@ -93,7 +93,7 @@ TEST(Simulator, NightsKeepThePromises) {
                             "first copy",
                             "later copy",
                             "two prunes at once",
-                            "prune of a copy",
+                            "prune beside a copy",
                             "drill",
                             "edit during a restore"}) {
     while (!seen.contains(event) && next < kNightSeeds) seen.merge(sweep(nightsWorkload, "nights", 1, next++));
@@ -159,6 +159,16 @@ TEST(Simulator, FindsAPruneThatTakesAnothersBundle) {
   while (seed < kMostSeeds && !losesABundle(seed)) ++seed;
   EXPECT_LT(seed, kMostSeeds);
   EXPECT_EQ(simulate(nightsWorkload, seed).failure, "");
+}
+
+TEST(Simulator, FindsAPruneThatOverlooksARun) {
+  constexpr uint64_t kMostSeeds = 1000;
+  for (const Plant plant : {Plant::kPruneOverlooksBackup, Plant::kPruneOverlooksCopy, Plant::kPruneOverlooksRestore}) {
+    uint64_t seed = 0;
+    while (seed < kMostSeeds && simulate(nightsWorkload, seed, plant).failure.empty()) ++seed;
+    EXPECT_LT(seed, kMostSeeds) << static_cast<int>(plant);
+    EXPECT_EQ(simulate(nightsWorkload, seed).failure, "");
+  }
 }
 
 // The simulated filesystem has no errors, so these nights are made up.

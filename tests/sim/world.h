@@ -27,6 +27,9 @@ enum class Plant : uint8_t {
   kPhaseEndsEarly,
   kListLosesSegment,
   kBundleWithoutRowsGoes,
+  kPruneOverlooksBackup,
+  kPruneOverlooksCopy,
+  kPruneOverlooksRestore,
   kErasureBesideBackup,
   kPruneOverlooksErasure
 };

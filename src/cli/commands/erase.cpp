@@ -67,7 +67,7 @@ Exit run(Session& session, Options options) {
 
   RunReport report = runErase(session, parameters, path, options.runner);
   if (report.run.state == Run::kAborted)
-    report.failure = "nothing was erased: the run was given up, by `sheaf abort` or for a backup";
+    report.failure = "nothing was erased: the run was given up, by `sheaf abort` or for a backup, an extract or a copy";
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
   const auto result = decode<EraseResult>(report.run.result);
   if (result.outcome == EraseResult::kRefused) fail(Fault::kFailed, "nothing was erased: {}", result.refusal);
