@@ -15,7 +15,7 @@
 #include "table/lists.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
-#include "upkeep/copy/state.h"
+#include "upkeep/copy/catalogs.h"
 #include "upkeep/joining.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"

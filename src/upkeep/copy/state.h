@@ -59,19 +59,6 @@ struct Comparison {
 // By the head's place in a SnapshotSet.
 std::map<size_t, Comparison> comparisonsOf(const State& state);
 
-// A short name for a segment of the origin, which the keys of its copies start with.
-std::string originOf(const Segment& segment);
-// The copies among entries of the destination, by that name.
-std::map<std::string, Table> copiesIn(const Table& entries);
-// The task that gives a segment of the origin a row in kSegments. `copies` are the destination's, if it has any.
-Task copyingTask(const Segment& segment, const Table& copies);
-
-// The state of the task that plans the copies of an entry's segments, and of that which then writes its list.
-struct ListCopy {
-  Segment entry;
-  Table known;  // the entries of the destination's newest snapshot that may be, or hold, copies of these
-};
-
 std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services,
                                    ObjectSink& sink);
 

@@ -1,5 +1,3 @@
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/retry.h"
@@ -8,12 +6,10 @@
 #include "repository/pack_finder.h"
 #include "store/paced.h"
 #include "store/unserved.h"
-#include "table/buffered_sink.h"
-#include "table/lists.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
-#include "upkeep/copy/state.h"
+#include "upkeep/copy/catalogs.h"
 #include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
@@ -21,25 +17,6 @@
 
 namespace sheaf::copy {
 namespace {
-
-// Names its segments "segments/<run>/<origin>.<writer>-<number>".
-class SegmentCopySink final : public BufferedSink {
- public:
-  SegmentCopySink(const std::string& run, std::string origin) : BufferedSink(run), origin_(std::move(origin)) {}
-  std::string newKey(const ObjectKind& kind) override {
-    std::string key = BufferedSink::newKey(kind);
-    return key.insert(key.rfind('/') + 1, origin_ + '.');
-  }
-
- private:
-  std::string origin_;
-};
-
-// Empty if it is no copy.
-std::string copiedFrom(const Segment& entry) {
-  const std::string name = entry.object.substr(entry.object.rfind('/') + 1);
-  return name.find('.') != std::string::npos ? name.substr(0, name.find('.')) : std::string();
-}
 
 std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
   if (!isBundleKey(key)) return std::nullopt;
@@ -66,7 +43,7 @@ class CopyWorker final : public Worker {
         copies_(destination_.store(), destination_.sealer()),
         wanted_(services.cache, tableOf(stage.tables, kWanted)),
         present_(services.cache, tableOf(stage.tables, kPresent)),
-        segments_(services.cache, tableOf(stage.tables, kSegments)),
+        catalogs_(origin_, origin_cache_, destination, stage, services),
         listed_(services.cache, tableOf(stage.tables, kListed)),
         shelves_(shelvesOf(decode<State>(stage.state).snapshots)),
         comparisons_(comparisonsOf(decode<State>(stage.state))),
@@ -102,15 +79,15 @@ class CopyWorker final : public Worker {
         if (damageIn([&] { markUses(services_.cache, task, step, kPresent); })) step.count(kCatalogsUnread);
         return;
       case kCopySegment:
-        return copySegment(decode<Segment>(task.state), step);
+        return catalogs_.copySegment(decode<Segment>(task.state), step);
       case kKeepSegment: {
         const auto [segment, copies] = decode<std::pair<Segment, Table>>(task.state);
-        return keepSegment(segment, copies, step);
+        return catalogs_.keepSegment(segment, copies, step);
       }
       case kCopyListed:
-        return planListed(decode<ListCopy>(task.state), step);
+        return catalogs_.planListed(decode<ListCopy>(task.state), step);
       case kCopyList:
-        return copyList(decode<ListCopy>(task.state), step);
+        return catalogs_.copyList(decode<ListCopy>(task.state), step);
       case kMeasurePacks:
         return visitPacks(wanted_, task, step, [&](const PackUse& use) {
           if (!isLacking(use)) return;
@@ -124,7 +101,7 @@ class CopyWorker final : public Worker {
       case kMendPacks:
         return copyPacks(task, step);
       case kTranslate:
-        return translate(decode<SnapshotInfo>(task.state), step);
+        return catalogs_.translate(decode<SnapshotInfo>(task.state), step);
       case kListPacks:
         return listIntoTables(destination_.store(), task, rowOfBundle, services_.sealer, sink_, step);
       case kSealPacks:
@@ -133,89 +110,6 @@ class CopyWorker final : public Worker {
       default:
         Decoder::malformed();
     }
-  }
-
-  // A copy that has rotted would spoil each new snapshot that shares it.
-  void keepSegment(const Segment& segment, const Table& copies, Step& step) {
-    const auto verify = [&] {
-      for (const Segment& part : copies) verifySegment(destination_.store(), destination_.sealer(), part);
-    };
-    if (damageIn(verify)) return copySegment(segment, step);
-    step.put(kSegments, originOf(segment), encode(copies));
-  }
-
-  // Its blocks are sealed to its key, so its rows are written anew. So are inlined ones, since prune goes by what the
-  // manifest says of a segment's keys.
-  Table rewrite(const Segment& segment) {
-    SegmentCopySink sink(services_.run, originOf(segment));
-    SegmentWriter writer(destination_.sealer(), sink);
-    TableReader reader(origin_cache_, {segment});
-    std::optional<Bytes> last;
-    for (Cursor rows = reader.scanWhole({}, Deletions::kShow); rows.row() != nullptr; rows.next()) {
-      if (last && rows.row()->key <= *last) fail(Fault::kDamaged, "the rows of a segment are out of order");
-      last = rows.row()->key;
-      writer.add(*rows.row());
-    }
-    Table copies = writer.finish();
-    sink.storeIn(destination_.store());
-    return copies;
-  }
-
-  void copySegment(const Segment& segment, Step& step) {
-    const Table copies = rewrite(segment);
-    step.put(kSegments, originOf(segment), encode(copies));
-    step.count(kSegmentsCopied);
-    step.count("bytes_read", segment.size);
-    step.count("bytes_stored", storedBytes(copies));
-  }
-
-  Table segmentsOf(const Segment& entry) {
-    return entry.isList() ? readList(origin_.store(), origin_.sealer(), entry) : Table{entry};
-  }
-
-  void planListed(const ListCopy& copy, Step& step) {
-    const Table segments = segmentsOf(copy.entry);
-    std::map<std::string, Table> copies;
-    for (const Segment& segment : segments) copies[originOf(segment)];
-    const auto add = [&](Segment known) {
-      if (const auto found = copies.find(copiedFrom(known)); found != copies.end())
-        found->second.push_back(std::move(known));
-    };
-    damageIn([&] { forEachSegment(destination_.store(), destination_.sealer(), copy.known, add); });
-    for (const Segment& segment : segments) {
-      if (!segment.object.empty()) step.spawn(copyingTask(segment, copies[originOf(segment)]));
-    }
-  }
-
-  // The destination's entries for those of the origin, once kSegments has them.
-  Table translated(const Table& entries) {
-    Table table;
-    for (const Segment& entry : entries) {
-      Table parts = entry.object.empty() ? rewrite(entry) : decode<Table>(segments_.get(originOf(entry)).value());
-      for (Segment& part : parts) {
-        part.layer = entry.layer;
-        if (part.isList()) part.newer_than = entry.newer_than;
-      }
-      append(table, parts);
-    }
-    return table;
-  }
-
-  // Snapshots share the lists of a copy as they do those of its origin.
-  void copyList(const ListCopy& copy, Step& step) {
-    const Table segments = translated(segmentsOf(copy.entry));
-    Table lists = copiesIn(copy.known)[originOf(copy.entry)];
-    std::ranges::sort(lists, {}, &Segment::object);
-    Table held;
-    const auto read = [&] {
-      for (const Segment& list : lists) append(held, readList(destination_.store(), destination_.sealer(), list));
-    };
-    if (damageIn(read) || held != segments) {
-      SegmentCopySink sink(services_.run, originOf(copy.entry));
-      lists = writeLists(segments, 0, destination_.sealer(), sink);
-      sink.storeIn(destination_.store());
-    }
-    step.put(kSegments, originOf(copy.entry), encode(lists));
   }
 
   PackAdmission admit(const PackUse& use) { return admitPack(use, readPackUse(present_, use.pack), all_read_); }
@@ -310,13 +204,6 @@ class CopyWorker final : public Worker {
     if (!bundle.empty()) putPlaces(bundle.finish(), step, kPlaces);
   }
 
-  void translate(const SnapshotInfo& info, Step& step) {
-    Snapshot snapshot = origin_.load(info);
-    snapshot.info.manifest.clear();
-    for (auto& [id, table] : snapshot.tables) table = translated(table);
-    step.put(kManifests, info.id, encode(snapshot));
-  }
-
   void noteDrops(const Task& task, Step& step) {
     const auto range = decode<VersionRange>(task.state);
     if (range.shares.empty()) return;
@@ -338,7 +225,7 @@ class CopyWorker final : public Worker {
   PackFinder copies_;  // in the destination
   TableReader wanted_;
   TableReader present_;
-  TableReader segments_;
+  CatalogCopier catalogs_;
   TableReader listed_;
   std::vector<uint32_t> shelves_;
   std::map<size_t, Comparison> comparisons_;
@@ -361,25 +248,6 @@ std::map<size_t, Comparison> comparisonsOf(const State& state) {
     place += 1 + later[source].size();
   }
   return comparisons;
-}
-
-std::string originOf(const Segment& segment) {
-  const XXH128_hash_t hash = XXH3_128bits(segment.object.data(), segment.object.size());
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
-std::map<std::string, Table> copiesIn(const Table& entries) {
-  std::map<std::string, Table> copies;
-  for (const Segment& entry : entries) {
-    if (const std::string origin = copiedFrom(entry); !origin.empty()) copies[origin].push_back(entry);
-  }
-  return copies;
-}
-
-// A copy may have ended in an inlined part, which has no key to be known by.
-Task copyingTask(const Segment& segment, const Table& copies) {
-  if (rowCount(copies) != segment.rows) return makeTask(kCopySegment, segment, kPackWeight);
-  return makeTask(kKeepSegment, std::pair(segment, copies), kPackWeight);
 }
 
 std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services,
