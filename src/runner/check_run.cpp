@@ -27,16 +27,19 @@ CheckParameters parametersFor(Repository& repository, const CheckRequest& reques
 
 // A resumed check began before the newest snapshots of `listing`, and another check may have found damage meanwhile.
 // Then a quick one follows, which reads only what those have added. It keeps the date of the first.
+// One follows an erasure too, and reads the packs again if that has kept the first from knowing them.
 std::optional<CheckParameters> followUp(Repository& repository, ScratchRun& scratch, CheckParameters begun,
-                                        ByteView result, const std::vector<Listed>& listing) {
-  CheckFindings findings(repository, scratch.cache(), result);
+                                        const Run& run, const std::vector<Listed>& listing) {
+  CheckFindings findings(repository, scratch.cache(), run.result);
   const std::set<PackId> unread = unreadSuspects(repository, begun.suspects);
   const std::set<std::string> missed = findings.missed(listing);
   begun.suspects = findings.damagedPacks();
-  if ((!scratch.resumed() || missed.empty()) && std::ranges::includes(begun.suspects, unread)) return std::nullopt;
+  if (!findings.isOvertaken() && (!scratch.resumed() || missed.empty()) &&
+      std::ranges::includes(begun.suspects, unread))
+    return std::nullopt;
   begun.suspects.insert(unread.begin(), unread.end());
   if (begun.read_size > 0) begun.runs = missed;
-  begun.read_from = begun.read_size = 0;
+  if (!findings.isOvertaken() || counter(run.counters, kUnaudited) == 0) begun.read_from = begun.read_size = 0;
   return begun;
 }
 
@@ -51,13 +54,15 @@ CheckOutcome runCheck(Repository& repository, ScratchRun& scratch, const CheckRe
   const auto begun = decode<CheckParameters>(scratch.open({name, kCheckKind, encode(parameters)}));
   RunReport report = scratch.drive();
   if (report.exit != Exit::kComplete) return {report};
-  if (const auto next = followUp(repository, scratch, begun, report.run.result, listing)) {
+  for (auto next = followUp(repository, scratch, begun, report.run, listing); next;) {
     const RunReport first = std::exchange(report, scratch.drive({name, kCheckKind, encode(*next)}));
     if (report.exit != Exit::kComplete) return {report};
     report.seconds += first.seconds;
     addCosts(report.costs, first.costs);
     for (const std::string_view counted : {kPacksRead, std::string_view("bytes_read")})
       report.run.counters[std::string(counted)] += counter(first.run.counters, counted);
+    if (!CheckFindings(repository, scratch.cache(), report.run.result).isOvertaken()) break;
+    next = followUp(repository, scratch, *next, report.run, listing);
   }
   return {report, parameters.isInstalment() && loadCheckPlace(repository) == parameters.read_from};
 }

@@ -14,6 +14,7 @@
 #include "store/forwarding.h"
 #include "support/erasure_model.h"
 #include "support/memory_source.h"
+#include "upkeep/check/check.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/extract/extract.h"
@@ -162,6 +163,13 @@ class ErasingSite {
     if (!result.damage.empty()) fail(Fault::kFailed, "prune says: {}", result.damage);
   }
 
+  void check(Servers& servers) {
+    cluster_.driveIn(servers, jobs_, kCheckKind, encode(CheckParameters{0, kRingSize}), makeCheck);
+    SegmentCache cache(servers.truth.store(), servers.truth.sealer());
+    if (TableReader(cache, servers.truth.damagedFiles(kName)).get(idKey({})))
+      fail(Fault::kFailed, "a check has called a sound catalog damaged");
+  }
+
   void copy() {
     const auto make = [this](Repository& destination, ByteView parameters, Services& services) {
       origins_.push_back(std::make_unique<Repository>(cluster_.store, cluster_.ledger, cluster_.key));
@@ -228,7 +236,7 @@ class ErasingSite {
     Run run;
     const Work rival = maybe([&] { &servers == &cluster_ ? backUp() : copyNothing(); });
     harass({[&] { run = cluster_.driveIn(servers, jobs_, runName(kEraseKind), encode(parameters), makeErase); }, rival,
-            maybe([&] { prune(servers); })});
+            maybe([&] { prune(servers); }), maybe([&] { check(servers); })});
     const EraseResult result = run.state == Run::kClosed ? decode<EraseResult>(run.result)
                                                          : EraseResult{EraseResult::kRefused, "it is open no more"};
     // A prune that is just being opened has a name, and no record yet.

@@ -2,8 +2,10 @@
 
 #include "base/retry.h"
 #include "repository/holds.h"
+#include "upkeep/check/notes.h"
 #include "upkeep/extract/extract.h"
 #include "upkeep/site.h"
+#include "upkeep/verify/verify.h"
 
 namespace sheaf {
 namespace {
@@ -84,7 +86,7 @@ class ErasingSite : public Site {
 };
 
 // For each call that the scene says it has reached.
-void sweep(const std::function<bool(ErasingSite&, uint64_t call)>& scene) {
+void sweep(const std::function<bool(ErasingSite&, uint64_t call)>& scene, uint64_t least_calls = 20) {
   uint64_t call = 0;
   for (bool reached = true; reached && !testing::Test::HasFailure(); ++call) {
     SCOPED_TRACE(call);
@@ -93,7 +95,7 @@ void sweep(const std::function<bool(ErasingSite&, uint64_t call)>& scene) {
       reached = scene(site, call);
     });
   }
-  EXPECT_GT(call, 20);
+  EXPECT_GT(call, least_calls);
 }
 
 TEST(Erase, IsFinishedByTheSameCommandAfterAKillAtAnyCall) {
@@ -123,6 +125,28 @@ TEST(Erase, LeavesNoByteToAPruneThatWasPausedAtAnyCall) {
     if (paused) site.expectErasedAndPruned();
     return paused;
   });
+}
+
+TEST(Erase, IsNoDamageToACheckOrADrillThatWasPausedAtAnyCall) {
+  for (const bool drills : {false, true}) {
+    sweep(
+        [&](ErasingSite& site, uint64_t call) {
+          const VerifyParameters drill{site.repository.findSnapshot("latest")};
+          const auto eraseAndPrune = [&] {
+            site.erase();
+            site.prune(100);
+          };
+          const bool paused = site.interrupt(call, eraseAndPrune, [&] {
+            if (drills) return void(tolerate(Fault::kNotFound, [&] { site.runProgram(makeVerify, drill); }));
+            for (const Problem& problem : site.check()) EXPECT_TRUE(problem.harmless) << problem.message;
+          });
+          SegmentCache cache(site.store, site.repository.sealer());
+          EXPECT_FALSE(TableReader(cache, site.repository.damagedFiles("home")).get(idKey({})));
+          EXPECT_EQ(loadDrillRecord(site.repository, "home").value_or(DrillRecord{}).failures, 0);
+          return paused;
+        },
+        /*least_calls=*/5);
+  }
 }
 
 TEST(Erase, LeavesASnapshotThatIsHeldBeforeItPublishes) {

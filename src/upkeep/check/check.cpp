@@ -121,6 +121,7 @@ class Planner {
       if (!wrong.empty() && state_.unsound.insert(place).second)
         state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", info.id, wrong), place);
     }
+    stage_.counters[std::string(kUnaudited)] = state_.unsound.size();
     stage_.tables.erase(kTotals);
   }
 

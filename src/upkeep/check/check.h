@@ -36,7 +36,8 @@ struct CheckParameters {
 constexpr std::string_view kSegmentsChecked = "segments";
 constexpr std::string_view kPacksChecked = "packs";
 constexpr std::string_view kPacksRead = "packs_read";
-constexpr std::string_view kPacksOffline = "packs_offline";  // that were to be read, and lie on tape
+constexpr std::string_view kPacksOffline = "packs_offline";     // that were to be read, and lie on tape
+constexpr std::string_view kUnaudited = "snapshots_unaudited";  // so that it may not know all of their packs
 constexpr std::string_view kWithoutTwin = "without_twin";
 
 // `parameters` is an encoded CheckParameters. The run's workspace should be outside the repository.
@@ -58,7 +59,7 @@ struct DamagedFile {
   bool unserved = false;   // as for all of its problems
 };
 
-// What a finished run found, less what has been forgotten meanwhile. `cache` is the workspace's.
+// What a finished run found, less what has been forgotten or erased meanwhile. `cache` is the workspace's.
 class CheckFindings {
  public:
   CheckFindings(Repository& repository, SegmentCache& cache, ByteView result);
@@ -67,6 +68,8 @@ class CheckFindings {
   size_t snapshots() const;
   // Those of `listing` that were published after the check began, forgotten or not.
   std::set<std::string> missed(const std::vector<Listed>& listing) const;
+  // By an erasure, whose editions it has not seen.
+  bool isOvertaken() const;
   // By a snapshot that it has checked, forgotten since or not.
   bool isInUse(const PackId& pack);
   // Up to a limit.

@@ -7,6 +7,7 @@
 #include "upkeep/check/state.h"
 #include "upkeep/pack_uses.h"
 #include "upkeep/scratch.h"
+#include "upkeep/superseded.h"
 #include "upkeep/versions.h"
 
 namespace sheaf {
@@ -35,11 +36,11 @@ struct CheckFindings::State {
         lost(cache, tableOf(run.findings, check::kLostBlocks)),
         affected(cache, tableOf(run.findings, check::kAffected)),
         catalog_cache(repository.store(), repository.sealer()),
-        forgotten(forgottenIds(repository)) {
+        superseded(repository) {
     for (size_t place = 0; place < run.snapshots.size(); ++place) newest[run.snapshots[place].source] = place;
   }
 
-  bool isKept(size_t place) const { return !forgotten.contains(run.snapshots.at(place).id); }
+  bool isKept(size_t place) const { return !superseded.contains(run.snapshots.at(place)); }
 
   Cursor affectedIn(const std::string& source) { return affected.scan(prefixRange(source + '\0')); }
 
@@ -71,7 +72,7 @@ struct CheckFindings::State {
   TableReader lost;
   TableReader affected;
   SegmentCache catalog_cache;
-  std::set<std::string> forgotten;
+  Superseded superseded;
   std::map<std::string, size_t> newest;  // by source
   std::map<size_t, SnapshotReader> readers;
 };
@@ -92,6 +93,11 @@ std::set<std::string> CheckFindings::missed(const std::vector<Listed>& listing) 
     any_kept = any_kept || !listed.forgotten();
   }
   return any_kept ? ids : std::set<std::string>();
+}
+
+bool CheckFindings::isOvertaken() const {
+  return std::ranges::any_of(state_->run.snapshots,
+                             [&](const SnapshotInfo& info) { return state_->superseded.hasLaterEdition(info); });
 }
 
 bool CheckFindings::isInUse(const PackId& pack) { return !readPackUse(state_->packs, pack).extents.empty(); }

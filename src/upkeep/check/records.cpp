@@ -18,6 +18,7 @@
 #include "upkeep/check/leftovers.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/scratch.h"
+#include "upkeep/superseded.h"
 
 namespace sheaf {
 namespace {
@@ -112,10 +113,10 @@ class RecordCheck {
       if (!listed.forgotten() || listed.graveyard.empty()) add(listed.forgotten() ? listed.tombstones : listed.entries);
     }
     std::ranges::copy_if(listKeys(store_, stored::kSnapshots.folder()), std::back_inserter(sealed), isGraveyardKey);
-    std::map<std::string, std::string> twinned;  // manifests, with their snapshots
+    std::map<std::string, SnapshotInfo> twinned;  // manifests, with their snapshots
     for (const SnapshotInfo& info : repository_.describe(listing, [](const Error&) {})) {
       sealed.push_back(info.manifest);
-      if (check::isMadeWithTwins(info)) twinned[info.manifest] = info.id;
+      if (check::isMadeWithTwins(info)) twinned[info.manifest] = info;
     }
     std::vector<std::string> roots = listKeys(store_, stored::kPackTables.folder());
     std::erase_if(roots, std::not_fn(isPackTableRoot));
@@ -125,7 +126,7 @@ class RecordCheck {
       const check::PairState pair = checkSealedPair(sealed[i]);
       noteUnlessLeftover(sealed[i], {pair});
       if (pair.kind == check::PairState::kWithoutTwin && twinned.contains(sealed[i]) &&
-          !forgottenIds(repository_).contains(twinned.at(sealed[i])))
+          !Superseded(repository_).contains(twinned.at(sealed[i])))
         visit_({pair.message});
     });
     for (const std::string& key : roots) {

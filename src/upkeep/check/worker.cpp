@@ -12,6 +12,7 @@
 #include "upkeep/pack_merger.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
+#include "upkeep/superseded.h"
 #include "upkeep/versions.h"
 
 namespace sheaf::check {
@@ -112,8 +113,8 @@ class CheckWorker final : public Worker {
       if (isMadeWithTwins(state_.snapshots.at(place))) holders.push_back(state_.snapshots.at(place));
     }
     if (holders.empty()) return false;
-    const std::set<std::string> forgotten = forgottenIds(repository_);
-    return std::ranges::any_of(holders, [&](const SnapshotInfo& info) { return !forgotten.contains(info.id); });
+    const Superseded superseded(repository_);
+    return std::ranges::any_of(holders, [&](const SnapshotInfo& info) { return !superseded.contains(info); });
   }
 
   void verifySegments(const std::vector<HeldSegment>& segments, Step& step) {
@@ -153,11 +154,11 @@ class CheckWorker final : public Worker {
   void scanning(const Task& task, Step& step, const std::function<void()>& scan) {
     const auto damage = damageIn(scan);
     if (!damage) return;
-    const std::set<std::string> forgotten = forgottenIds(repository_);
+    const Superseded superseded(repository_);
     auto versions = decode<VersionRange>(task.state);
     const size_t dropped = std::erase_if(versions.shares, [&](const VersionRange::Share& share) {
       return std::ranges::all_of(SnapshotSet(share.snapshots).places(),
-                                 [&](size_t place) { return forgotten.contains(state_.snapshots.at(place).id); });
+                                 [&](size_t place) { return superseded.contains(state_.snapshots.at(place)); });
     });
     if (dropped > 0) return step.spawn(makeTask(task.kind, versions, task.weight));
     for (const VersionRange::Share& share : versions.shares) {

@@ -13,6 +13,7 @@
 #include "table/lists.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/scratch.h"
+#include "upkeep/superseded.h"
 
 namespace sheaf {
 namespace {
@@ -228,6 +229,8 @@ class Verify final : public Program {
       stage.tasks.push_back(makeTask(kDraw, KeyRange(), kPackWeight));
     } else if (!planMerges(stage, {kFailures, kFailedFiles, kFailedSegments, kFailedPacks}, kMostScratchDepth)) {
       const std::string& id = parameters_.snapshot.id;
+      if (hasRows(stage.tables, kFailures) && Superseded(repository_).hasLaterEdition(parameters_.snapshot))
+        fail(Fault::kNotFound, "`sheaf erase` has written snapshot {} anew during the drill: repeat the command", id);
       if (hasRows(stage.tables, kFailures) && isForgotten(repository_.store(), id) &&
           forgottenIds(repository_).contains(id))
         fail(Fault::kNotFound, "snapshot {} has been forgotten during the drill", id);

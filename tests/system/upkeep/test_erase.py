@@ -142,6 +142,23 @@ def test_a_stopped_restore_starts_anew_with_what_an_erasure_has_left(plain, home
     assert os.listdir(tmp_path / "out") == ["other"]
 
 
+def test_a_check_that_an_erasure_overtakes_goes_on_to_the_new_edition(plain, home, tmp_path):
+    back_up(plain, home)
+    check = ("check", "--read-data", "--scratch", tmp_path / "scratch", *SMALL)
+    # A pack that is a pipe keeps the check from ending.
+    pack = next(plain.path.glob("packs/*/*"))
+    aside = pack.rename(tmp_path / "pack")
+    os.mkfifo(pack)
+    first = plain.start(*check)
+    first.wait_for("progress", lambda line: line["phase"] == "packs")
+    first.kill()
+    aside.replace(pack)
+    erasure = plain(*ERASE, "--path", LEAVER, "--json").summary["id"]
+    for segment in plain.path.glob(f"**/segments/{erasure}/*"):
+        segment.unlink()
+    assert erasure in plain(*check, code=1).stdout
+
+
 def test_a_copy_that_has_erased_more_than_its_origin_takes_none_of_that_back(plain, home, tmp_path):
     os.link(home / LEAVER / "0-SECRET/0-SECRET", home / "linked")
     back_up(plain, home)
