@@ -2,8 +2,9 @@
 
 namespace sheaf {
 
-Superseded::Superseded(Repository& repository) : forgotten_(forgottenIds(repository)) {
-  for (const Listed& listed : parseListing(repository.store())) {
+Superseded::Superseded(Repository& repository, const std::string& source)
+    : forgotten_(forgottenIds(repository, source)) {
+  for (const Listed& listed : parseListing(repository.store(), source)) {
     if (listed.edition() > 0) editions_[{listed.source, listed.id}] = listed.edition();
   }
 }

@@ -7,7 +7,8 @@ namespace sheaf {
 // Tells, as of its making, which snapshots prune may have taken from a reader. What those lack is no damage.
 class Superseded {
  public:
-  explicit Superseded(Repository& repository);
+  // An empty `source` means all.
+  explicit Superseded(Repository& repository, const std::string& source = {});
 
   // An erasure has written it anew.
   bool hasLaterEdition(const SnapshotInfo& info) const;

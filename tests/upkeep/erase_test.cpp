@@ -149,6 +149,21 @@ TEST(Erase, IsNoDamageToACheckOrADrillThatWasPausedAtAnyCall) {
   }
 }
 
+TEST(Erase, TakesNoGuardFromAForgetThatWasPausedAtAnyCall) {
+  sweep([](ErasingSite& site, uint64_t call) {
+    const std::string last_of_its_filesystem = site.repository.findSnapshot("latest").id;
+    site.filesystem = "another";
+    site.publish();
+    const auto eraseAndPrune = [&] {
+      site.erase();
+      site.prune(100);
+    };
+    const bool paused = site.interrupt(call, eraseAndPrune, [&] { site.keepLast(1); });
+    EXPECT_EQ(site.repository.snapshots().front().id, last_of_its_filesystem);
+    return paused;
+  });
+}
+
 TEST(Erase, LeavesASnapshotThatIsHeldBeforeItPublishes) {
   simulate(0, [] {
     ErasingSite site;

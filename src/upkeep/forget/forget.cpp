@@ -12,6 +12,7 @@
 #include "repository/sealed_object.h"
 #include "upkeep/forget/by_policy.h"
 #include "upkeep/scratch.h"
+#include "upkeep/superseded.h"
 
 namespace sheaf {
 namespace {
@@ -123,7 +124,13 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   const std::vector<SnapshotInfo> snapshots = repository.describe(listing, [&](const Error& damage) {
     if (by_policy) report.problems.emplace_back(damage.what());
   });
-  if (by_policy) decideByPolicy(repository, listing, snapshots, options, report);
+  if (by_policy) {
+    decideByPolicy(repository, listing, snapshots, options, report);
+    // What an erasure and a prune have taken away meanwhile may have held the reason to keep a snapshot.
+    const Superseded superseded(repository, options.source);
+    if (std::ranges::any_of(snapshots, [&](const SnapshotInfo& info) { return superseded.hasLaterEdition(info); }))
+      return forget(repository, options);
+  }
   if (options.all) decideAll(repository, listing, snapshots, report);
   for (const std::string& name : names) {
     const Listed& listed =
