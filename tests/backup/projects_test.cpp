@@ -17,26 +17,35 @@ using Mistake = std::function<void(ProjectRow&, const SnapshotInfo&)>;
 
 class Season {
  public:
-  Season(MemorySite& site, Kind kind, Mistake mistake) : site_(site), kind_(kind), mistake_(std::move(mistake)) {
+  Season(MemorySite& site, Kind kind, Mistake mistake, bool has_long_turn) : site_(site), kind_(kind), mistake_(std::move(mistake)), has_long_turn_(has_long_turn) {
     if (kind == Kind::kMount) mount(site, Trust::Ids::kStable);
     if (kind == Kind::kMountWithHandles) mount(site, Trust::Ids::kOpenable);
     if (draw(4) == 0) site.parameters.projects = {"/a/*", "/b/?", "!/b/a", "/[c-z]"};
     if (draw(5) == 0) site.parameters.excludes = {draw(2) == 0 ? "d" : "/*/b/c"};
     for (const char* name : {"a", "b", "c"}) filesystem_.make({kRoot, name}, FileType::kDirectory);
     change(filesystem_, kGrowingMix, 40 + draw(160));
+    if (has_long_turn) {
+      const ObjectId large = makeFiles(filesystem_, {kRoot, "z"}, 0);
+      for (int number = 0; number < 40; ++number) makeFiles(filesystem_, {large, std::to_string(number)}, 6);
+      backUp(site);
+    }
     oracle_.emplace(filesystem_, site.parameters.excludes);
   }
 
   // The first objection.
   std::string run() {
-    const bool is_short = draw(2) == 0;
+    const bool is_short = draw(2) == 0 || has_long_turn_;
     std::string flaw;
     for (int number = 0; number < 7 && flaw.empty(); ++number) {
       day();
-      flaw = night(is_short && draw(6) > 0);
+      flaw = night(has_long_turn_ ? number > 0 : is_short && draw(6) > 0);
       if (!flaw.empty()) flaw = fmt::format("night {}: {}", number, flaw);
     }
     return flaw;
+  }
+
+  bool hasRepeatedATurn() const {
+    return std::ranges::any_of(turns_, [](const auto& each) { return each.second.size() > 1; });
   }
 
  private:
@@ -68,7 +77,7 @@ class Season {
     };
     SnapshotInfo info;
     if (is_short) {
-      const uint64_t calls = 20 + draw(300);
+      const uint64_t calls = has_long_turn_ ? 80 + draw(120) : 20 + draw(300);
       info = Night(site_, {calls, calls + draw(200), draw(12) == 0, false, 100ms}).run(between_calls);
     } else {
       site_.repeat_share = draw(3) == 0 ? 0.1 : 0;
@@ -79,6 +88,9 @@ class Season {
     }
     const SnapshotRows rows(site_.repository, info);
     std::vector<Project> projects = readProjects(site_.repository, info);
+    for (const auto& [path, row] : projects) {
+      if (row.saved >= info.time()) turns_[{info.time(), row.id}].insert(*row.saved);
+    }
     for (Project& project : projects) mistake_(project.row, info);
     std::string flaw = checkSums(site_.repository, info, rows) + oracle_->check(rows, projects);
     if (flaw.empty() && !is_short && !has_errors_) flaw = checkEarned(projects, began);
@@ -100,11 +112,14 @@ class Season {
   MemoryFilesystem& filesystem_ = site_.filesystem;
   const Kind kind_;
   const Mistake mistake_;
+  const bool has_long_turn_;
+  std::map<std::pair<Time, ObjectId>, std::set<Time>> turns_;  // by look and project
   std::optional<ProjectOracle> oracle_;
   bool has_errors_ = false;
 };
 
-std::string runSeason(uint64_t seed, const Mistake& mistake) {
+// With `repeats`, one project is too large for a night.
+std::string runSeason(uint64_t seed, const Mistake& mistake, int* repeats = nullptr) {
   const auto kind = static_cast<Kind>(seed % static_cast<uint64_t>(Kind::kCount));
   const MemoryFilesystem::Options options{.names = 5 + seed % 3,
                                           .large_share = seed % 4 == 0 ? 0.05 : 0,
@@ -115,7 +130,11 @@ std::string runSeason(uint64_t seed, const Mistake& mistake) {
                                           .clock_lag = seed % 11 == 0 ? 5 : 0,
                                           .young_seconds = seed % 13 < 4 ? 2 : 0};
   std::string flaw;
-  onSite(seed, options, [&](MemorySite& site, MemoryFilesystem&) { flaw = Season(site, kind, mistake).run(); });
+  onSite(seed, options, [&](MemorySite& site, MemoryFilesystem&) {
+    Season season(site, kind, mistake, repeats != nullptr);
+    flaw = season.run();
+    if (repeats != nullptr) *repeats += season.hasRepeatedATurn();
+  });
   return flaw;
 }
 
@@ -124,6 +143,17 @@ TEST(Projects, KeepBothGradesAndTheirSums) {
     const std::string flaw = runSeason(seed, [](ProjectRow&, const SnapshotInfo&) {});
     if (!flaw.empty()) ADD_FAILURE() << "seed " << seed << ", " << flaw;
   }
+}
+
+TEST(Projects, KeepThemBesideALongTurn) {
+  int repeats = 0;
+  int seasons = 0;
+  for (const uint64_t seed : seeds(20)) {
+    EXPECT_EQ(runSeason(seed, [](ProjectRow&, const SnapshotInfo&) {}, &repeats), "") << "seed " << seed;
+    ++seasons;
+  }
+  RecordProperty("repeats", repeats);
+  EXPECT_GE(repeats, seasons / 20);
 }
 
 TEST(Projects, TheOracleObjectsToGradesThatWereNotEarned) {

@@ -2,6 +2,7 @@
 
 #include "backup/night.h"
 #include "browse/projects.h"
+#include "support/project_oracle.h"
 
 namespace sheaf {
 namespace {
@@ -10,13 +11,15 @@ constexpr int kProjects = 24;
 
 class TurnSite {
  public:
-  explicit TurnSite(MemorySite& site) : site_(site) {
+  // The first project has `more` directories than the others.
+  TurnSite(MemorySite& site, int more) : site_(site) {
     mount(site, Trust::Ids::kStable);
     for (int number = 0; number < kProjects; ++number) {
       tops.push_back(makeFiles(site.filesystem, {kRoot, std::to_string(number)}, 1));
-      for (int directory = 0; directory < 2; ++directory)
+      for (int directory = 0; directory < 2 + (number == 0 ? more : 0); ++directory)
         makeFiles(site.filesystem, {tops.back(), fmt::format("d{}", directory)}, 2);
     }
+    oracle.emplace(site.filesystem, std::vector<Bytes>());
     sleepFor(1h);
     backUp(site);
     Night night(site, {.begin = 100'000});
@@ -35,18 +38,21 @@ class TurnSite {
     return last_;
   }
 
-  ProjectRow row(int number) { return projectNamed(readProjects(site_.repository, last_), std::to_string(number)).row; }
+  SnapshotRows rows() { return {site_.repository, last_}; }
+  std::vector<Project> projects() { return readProjects(site_.repository, last_); }
+  ProjectRow row(int number) { return projectNamed(projects(), std::to_string(number)).row; }
 
   // In nights, of all but the first.
-  int64_t greatestAge() {
+  int64_t greatestAge(bool with_rest = true) {
     Time oldest = began;
-    for (const auto& [path, row] : readProjects(site_.repository, last_)) {
-      if (path != "0") oldest = std::min(oldest, row.saved.value());
+    for (const auto& [path, row] : projects()) {
+      if (path != "0" && (with_rest || !path.empty())) oldest = std::min(oldest, row.saved.value());
     }
     return (began.seconds - oldest.seconds) / (24h / 1s);
   }
 
   std::vector<ObjectId> tops;
+  std::optional<ProjectOracle> oracle;
   uint64_t rescan = 0;  // in calls
   Time began;
   bool has_read = false;
@@ -56,9 +62,9 @@ class TurnSite {
   SnapshotInfo last_;
 };
 
-void onTurnSite(const std::function<void(TurnSite&, MemoryFilesystem&)>& body) {
+void onTurnSite(const std::function<void(TurnSite&, MemoryFilesystem&)>& body, int more = 0) {
   onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    TurnSite turns(site);
+    TurnSite turns(site, more);
     body(turns, filesystem);
   });
 }
@@ -83,6 +89,49 @@ TEST(Turns, ADropAndTheOthersEditsBothGainEveryNight) {
       } while (site.row(0).pending > 0);
       EXPECT_LE(age, most_age) << nights_of_rescan;
       EXPECT_LE(idle, nights_of_rescan > 1) << "only before the rescan has come to the drop";
+    });
+  }
+}
+
+TEST(Turns, OneOfSeveralNightsDelaysNoOtherProject) {
+  const auto scene = [](TurnSite& site, MemoryFilesystem& filesystem) {
+    std::set<Time> rounds;
+    for (int night = 0; rounds.size() < 3; ++night) {
+      ASSERT_LT(night, 16) << "the long turn needs three nights, and gets half of each";
+      for (const ObjectId top : site.tops) {
+        if (night > 0) filesystem.remove({top, "today"});
+        filesystem.make({top, "today"}, FileType::kRegular);
+        site.oracle->look();
+      }
+      const SnapshotInfo info = site.night(site.rescan / 3);
+      EXPECT_EQ(site.oracle->check(site.rows(), site.projects()), "");
+      rounds.insert(site.row(0).saved.value());
+      // The first night has yet to learn which turn is long, and a look's second may still prove the whole.
+      const bool is_second = site.began.seconds - info.time().seconds < 36h / 1s && info.newest_time;
+      if (night > 1) EXPECT_LE(site.greatestAge(/*with_rest=*/false), int{is_second}) << night;
+    }
+  };
+  onTurnSite(scene, 700);
+}
+
+TEST(Turns, OneTakesNoLinkFromAnotherProject) {
+  for (int moves_after = 0; moves_after < 3; ++moves_after) {
+    onTurnSite([&](TurnSite& site, MemoryFilesystem& filesystem) {
+      // Each file has links in two projects, and the second of those moves on, at any distance in the order of turns.
+      const auto place = [&](int file, int link) {
+        return Place{site.tops[(file + link * (1 + file % 11)) % kProjects], fmt::format("link{}", file)};
+      };
+      constexpr int kFiles = 2 * kProjects;
+      for (int file = 0; file < kFiles; ++file)
+        filesystem.link(filesystem.make(place(file, 0), FileType::kRegular), place(file, 1));
+      site.night(100'000);
+      for (int night = 0; night < 6; ++night) {
+        for (int file = 0; file < kFiles && night == moves_after; ++file)
+          filesystem.rename(place(file, 1), place(file, 2));
+        site.night(site.rescan / 3);
+        const SnapshotRows rows = site.rows();
+        for (int file = 0; file < kFiles; ++file) EXPECT_TRUE(rows.names.contains(place(file, 0))) << night;
+      }
     });
   }
 }

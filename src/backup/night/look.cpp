@@ -144,7 +144,7 @@ bool hasFollowedChanges(const Planner& run) {
 
 // A whole night for what is owed has gained nothing, as when its paths are out of date. Another would do the same.
 bool wasInVain(const Planner& run, const SnapshotInfo& info) {
-  if (!run.state.closing.goes_on || run.has(kLastUnlookedTable) || run.has(kUnlookedTable)) return false;
+  if (!run.state.closing.goes_on || goesOnWithTurns(run) || run.has(kUnlookedTable)) return false;
   const SnapshotInfo& base = *run.state.base;
   return counter(run.stage.counters, "bytes_read") == 0 && info.pending == base.pending && info.files == base.files &&
          info.directories == base.directories;
@@ -163,6 +163,12 @@ int64_t millisecondsBetween(Time from, Time to) {
 
 bool isDisturbed(const Planner& run) {
   return run.state.closing.look.disturbed || counter(run.stage.counters, kDisturbedLookCounter) > 0;
+}
+
+bool goesOnWithTurns(const Planner& run) { return run.state.closing.goes_on && !run.handover().tables.unlooked.empty(); }
+
+bool owesNoLess(const Look& look, const SnapshotInfo& info) {
+  return look.owed_before > 0 && info.pending >= look.owed_before;
 }
 
 void resumeLook(Planner& run) {
@@ -245,8 +251,11 @@ void describeLook(const Planner& run, Snapshot& snapshot) {
 }
 
 void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
-  if (info.pending == 0) return;
   const ClosingState& closing = run.state.closing;
+  const bool looked_at_all = !run.has(kUnlookedTable);
+  if (closing.goes_on || (keepsPlace(run.state) && info.pending > 0))
+    next.entries_in_a_night = std::max(closing.entries_in_turns, looked_at_all ? run.handover().entries_in_a_night : 0);
+  if (info.pending == 0) return;
   Look& look = next.look = closing.look;
   next.rescan_cut_short = look.marked || cutRescanShort(run);
   next.first_round = !run.state.base || run.handover().first_round;
@@ -255,12 +264,11 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   if (!closing.goes_on && closing.source.trust.frozen()) look.view_stamp = run.stage.stamp;
   look.lost_reader |= closing.lost_log;
   look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
-  const bool looked_at_all = !run.has(kUnlookedTable);
   look.worked_ms += millisecondsBetween(closing.counted_until, run.context.services.clock());
   // The turns took more than their half, in a huge directory or before they came to what is owed.
   const bool is_in_debt = 2 * look.worked_ms < look.spent_ms;
   // One step of what is owed may need more than half of a night, since its path must be found first.
-  const bool has_stalled = run.has(kLastUnlookedTable) && look.owed_before > 0 && info.pending >= look.owed_before;
+  const bool has_stalled = goesOnWithTurns(run) && owesNoLess(look, info);
   // What has never been saved goes before any rescan, for as long as the nights find more of it.
   const SnapshotInfo base = run.state.base.value_or(SnapshotInfo{});
   const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;

@@ -23,6 +23,11 @@ void beginLook(Planner& run);
 // Whether some directory has changed between the beginning of the look and its listing.
 bool isDisturbed(const Planner& run);
 
+// Whether the last night has left it any turns.
+bool goesOnWithTurns(const Planner& run);
+// Than before the look began.
+bool owesNoLess(const Look& look, const SnapshotInfo& info);
+
 // For the table of stages.
 bool goesOn(Planner& run);
 void planLookingOn(Planner& run);

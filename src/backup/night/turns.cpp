@@ -12,20 +12,65 @@ namespace {
 
 // Each batch is a stage, which waits for its slowest task.
 constexpr uint64_t kBatchesInALook = 16;
+// To find a project and list its top costs as much as looking at so many.
+constexpr uint64_t kEntriesToBegin = 4;
 
 Partitioning taking(size_t width) { return {BackupTask::kTakeTurns, 1024, 0, shareOf(width, 8)}; }
 
-void writeOrder(Walk& walk, const Table& projects, Step& step) {
+struct OrderTask {
+  Table projects;
+  bool only_owes = false;  // all turns have ended, and the look stays open for what is owed
+  bool may_repeat = false;
+};
+
+uint64_t lengthOfTurn(const ProjectRow& row) { return kEntriesToBegin + row.files + row.directories; }
+
+// The rest of the look takes such a project for one that it has yet to come to.
+void repeatTurns(std::vector<ProjectRow> ended, int64_t entries, Step& step) {
+  std::ranges::sort(ended, {}, [](const ProjectRow& row) { return std::pair(row.saved, row.id); });
+  for (const ProjectRow& row : ended) {
+    const auto length = static_cast<int64_t>(lengthOfTurn(row));
+    if (length > entries) continue;
+    entries -= length;
+    step.put(kLastUnlookedTable, idKey(row.id), {});
+    // So its row does not advance if it has left its path.
+    step.put(kObjectsTable, listedKey(row.id, UINT64_MAX, UINT64_MAX), {});
+    putNote(step, {.reason = Note::kUnlisted, .id = row.id, .error = kPostponed.error});
+  }
+}
+
+void writeOrder(Walk& walk, const OrderTask& task, Step& step) {
   const uint64_t entries = 1 + walk.state.base->files + walk.state.base->directories;
-  TableReader table(walk.cache, projects);
+  const uint64_t pace = walk.handover().entries_in_a_night;
+  auto spare = static_cast<int64_t>(pace / 2);
+  // A directory that has changed since its first turn costs the whole its proof, which is worth one night's delay.
+  const bool may_wait = !walk.state.closing.look.disturbed && !walk.state.base->newest_time;
+  bool is_held_up = task.only_owes && !may_wait;
+  std::vector<ProjectRow> ended;
+  TableReader table(walk.cache, task.projects);
   for (Cursor rows = table.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
     const auto row = decode<ProjectRow>(rows.row()->value);
     if (row.id == walk.catalog.root) continue;
     const double share = static_cast<double>(1 + row.files + row.directories) / static_cast<double>(entries);
-    const TurnRank rank{static_cast<uint64_t>(std::max<int64_t>(row.saved.value_or(Time{}).seconds, 0)), row.id,
+    const TurnRank rank{pace > 0 && row.files + row.directories > pace,
+                        static_cast<uint64_t>(std::max<int64_t>(row.saved.value_or(Time{}).seconds, 0)), row.id,
                         static_cast<uint64_t>(share * TurnRank::kWhole)};
     step.put(kTurnOrderTable, idKey(row.id), rank.key());
+    if (row.pending > 0) {
+      is_held_up |= rank.is_long && (!may_wait || row.files + row.directories > 2 * pace);
+      if (!rank.is_long && !task.only_owes) spare -= static_cast<int64_t>(lengthOfTurn(row));
+    } else if (!row.gone && row.saved && *row.saved < walk.state.closing.tonight) {
+      ended.push_back(row);
+    }
   }
+  if (task.may_repeat && is_held_up) repeatTurns(std::move(ended), spare, step);
+}
+
+bool mayRepeatTurns(const Planner& run) {
+  const ClosingState& closing = run.state.closing;
+  if (!closing.goes_on || closing.look.undated || run.state.list.in_look || run.handover().first_round) return false;
+  // One step of what is owed may need a whole night.
+  return goesOnWithTurns(run) || !run.state.base->newest_time || !owesNoLess(closing.look, *run.state.base);
 }
 
 void takeTurns(Walk& walk, const KeyRange& range, Step& step) {
@@ -50,16 +95,23 @@ int64_t takeMilliseconds(Planner& run) {
   return millisecondsBetween(std::max(run.state.walk_began, std::exchange(run.state.closing.counted_until, now)), now);
 }
 
+uint64_t takeEntriesSeen(Planner& run) {
+  const uint64_t seen = counter(run.stage.counters, "files") + counter(run.stage.counters, "directories");
+  // A run that starts over counts anew.
+  return seen - std::min(seen, std::exchange(run.state.closing.entries_counted, seen));
+}
+
 }  // namespace
 
 bool takesTurnsInOrder(Planner& run) {
   if (!keepsPlace(run.state) || !run.state.base) return false;
-  return goesOn(run) ? run.has(kLastUnlookedTable) : run.state.base->newest_time.has_value();
+  return goesOn(run) ? goesOnWithTurns(run) || mayRepeatTurns(run) : run.state.base->newest_time.has_value();
 }
 
 void planTurnOrder(Planner& run) {
-  run.stage.tasks.push_back(
-      makeTask(BackupTask::kOrderTurns, tableOf(run.context.base(run.state).tables, kProjectsTable)));
+  const OrderTask task{tableOf(run.context.base(run.state).tables, kProjectsTable),
+                       goesOn(run) && !goesOnWithTurns(run), mayRepeatTurns(run)};
+  run.stage.tasks.push_back(makeTask(BackupTask::kOrderTurns, task));
 }
 
 bool hasTurnsLeft(Planner& run) {
@@ -80,7 +132,9 @@ void planTurns(Planner& run) {
   uint64_t share = 0;
   for (Cursor rows = table.scan({}); rows.row() && !isClosing(run) && share < TurnRank::kWhole / kBatchesInALook;
        rows.seek(batch.to)) {
-    share += TurnRank::shareIn(rows.row()->key);
+    const TurnRank rank = TurnRank::of(rows.row()->key);
+    if (rank.is_long && !batch.to.empty()) break;
+    share += rank.share;
     batch.to = prefixRange(rows.row()->key.substr(0, TurnRank::kBytes)).to;
   }
   run.stage.tasks.push_back(makeTask(BackupTask::kTakeTurns, batch, taking(run.width).weight));
@@ -88,12 +142,14 @@ void planTurns(Planner& run) {
 
 void endTurns(Planner& run) {
   run.state.closing.look.spent_ms += takeMilliseconds(run);
+  run.state.closing.entries_in_turns += takeEntriesSeen(run);
   if (!hasTurnsLeft(run)) run.stage.tables.erase(kWaitingTable);
 }
 
 void endOwedWork(Planner& run) {
   ClosingState& closing = run.state.closing;
   closing.look.worked_ms += takeMilliseconds(run);
+  takeEntriesSeen(run);
   // From now on each batch is followed by what it has found to do, so that its projects are saved tonight.
   closing.midnight.reset();
   closing.had_batch = false;

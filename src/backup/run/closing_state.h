@@ -53,6 +53,8 @@ struct ClosingState {
   Time counted_until;            // in Look::spent_ms or Look::worked_ms
   std::optional<Time> midnight;  // when the turns give way to what is owed; unset once that has been done
   bool had_batch = false;        // of turns, since what is owed was last taken
+  uint64_t entries_counted = 0;  // by `counted_until`
+  uint64_t entries_in_turns = 0;
 };
 
 // A row of kPendingTable. Snapshots store it, so fields may only be appended.

@@ -27,6 +27,7 @@ struct tagged::Schema<Handover> {
     visit(required(21), &Handover::first_round);
     visit(required(25), &Handover::lost);
     visit(optional(30), &Handover::bearings);
+    visit(optional(35), &Handover::entries_in_a_night);
   }
 };
 

@@ -33,7 +33,7 @@ void put(Walk& walk, const Waiting& waiting, Step& step) {
 }  // namespace
 
 Bytes TurnRank::key() const {
-  Bytes key;
+  Bytes key(1, static_cast<char>(is_long));
   Encoder out(key);
   out.fixed64(saved);
   out.raw(idKey(project));
@@ -41,7 +41,10 @@ Bytes TurnRank::key() const {
   return key;
 }
 
-uint64_t TurnRank::shareIn(ByteView key) { return Decoder(key.substr(kBytes - 8)).fixed64(); }
+TurnRank TurnRank::of(ByteView key) {
+  Decoder in(key.substr(1));
+  return {key[0] != 0, in.fixed64(), keyId(in.raw(kIdBytes)), in.fixed64()};
+}
 
 bool waitForTurn(Walk& walk, const ListTask& listing, Step& step) {
   const bool waits = hasRow(walk, kTurnOrderTable, idKey(listing.directory.handle.id)) && mayWait(walk, listing);
@@ -69,7 +72,7 @@ bool waitBehindTurn(Walk& walk, ObjectId id, Step& step) {
       return true;
     }
     // The directories above its project may wait too.
-    const ObjectId project = keyId(ByteView(rank).substr(8));
+    const ObjectId project = TurnRank::of(rank).project;
     from = project ? walk.catalog.placeOf(project).value_or(Place{}).parent : ObjectId{};
   }
   return false;

@@ -9,15 +9,16 @@ namespace sheaf {
 // A project's place in the order of turns. It is the value of its row in kTurnOrderTable, and the start of its keys in
 // kWaitingTable. What lies in no project has the first, which is all zeros.
 struct TurnRank {
-  static constexpr size_t kBytes = 8 + kIdBytes + 8;
+  static constexpr size_t kBytes = 1 + 8 + kIdBytes + 8;
   static constexpr uint64_t kWhole = 1 << 30;
 
+  bool is_long = false;
   uint64_t saved = 0;  // in seconds
   ObjectId project;
   uint64_t share = 0;  // of the source's entries, out of kWhole
 
   Bytes key() const;
-  static uint64_t shareIn(ByteView key);
+  static TurnRank of(ByteView key);
 };
 
 // A row of kWaitingTable. The rank is followed by a directory's id, and for kOwed by that of an object below it.
