@@ -10,6 +10,7 @@ LOG_ALONE = ("--rescan-every", 0)
 POLICY = ("--keep-daily", 30, "--keep-monthly", 12)
 NIGHTS = int(os.environ.get("SHEAF_BENCH_NIGHTS", 60))
 ROUNDS = 3
+ROWS_STAGES = ("seal/sums", "seal/tops", "seal/packs")
 JUDGED_FILES = 6_000_000
 WEEK = 7
 
@@ -77,23 +78,34 @@ def night(bench: Bench) -> Figures:
     return flatten({"few": few, "many": many, "growth": ratios(few, many)})
 
 
-def project_rows(bench: Bench) -> Figures:
-    """Nights by the log alone in 10 million files: one file changes, a directory of a million is renamed, 1% change."""
-    with bench.site(10_000_000, "--big-directory", bench.scaled(1_000_000)) as site:
-        site.backup(judge=False)
+def nights_with_rows(bench: Bench, big: int, scenes: dict[str, tuple[object, ...]]) -> dict[str, Figures]:
+    """`rows_s` and `rows_reads` are of the stages that add up the sums, of which the last also checks the packs."""
+    with bench.site(10_000_000, "--big-directory", big) as site:
+        def backup(mode: str) -> Figures:
+            before = children_cpu_seconds()
+            summary = site.backup(*LOG_ALONE, mode=mode, judge=False).summary
+            own = [stage for stage in summary["stages"] if stage["name"].startswith(ROWS_STAGES)]
+            return costs(summary | {"cpu_s": children_cpu_seconds() - before}) | {
+                "rows_s": sum(stage["seconds"] for stage in own), "rows_reads": sum(stage["reads"] for stage in own)}
 
         def after(*changes: object) -> Figures:
             simfs("churn", site.source, *changes)
-            before = children_cpu_seconds()
-            summary = site.backup(*LOG_ALONE, mode="log", judge=False).summary
-            return costs(summary | {"cpu_s": children_cpu_seconds() - before})
+            return backup("log")
 
+        first = backup("full")
         after("--files", 1)  # it looks again at the files that were young
-        scenes = {"one": ("--files", 1), "rename": ("--rename-big",), "1%": ("--files", bench.scaled(100_000))}
         figures = {scene: mean([after(*changes, "--seed", seed + 2) for seed in range(ROUNDS)])
                    for scene, changes in scenes.items()}
         site.judge("--part", "1/16")
-    return flatten(figures)
+    return {"first": first} | figures
+
+
+def project_rows(bench: Bench) -> Figures:
+    """Nights by the log alone in 10 million files: one changes, a directory of ten or a million is renamed, 1% change."""
+    rename = ("--rename-big",)
+    scenes = {"one": ("--files", 1), "rename": rename, "1%": ("--files", bench.scaled(100_000))}
+    return flatten(nights_with_rows(bench, 10, {"one": scenes["one"], "rename_ten": rename})
+                   | nights_with_rows(bench, bench.scaled(1_000_000), scenes))
 
 
 def pruning(bench: Bench) -> Figures:

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Drills of the projects' rows, as a plain user with no log (docs/projects.md)."""
+"""Drills of the projects' rows, all but one as a plain user with no log (docs/projects.md)."""
 
 import argparse
 import contextlib
@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 from typing import Iterator
 
-from harness import Sheaf, run, timed
+from harness import Bench, Sheaf, run, simfs, timed
 from programs import Line
 
 NOBODY = 65534
@@ -102,6 +102,20 @@ def busy(folder: Path) -> None:
             print(f"night {night + 1}: {summary['verdict']} in {summary['seconds']:.1f} s; {summary['projects']}")
 
 
+def logged(folder: Path) -> None:
+    """With simfs's log, beside 2,000 changes a second of every kind."""
+    with Bench(folder, 1).site(500_000, mds=4) as site:
+        for night in range(1, 4):
+            users = threading.Thread(target=simfs, args=("churn", site.source, "--seconds", 10, "--rate", 2000))
+            users.start()
+            time.sleep(3)
+            counts = site.repo.backup(site.source, *WIDTH, "--projects", "/*/*/*")["projects"]
+            users.join()
+            site.judge()
+            assert counts["proved"] + counts["gone"] == sum(counts.values())
+            print(f"night {night}: {counts}")
+
+
 def first(folder: Path, window: float = 8) -> None:
     """A first backup under --max-ops and --stop-at."""
     drill = Drill(folder, 100, 200)
@@ -117,6 +131,39 @@ def first(folder: Path, window: float = 8) -> None:
             return
 
 
+def long(folder: Path, window: float = 8) -> None:
+    """One project takes over two nights to rescan, and ten small ones change every day."""
+    drill = Drill(folder, 11, 1)
+    for number in range(400):
+        shutil.copytree(drill.projects[1] / "d0", drill.projects[0] / f"more{number}")
+    time.sleep(SLACK_SECONDS)
+    drill.repo.backup(drill.source, *WIDTH)
+    rescan = drill.repo.backup(drill.source, *WIDTH)
+    cap = int(rescan["source_operations"] / 3 / (window - IDLE_SECONDS))
+    for night in range(1, 13):
+        for project in drill.projects:
+            (project / f"day{night}").write_text("new")
+        summary = drill.repo.backup(drill.source, *WIDTH, "--max-ops", cap, "--stop-at", f"{window}s", code=None)
+        rows = drill.rows()
+        found = drill.repo("ls", "-R", "latest", code=None).out.count(f"day{night}\n".encode())
+        print(f"night {night}: {summary['verdict']}, with {found} of the day's 11 files; the large one is saved as of "
+              f"{rows['p00000']['saved']}, the others of {min(rows[each.name]['saved'] for each in drill.projects[1:])}")
+
+
+def lost(folder: Path) -> None:
+    """A third of 300,000 files are deleted while no night is proved, and wait in ~lost."""
+    drill = Drill(folder, 10, 10_000)
+    time.sleep(SLACK_SECONDS)
+    with never_resting(drill.projects[-1:]):
+        for night in range(1, 7):
+            if night == 3:
+                shutil.rmtree(drill.projects[0])
+            summary = drill.repo.backup(drill.source, *WIDTH, code=3)
+            own = [each for each in summary["stages"] if "lost" in each["name"]]
+            print(f"night {night}: {summary['seconds']:.1f} s; for ~lost {sum(each['seconds'] for each in own):.2f} s, "
+                  f"{sum(each['reads'] for each in own)} reads, {sum(each['written_bytes'] for each in own)} bytes")
+
+
 def many(folder: Path) -> None:
     """50,000 projects."""
     drill = Drill(folder, 50_000, 0)
@@ -128,7 +175,7 @@ def many(folder: Path) -> None:
 
 
 def main() -> None:
-    drills = {drill.__name__: drill for drill in (busy, first, many)}
+    drills = {drill.__name__: drill for drill in (busy, logged, first, long, lost, many)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("drill", choices=drills)
     drill = drills[parser.parse_args().drill]
