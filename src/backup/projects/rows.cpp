@@ -5,13 +5,16 @@
 #include "backup/run/project_patterns.h"
 #include "backup/walk/look_entries.h"
 #include "engine/merge.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
 
-// A task holds some hundred bytes for each of these, and for each directory above them.
-constexpr uint64_t kLeastPostings = 8192;
-constexpr uint64_t kMostPostings = 131072;
+// Of one task. It holds some hundred bytes for each, and for each directory above them.
+constexpr uint64_t kLeastPostings = 64;
+constexpr uint64_t kMostPostings = 65536;
+// Where the requests would allow fewer.
+constexpr uint64_t kTasksForAllCores = 128;
 // What is left by then lies in long chains, which one task climbs faster than a stage for each level.
 constexpr uint32_t kMostClimbs = 64;
 
@@ -21,10 +24,25 @@ struct ProjectTotals {
   Sums root;
 };
 
-// The tasks of a night each fetch the rows of the upper directories, so they are few. A first backup fetches none.
-Partitioning climbing(const Tables& tables, size_t width) {
-  const uint64_t rows = std::clamp(rowCount(tableOf(tables, kSumsTable)), kLeastPostings, kMostPostings);
-  return {BackupTask::kClimb, rows, kIdBytes, shareOf(width, 2)};
+// Otherwise it stays in a walker's cache, however many rows are looked up.
+bool isLarge(const Table& sums) { return storedBytes(sums) > 2 * tableShape().segment_bytes; }
+
+// So many one task climbs faster than a stage for each level would, which takes some requests in a row.
+uint64_t fewPostings(SegmentCache& cache, const Tables& tables) {
+  const uint64_t request = cache.state().store.requestCostBytes();
+  const uint64_t by_work = request / 32;
+  const uint64_t by_requests = isLarge(allSums(tables)) ? 32 * tableShape().segment_bytes / (request + 1) : by_work;
+  return std::clamp<uint64_t>(std::min(by_work, by_requests), 4, kMostPostings);
+}
+
+Partitioning climbing(SegmentCache& cache, const Tables& tables, size_t width) {
+  const Table postings = tableOf(tables, inputOf(kPostingsTable));
+  Table read = allSums(tables);
+  append(read, postings);
+  const uint64_t few = fewPostings(cache, tables);
+  const uint64_t most = std::clamp(rowCount(postings) / kTasksForAllCores, few, kMostPostings);
+  return {BackupTask::kClimb, joinRows(cache, postings, read, std::min(few, kLeastPostings), most), kIdBytes,
+          shareOf(width, 1)};
 }
 
 Partitioning postingAll(size_t width) { return {BackupTask::kPostAll, 262144, kIdBytes, shareOf(width, 2)}; }
@@ -48,9 +66,61 @@ void postAll(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void climb(Walk& walk, const KeyRange& range, Step& step) {
-  const Partitioning how = climbing(walk.tables, walk.source.info().width);
+  const Partitioning how = climbing(walk.cache, walk.tables, walk.source.info().width);
   if (!spawnPartitions(walk.table(inputOf(kPostingsTable)), range, how, step))
-    Climb(walk.cache, walk.tables, walk.state, walk.catalog.root, range).run(step);
+    Climb(walk.cache, walk.tables, walk.catalog.root, range).run(step);
+}
+
+// By id. The row for the rest has the root's.
+using LastRows = std::unordered_map<ObjectId, ProjectRow, IdHash>;
+
+LastRows readLastRows(BackupContext& context, Walk& walk) {
+  LastRows last;
+  TableReader table(walk.cache, tableOf(context.base(walk.state).tables, kProjectsTable));
+  for (Cursor rows = table.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
+    const auto row = decode<ProjectRow>(rows.row()->value);
+    last.emplace(row.id, row);
+  }
+  return last;
+}
+
+bool hasNewPatterns(BackupContext& context, const BackupState& state) {
+  return context.handover(state).projects != projectPatterns(context.parameters.projects);
+}
+
+std::vector<ProjectTop> topsOf(BackupContext& context, Walk& walk, Climb& climb) {
+  return findProjects(walk, projectRules(context.parameters.projects),
+                      [&](ObjectId id) { return climb.sumsOf({{id}})[0].sums.directories > 0; });
+}
+
+std::vector<WantedSums> wantedSums(const std::vector<ProjectTop>& tops, const LastRows& last_rows) {
+  std::vector<WantedSums> wanted;
+  wanted.reserve(tops.size());
+  for (const ProjectTop& top : tops) {
+    wanted.push_back({top.id});
+    // A row's bytes stop at that.
+    if (const auto last = last_rows.find(top.id); last != last_rows.end() && last->second.bytes < INT64_MAX)
+      wanted.back().last = Sums{last->second.files, last->second.directories, ByteSum::of(last->second.bytes)};
+  }
+  return wanted;
+}
+
+// The sums are not final, so it may overlook some. The last task then looks those up.
+void findTops(BackupContext& context, Walk& walk, Step& step) {
+  Climb climb(walk.cache, walk.tables, walk.catalog.root, {});
+  std::vector<WantedSums> wanted = wantedSums(topsOf(context, walk, climb), readLastRows(context, walk));
+  std::ranges::sort(wanted, {}, &WantedSums::directory);
+  for (auto first = wanted.begin(); first != wanted.end();) {
+    const auto end = first + std::min<ptrdiff_t>(kLeastPostings, wanted.end() - first);
+    step.spawn(makeTask(BackupTask::kFetchTops, std::vector(std::exchange(first, end), end),
+                        shareOf(walk.source.info().width, 1)));
+  }
+}
+
+void fetchTops(Walk& walk, const std::vector<WantedSums>& wanted, Step& step) {
+  const std::vector<DirectorySums> rows = Climb(walk.cache, walk.tables, walk.catalog.root, {}).sumsOf(wanted);
+  for (size_t i = 0; i < rows.size(); ++i)
+    step.put(kTopSumsTable, idKey(wanted[i].directory), rows[i].parent ? encode(rows[i]) : Bytes());
 }
 
 class RowWriter {
@@ -60,18 +130,15 @@ class RowWriter {
 
   void run() {
     const ObjectId root = walk_.catalog.root;
-    Climb climb(walk_.cache, walk_.tables, walk_.state, root, {});
+    Climb climb(walk_.cache, walk_.tables, root, {});
     climb.run(step_);
-    std::vector<ProjectTop> tops = findProjects(walk_, projectRules(context_.parameters.projects), [&](ObjectId id) {
-      return climb.sumsOf({id})[0].sums.directories > 0;
-    });
+    std::vector<ProjectTop> tops = topsOf(context_, walk_, climb);
     addOwnNotes(walk_, tops);
-    readLastRows();
-    std::vector<ObjectId> ids;
-    ids.reserve(tops.size());
-    for (const ProjectTop& top : tops) ids.push_back(top.id);
-    const std::vector<DirectorySums> below = climb.sumsOf(ids);
-    DirectorySums rest = climb.sumsOf({root})[0];
+    if (last_rows_.contains(root)) history_is_lost_ = last_rows_.at(root).lacks_history;
+    // The rest may have gained a project that was not saved.
+    if (hasNewPatterns(context_, walk_.state)) last_rows_.erase(root);
+    const std::vector<DirectorySums> below = climb.sumsOf(wantedSums(tops, last_rows_));
+    DirectorySums rest = climb.sumsOf({{root}})[0];
     totals_.root = rest.sums;
     for (size_t i = 0; i < tops.size(); ++i, yieldIfBusy()) {
       write(tops[i], below[i]);
@@ -82,17 +149,6 @@ class RowWriter {
   }
 
  private:
-  void readLastRows() {
-    const bool same_patterns = walk_.handover().projects == projectPatterns(context_.parameters.projects);
-    TableReader table(walk_.cache, tableOf(context_.base(walk_.state).tables, kProjectsTable));
-    for (Cursor rows = table.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
-      const auto row = decode<ProjectRow>(rows.row()->value);
-      if (rows.row()->key == "/") history_is_lost_ = row.lacks_history;
-      // The rest may have gained a project that was not saved.
-      if (same_patterns || rows.row()->key != "/") last_rows_.emplace(row.id, row);
-    }
-  }
-
   // Whether all that the look sees of the project, it sees tonight or later.
   bool beginsTurn(const ProjectTop& top, bool is_new) {
     if (!walk_.state.closing.goes_on || !claim_.saved || walk_.state.closing.look.undated || top.path.empty())
@@ -147,18 +203,20 @@ class RowWriter {
   Walk& walk_;
   const NightClaim& claim_;
   Step& step_;
-  std::unordered_map<ObjectId, ProjectRow, IdHash> last_rows_;
+  LastRows last_rows_ = readLastRows(context_, walk_);
   // For a project that has no row yet.
   bool history_is_lost_ = !walk_.state.base && walk_.state.result.sequence > 1;
   ProjectTotals totals_;
 };
+
+void showNewSums(Planner& run) { run.stage.tables[inputOf(kNewSumsTable)] = tableOf(run.stage.tables, kNewSumsTable); }
 
 }  // namespace
 
 void mergeSums(Planner& run) {
   if (!run.has(kSumsTable)) run.stage.tables[kSumsTable] = run.handover().tables.sums;
   // It has every row that there is, so deletions can go.
-  if (run.has(kSumsTable)) planMerge(run.stage, kSumsTable, kWorkingDepth, Deletions::kHide);
+  planMerge(run.stage, kSumsTable, run.stage.tasks.empty() ? kSnapshotDepth : kCatalogDepth, Deletions::kHide);
 }
 
 bool auditPosts(BackupContext& context, const BackupState& state) {
@@ -167,7 +225,7 @@ bool auditPosts(BackupContext& context, const BackupState& state) {
 
 void planPostings(Planner& run) {
   for (const TableId table :
-       {TableId{kPostingsTable}, TableId{kNewSumsTable}, TableId{kProjectCountsTable}, kProjectsTable})
+       {TableId{kPostingsTable}, TableId{kNewSumsTable}, TableId{kTopSumsTable}, TableId{kProjectCountsTable}, kProjectsTable})
     run.stage.tables.erase(table);
   run.state.climbs = 0;
   if (!auditPosts(run.context, run.state)) run.partition(kObjectsTable, postingAll(run.width));
@@ -176,16 +234,30 @@ void planPostings(Planner& run) {
 
 bool hasManyPostings(Planner& run) {
   const uint64_t postings = rowCount(tableOf(run.stage.tables, kPostingsTable));
-  return run.state.climbs < kMostClimbs && postings > 2 * climbing(run.stage.tables, run.width).rows;
+  return run.state.climbs < kMostClimbs && postings > 2 * fewPostings(run.cache, run.stage.tables);
 }
 
 void planClimbing(Planner& run) {
   ++run.state.climbs;
-  run.partition(inputOf(kPostingsTable), climbing(run.stage.tables, run.width));
+  showNewSums(run);
+  run.partition(inputOf(kPostingsTable), climbing(run.cache, run.stage.tables, run.width));
+}
+
+bool hasScatteredTops(Planner& run) {
+  const Tables& tables = run.stage.tables;
+  return isLarge(hasNewPatterns(run.context, run.state) ? allSums(tables) : tableOf(tables, kNewSumsTable));
+}
+
+void planFetchingTops(Planner& run) {
+  showNewSums(run);
+  run.stage.tasks.push_back(makeTask(BackupTask::kFindTops, true));
 }
 
 void planProjectRows(Planner& run, Time time) {
   run.stage.tasks.push_back(makeTask(BackupTask::kWriteProjects, claimOf(run, time)));
+  showNewSums(run);
+  // Each walker has left a layer in each stage, which later nights would all have to look into.
+  planMerges(run.stage, {kNewSumsTable}, 1);
 }
 
 void takeProjectRows(Planner& run, const Sums& totals) {
@@ -201,6 +273,8 @@ void addProjectTasks(TaskKinds& kinds, BackupContext& context, Walk& walk) {
   addMarkTasks(kinds, walk);
   kinds.add(BackupTask::kPostAll, walk, postAll);
   kinds.add(BackupTask::kClimb, walk, climb);
+  kinds.add(BackupTask::kFindTops, [&](const Task&, Step& step) { findTops(context, walk, step); });
+  kinds.add(BackupTask::kFetchTops, walk, fetchTops);
   kinds.add(BackupTask::kWriteProjects, [&](const Task& task, Step& step) {
     const auto claim = decode<NightClaim>(task.state);
     RowWriter(context, walk, claim, step).run();

@@ -15,6 +15,9 @@ bool auditPosts(BackupContext& context, const BackupState& state);
 // A row in the table of stages. It ends once one task can do the rest.
 bool hasManyPostings(Planner& run);
 void planClimbing(Planner& run);
+// The next row, where that task would need a request for each project.
+bool hasScatteredTops(Planner& run);
+void planFetchingTops(Planner& run);
 // That task, which also writes the rows. It needs no stage of its own. `time` is that of the snapshot's night.
 void planProjectRows(Planner& run, Time time);
 // Gives the run's tables and state what that has written. `totals` are the snapshot's.

@@ -9,7 +9,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kRowsPerCursor = 256;
 constexpr size_t kCursorsAtOnce = 16;
 
 // Zero if it is no directory of that catalog.
@@ -17,6 +16,23 @@ ObjectId parentAsDirectory(const AuditedObject& object, ObjectId root) {
   if (!object.record || object.record->attributes.type != FileType::kDirectory) return {};
   if (object.id == root) return root;
   return object.parents.empty() ? ObjectId{} : object.parents[0];
+}
+
+// Leaves the ids of which the table has neither a row nor a deletion.
+void lookUp(TableReader& table, std::vector<ObjectId>& ids, const std::function<void(ObjectId, const Row&)>& take) {
+  if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
+  const size_t cursors = std::min(kCursorsAtOnce, ids.size());
+  parallelFor(cursors, kCursorsAtOnce, [&](size_t cursor) {
+    const size_t first = ids.size() * cursor / cursors;
+    const size_t end = ids.size() * (cursor + 1) / cursors;
+    Cursor rows = table.scan({idKey(ids[first]), idKey(ids[end - 1]) + '\0'}, Deletions::kShow);
+    for (size_t i = first; i < end && rows.row(); ++i, yieldIfBusy()) {
+      const Bytes key = idKey(ids[i]);
+      rows.seek(key);
+      if (rows.row() && rows.row()->key == key) take(std::exchange(ids[i], {}), *rows.row());
+    }
+  });
+  std::erase(ids, ObjectId{});
 }
 
 }  // namespace
@@ -94,10 +110,11 @@ Table allSums(const Tables& tables) {
   return both[kSumsTable];
 }
 
-Climb::Climb(SegmentCache& cache, const Tables& tables, const BackupState& state, ObjectId root, KeyRange range)
+Climb::Climb(SegmentCache& cache, const Tables& tables, ObjectId root, KeyRange range)
     : postings_(cache, tableOf(tables, inputOf(kPostingsTable))),
-      sums_(cache, allSums(tables)),
-      base_stamp_(state.base_stamp),
+      tops_(cache, tableOf(tables, kTopSumsTable)),
+      tonights_(cache, tableOf(tables, inputOf(kNewSumsTable))),
+      last_(cache, tableOf(tables, kSumsTable)),
       range_(std::move(range)),
       onward_(root) {}
 
@@ -108,22 +125,23 @@ void Climb::post(ObjectId id, const Posting& posting) {
   directory->second.posting.add(posting);
 }
 
-void Climb::loadRows(std::vector<ObjectId> ids) {
-  std::ranges::sort(ids);
-  const size_t cursors = std::min(kCursorsAtOnce, (ids.size() + kRowsPerCursor - 1) / kRowsPerCursor);
-  parallelFor(cursors, kCursorsAtOnce, [&](size_t cursor) {
-    const size_t first = ids.size() * cursor / cursors;
-    const size_t end = ids.size() * (cursor + 1) / cursors;
-    Cursor rows = sums_.scan({idKey(ids[first]), idKey(ids[end - 1]) + '\0'});
-    for (size_t i = first; i < end; ++i, yieldIfBusy()) {
-      const Bytes key = idKey(ids[i]);
-      rows.seek(key);
-      if (!rows.row() || rows.row()->key != key) continue;
-      auto row = decode<DirectorySums>(rows.row()->value);
-      if (rows.row()->stamp <= base_stamp_) row.marks = {};
-      directories_.at(ids[i]).row = row;
-    }
+void Climb::loadLastRows(std::vector<ObjectId> ids) {
+  lookUp(last_, ids, [this](ObjectId id, const Row& row) {
+    if (!row.deleted) directories_.at(id).row.emplace(decode<DirectorySums>(row.value)).marks = {};
   });
+}
+
+std::vector<ObjectId> Climb::loadTonightsRows(std::vector<ObjectId> ids) {
+  std::vector<ObjectId> unchanged;
+  const auto take = [&](ObjectId id, const Row& row) {
+    if (row.deleted) return;
+    if (row.value.empty()) return unchanged.push_back(id);
+    directories_.at(id).row = decode<DirectorySums>(row.value);
+  };
+  lookUp(tops_, ids, take);
+  lookUp(tonights_, ids, take);
+  ids.insert(ids.end(), unchanged.begin(), unchanged.end());
+  return ids;
 }
 
 // All that the audit has posted is in the first stage's input, so the row still has the last snapshot's sums.
@@ -174,7 +192,7 @@ void Climb::run(Step& step) {
     post(keyId(rows.row()->key), decode<Posting>(rows.row()->value));
   while (!unloaded_.empty()) {
     const std::vector<ObjectId> level = std::exchange(unloaded_, {});
-    loadRows(level);
+    loadLastRows(loadTonightsRows(level));
     for (const ObjectId id : level) {
       Directory& directory = directories_.at(id);
       if (directory.posting.parent) place(id, directory, step);
@@ -188,12 +206,18 @@ void Climb::run(Step& step) {
   onward_.write(encode(range_), step);
 }
 
-std::vector<DirectorySums> Climb::sumsOf(const std::vector<ObjectId>& directories) {
-  for (const ObjectId id : directories) post(id, {});
-  loadRows(std::exchange(unloaded_, {}));
+std::vector<DirectorySums> Climb::sumsOf(const std::vector<WantedSums>& wanted) {
+  for (const WantedSums& each : wanted) post(each.directory, {});
+  std::vector<ObjectId> unchanged = loadTonightsRows(std::exchange(unloaded_, {}));
+  std::ranges::sort(unchanged);
+  for (const auto& [id, last] : wanted) {
+    if (last && std::ranges::binary_search(unchanged, id)) directories_.at(id).row = DirectorySums{.sums = *last};
+  }
+  std::erase_if(unchanged, [this](ObjectId id) { return directories_.at(id).row.has_value(); });
+  loadLastRows(std::move(unchanged));
   std::vector<DirectorySums> all;
-  all.reserve(directories.size());
-  for (const ObjectId id : directories) all.push_back(directories_.at(id).row.value_or(DirectorySums{}));
+  all.reserve(wanted.size());
+  for (const WantedSums& each : wanted) all.push_back(directories_.at(each.directory).row.value_or(DirectorySums{}));
   return all;
 }
 

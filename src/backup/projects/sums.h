@@ -82,15 +82,20 @@ class Postings {
   std::unordered_map<ObjectId, Posting, IdHash> postings_;
 };
 
+struct WantedSums {
+  ObjectId directory;
+  std::optional<Sums> last;  // if those of the last snapshot are known, which saves a lookup
+};
+
 // One task's share of the climb. It has the directories whose ids lie in its range to itself, and leaves what comes to
-// others to the next stage.
+// others to the next stage. It reads kPostingsTable and kNewSumsTable as inputs.
 class Climb {
  public:
-  Climb(SegmentCache& cache, const Tables& tables, const BackupState& state, ObjectId root, KeyRange range);
+  Climb(SegmentCache& cache, const Tables& tables, ObjectId root, KeyRange range);
 
   void run(Step& step);
   // Afterwards, with tonight's marks alone.
-  std::vector<DirectorySums> sumsOf(const std::vector<ObjectId>& directories);
+  std::vector<DirectorySums> sumsOf(const std::vector<WantedSums>& wanted);
 
  private:
   struct Directory {
@@ -102,14 +107,17 @@ class Climb {
 
   bool owns(ObjectId id) const { return range_.contains(idKey(id)); }
   void post(ObjectId id, const Posting& posting);
-  void loadRows(std::vector<ObjectId> ids);
+  void loadLastRows(std::vector<ObjectId> ids);
+  // Returns those that no earlier stage has changed.
+  std::vector<ObjectId> loadTonightsRows(std::vector<ObjectId> ids);
   void place(ObjectId id, Directory& directory, Step& step);
   std::optional<ObjectId> parentOf(ObjectId id, const Directory& directory) const;
   void passUp(Step& step);
 
   TableReader postings_;
-  TableReader sums_;
-  const uint64_t base_stamp_;
+  TableReader tops_;
+  TableReader tonights_;
+  TableReader last_;
   const KeyRange range_;
   std::unordered_map<ObjectId, Directory, IdHash> directories_;
   std::vector<ObjectId> unloaded_;

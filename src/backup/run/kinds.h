@@ -103,6 +103,8 @@ enum class BackupTask : uint8_t {
   kPostAll,
   kClimb,
   kWriteProjects,
+  kFindTops,
+  kFetchTops,
 
   // list/
   kCarryHints = 176,

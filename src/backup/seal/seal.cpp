@@ -165,6 +165,11 @@ void planRepair(Planner& run) {
 
 void planCycleCheck(Planner& run) { planReach(run.cache, run.stage); }
 
+void planSumsAndCycleCheck(Planner& run) {
+  planClimbing(run);
+  planCycleCheck(run);
+}
+
 void endCycleCheck(Planner& run) {
   if (!totalsOf(run).all_reached) run.state.seal_failure = "its audit found directories that the root does not reach";
 }
