@@ -157,5 +157,37 @@ TEST(ShortNightNames, ALinkThatGoesAsItIsReadCostsNoNameThatStays) {
   EXPECT_EQ(dropped, 0);
 }
 
+// A rescan by id reads the count, and lists the new link later. The log, which would tell, is lost.
+TEST(ShortNightNames, ALinkThatIsMadeAfterTheCountWasReadIsNotTakenForAMove) {
+  int met = 0;
+  for (uint64_t calls = 8; calls < 32; ++calls) {
+    onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId file = filesystem.make({kRoot, "file"}, FileType::kRegular);
+      const Place place{makeFiles(filesystem, {kRoot, "a"}, 1), "file"};
+      const Place link{makeFiles(filesystem, {kRoot, "b"}, 1), "link"};
+      filesystem.rename({kRoot, "file"}, place);
+      backUp(site);
+      filesystem.chgrp(file);
+      sleepFor(24h);
+      bool was_asked = false;
+      filesystem.failing = [&](ObjectId id) {
+        was_asked |= id == file;
+        return false;
+      };
+      site.parameters.rescan = true;
+      const SnapshotInfo info = Night(site, {calls, calls}).run([&] {
+        sleepFor(1s);
+        if (!was_asked || filesystem.at(link)) return;
+        filesystem.link(file, link);
+        filesystem.dropReaders(0);
+      });
+      const SnapshotRows rows(site.repository, info);
+      met += rows.names.contains(link);
+      EXPECT_TRUE(rows.names.contains(place)) << calls;
+    });
+  }
+  EXPECT_GT(met, 0);
+}
+
 }  // namespace
 }  // namespace sheaf
