@@ -101,7 +101,7 @@ def nights_with_rows(bench: Bench, big: int, scenes: dict[str, tuple[object, ...
 
 
 def project_rows(bench: Bench) -> Figures:
-    """Nights by the log alone in 10 million files: one changes, a directory of ten or a million is renamed, 1% change."""
+    """Nights by the log in 10 million files: one changes, a directory of ten or a million is renamed, 1% change."""
     rename = ("--rename-big",)
     scenes = {"one": ("--files", 1), "rename": rename, "1%": ("--files", bench.scaled(100_000))}
     return flatten(nights_with_rows(bench, 10, {"one": scenes["one"], "rename_ten": rename})

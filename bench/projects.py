@@ -146,8 +146,9 @@ def long(folder: Path, window: float = 8) -> None:
         summary = drill.repo.backup(drill.source, *WIDTH, "--max-ops", cap, "--stop-at", f"{window}s", code=None)
         rows = drill.rows()
         found = drill.repo("ls", "-R", "latest", code=None).out.count(f"day{night}\n".encode())
+        others = min(rows[each.name]["saved"] for each in drill.projects[1:])
         print(f"night {night}: {summary['verdict']}, with {found} of the day's 11 files; the large one is saved as of "
-              f"{rows['p00000']['saved']}, the others of {min(rows[each.name]['saved'] for each in drill.projects[1:])}")
+              f"{rows['p00000']['saved']}, the others of {others}")
 
 
 def lost(folder: Path) -> None:

@@ -10,7 +10,7 @@ and a later stage takes it out. If the night has closed by then, it fails as any
 
 | Option | Verdict |
 |---|---|
-| Each project begins a new turn whenever it is the oldest, with no rounds | Not built. The verdict's proof, the snapshot's time and the notes that last through a rescan all rest on each directory being looked at once since one beginning. The greatest age is the same, twice the rescan's length, unless one project is most of the rescan. |
+| Each project begins a new turn whenever it is the oldest, with no rounds | Not built. The verdict's proof, the snapshot's time and the notes that last through a rescan all rest on each directory being looked at since one beginning. The greatest age is the same, twice the rescan's length, unless one project is most of the rescan. |
 | Rounds, in which each project has one turn (chosen) | A round is the rescan that there was, so its proofs stand. |
 | Batches of ten minutes | They need a rate, which a night's first batch lacks. A sixteenth of the source's entries needs none, and bounds the barriers. |
 | Batches on every night | A rescan that fits its night would pay 16 barriers for nothing. They are used only after one that did not fit. |
@@ -20,12 +20,32 @@ What is owed may now run before the rescan has come to it, at a path that was ou
 
 ## What was left of the alternation
 
-The eightfold share, the count of changes, and the guess that one more night would do are gone. The hope was that no night would ever be kept from the turns. Two cases remain:
+The eightfold share, the count of changes, and the guess that one more night would do are gone. A round still stays open for what is owed in two cases:
 
-- **The turns took over two thirds of a round.** A huge directory cannot be cut, and in one huge project the backlog may only be found at the end.
+- **The turns took over two thirds of it.** A huge directory cannot be cut, and in one huge project the backlog may only be found at the end. Without this rule, a rescan of 0.95 nights could leave a backlog a twentieth of each. So a round still counts the time of both.
 - **A round of several nights left no less pending than the one before.** One season in 3,000 never ended: each half night read one file and left the same 16 pending, where one whole night finished them. The eightfold share had hidden that.
 
 A first backup still goes before any rescan.
+
+## Further turns beside a long one
+
+With one turn for each project in a round, a project that takes a week to rescan made all others a week old.
+
+| Option | Verdict |
+|---|---|
+| No rounds: the rescan stays open while anything is owed, and each project is taken again once it is done | Not built. A snapshot has the time of its rescan's beginning, so beside a lasting backlog all would have one time, and retention and the alerts go by that. |
+| Further turns for as long as the first half of the night lasts | Not built. One that is cut holds the round open, and beside a backlog the long turn would get no time at all. |
+| Further turns by a budget of entries (chosen) | A night that is cut hands on how many entries its turns got through. A larger project is *long*, and goes last. While the round waits for one, or for what is owed by the first rule above, half of that number goes to the projects that were saved longest ago. If they overrun, the next budget is smaller. |
+
+Such a project is simply put among those that the round has yet to come to. A directory that has changed since its first turn then costs the whole its proof. So a round that is still undisturbed, and may end on its second night, gets that night alone.
+At first every undisturbed round did. The drill `bench/projects.py long` then saved none of the small projects' new files on one night in five.
+
+**A wrong guess.** To name the project in that table seemed enough. But a night that leaves a directory also marks it as unlisted, and only that keeps the row from advancing if the directory has left its path. Six of 1,500 seasons called a project saved whose name another had taken.
+The same seasons found [an older fault with links](bugs/a-count-older-than-the-name.md).
+
+**Links between projects** needed no rule of their own. The model forbids a turn to take another project's name unless the file has one link. A cut night already takes no name that it has not seen gone, in any project. `Turns.OneTakesNoLinkFromAnotherProject` plays the model's counterexample, and passed with no change.
+
+The price is that the long turn takes up to twice as long. What lies in no project, and a project that is new, wait for the next round.
 
 ## A project's own time
 

@@ -1,5 +1,7 @@
 // The projects' rows, night after night, with all that can happen to a night.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "backup/night.h"
 #include "support/project_oracle.h"
 
@@ -17,7 +19,8 @@ using Mistake = std::function<void(ProjectRow&, const SnapshotInfo&)>;
 
 class Season {
  public:
-  Season(MemorySite& site, Kind kind, Mistake mistake, bool has_long_turn) : site_(site), kind_(kind), mistake_(std::move(mistake)), has_long_turn_(has_long_turn) {
+  Season(MemorySite& site, Kind kind, Mistake mistake, bool has_long_turn)
+      : site_(site), kind_(kind), mistake_(std::move(mistake)), has_long_turn_(has_long_turn) {
     if (kind == Kind::kMount) mount(site, Trust::Ids::kStable);
     if (kind == Kind::kMountWithHandles) mount(site, Trust::Ids::kOpenable);
     if (draw(4) == 0) site.parameters.projects = {"/a/*", "/b/?", "!/b/a", "/[c-z]"};
@@ -191,7 +194,7 @@ TEST(Projects, AMovedDirectoryCostsTheSameWhateverItHolds) {
 TEST(Projects, ManyDirectoriesAreAddedUpInStages) {
   onSite(1, {.page_entries = 4096, .width = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     std::vector<ObjectId> directories{kRoot};
-    for (int i = 0; i < 22000; ++i) {
+    for (int i = 0; i < 2000; ++i) {
       const ObjectId parent = directories[filesystem.random() % directories.size()];
       directories.push_back(makeFiles(filesystem, {parent, std::to_string(i)}, 0));
     }
@@ -200,6 +203,35 @@ TEST(Projects, ManyDirectoriesAreAddedUpInStages) {
     const SnapshotInfo info = site.backUp().info;
     EXPECT_TRUE(climbed);
     EXPECT_EQ(checkSums(site.repository, info, SnapshotRows(site.repository, info)), "");
+  });
+}
+
+// Tiny segments make a table of billions from a few thousand directories.
+TEST(Projects, TheLastTaskReadsLittleOfALargeTable) {
+  const absl::Cleanup restore = [usual = std::exchange(tableShape(), {.segment_bytes = 512})] { tableShape() = usual; };
+  onSite(1, {.page_entries = 4096, .width = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::vector<ObjectId> directories{kRoot};
+    const auto grow = [&](int count) {
+      for (; count > 0; --count) {
+        const ObjectId parent = directories[count % 20 == 0 ? 0 : filesystem.random() % directories.size()];
+        directories.push_back(makeFiles(filesystem, {parent, std::to_string(directories.size())}, 0));
+      }
+    };
+    for (const int count : {2000, 300, 1}) {
+      grow(count);
+      uint64_t postings = 0;
+      uint64_t fetched = 0;
+      site.before_stage = [&](const Stage& stage) {
+        if (decode<BackupState>(stage.state).cursor.row != "seal/packs") return;
+        postings += rowCount(tableOf(stage.tables, inputOf(kPostingsTable)));
+        fetched = rowCount(tableOf(stage.tables, kTopSumsTable));
+      };
+      const SnapshotInfo info = site.backUp().info;
+      EXPECT_EQ(checkSums(site.repository, info, SnapshotRows(site.repository, info)), "");
+      EXPECT_LE(postings, 8);
+      EXPECT_EQ(fetched, count > 1 ? readProjects(site.repository, info).size() - 1 : 0);
+      EXPECT_LE(overlapDepth(site.repository.load(info).tables[kSumsTable]), count == 2000 ? 2 : 5);
+    }
   });
 }
 

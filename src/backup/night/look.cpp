@@ -165,7 +165,9 @@ bool isDisturbed(const Planner& run) {
   return run.state.closing.look.disturbed || counter(run.stage.counters, kDisturbedLookCounter) > 0;
 }
 
-bool goesOnWithTurns(const Planner& run) { return run.state.closing.goes_on && !run.handover().tables.unlooked.empty(); }
+bool goesOnWithTurns(const Planner& run) {
+  return run.state.closing.goes_on && !run.handover().tables.unlooked.empty();
+}
 
 bool owesNoLess(const Look& look, const SnapshotInfo& info) {
   return look.owed_before > 0 && info.pending >= look.owed_before;

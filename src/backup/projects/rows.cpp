@@ -224,8 +224,8 @@ bool auditPosts(BackupContext& context, const BackupState& state) {
 }
 
 void planPostings(Planner& run) {
-  for (const TableId table :
-       {TableId{kPostingsTable}, TableId{kNewSumsTable}, TableId{kTopSumsTable}, TableId{kProjectCountsTable}, kProjectsTable})
+  for (const TableId table : {TableId{kPostingsTable}, TableId{kNewSumsTable}, TableId{kTopSumsTable},
+                              TableId{kProjectCountsTable}, kProjectsTable})
     run.stage.tables.erase(table);
   run.state.climbs = 0;
   if (!auditPosts(run.context, run.state)) run.partition(kObjectsTable, postingAll(run.width));

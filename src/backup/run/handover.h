@@ -38,9 +38,9 @@ struct Handover {
 
   // What the whole tree is owed.
   Look look;
-  bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
-  bool first_round = false;       // no night has yet come to the end of the tree
-  bool full_goes_on = false;      // the run was a --full one, and has left work for the next
+  bool rescan_cut_short = false;    // the run closed before it had looked at all that its base held
+  bool first_round = false;         // no night has yet come to the end of the tree
+  bool full_goes_on = false;        // the run was a --full one, and has left work for the next
   uint64_t entries_in_a_night = 0;  // that the turns of a look get through; zero while all fit
   Rota rota;
   std::optional<OlderRota> older_rota;  // readHandover() makes `rota` of it

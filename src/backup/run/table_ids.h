@@ -178,7 +178,8 @@ enum : TableId {
   // On their way up the tree, and tonight's rows for kSumsTable (projects/sums.h).
   kPostingsTable,
   kNewSumsTable,
-  // Likewise, those of the projects' tops, where one task could not fetch them. An empty one says that tonight has none.
+  // Likewise, those of the projects' tops, where one task could not fetch them. An empty one says that tonight has
+  // none.
   kTopSumsTable,
   // One row, with the totals of all projects (projects/rows.cpp).
   kProjectCountsTable,
