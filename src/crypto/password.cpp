@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "crypto/scrypt.h"
 
 // Before 3.0.3, resetting an HMAC with a null key succeeded and reset nothing, so keys and digests came out wrong.
 static_assert(OPENSSL_VERSION_NUMBER >= 0x30000030L, "Sheaf needs OpenSSL 3.0.3 or later");
@@ -28,17 +29,13 @@ bool isSensible(const PasswordCost& cost) {
 
 MasterKey keyFromPassword(ByteView password, ByteView salt, const PasswordCost& cost) {
   if (!isSensible(cost)) fail(Fault::kDamaged, "scrypt cannot run with n={}, r={}, p={}", cost.n, cost.r, cost.p);
-  MasterKey key{Bytes(kKeyBytes, '\0'), true};
-  if (EVP_PBE_scrypt(password.data(), password.size(), reinterpret_cast<const unsigned char*>(salt.data()), salt.size(),
-                     cost.n, cost.r, cost.p, UINT64_MAX, reinterpret_cast<unsigned char*>(key.secret.data()),
-                     key.secret.size()) == 1) {
-    return key;
-  }
   if (EVP_default_properties_is_fips_enabled(nullptr) != 0) {
     fail(Fault::kFailed,
          "cannot try the password: OpenSSL's settings ask for FIPS, which has no scrypt. If the site allows it, set "
          "OPENSSL_CONF=/dev/null for Sheaf");
   }
+  if (std::optional<Bytes> secret = scryptSideBySide(password, salt, cost, kKeyBytes))
+    return {std::move(*secret), true};
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
   fail(Fault::kFailed, "cannot try the password: scrypt needs {} MiB of memory and OpenSSL's default provider ({})",

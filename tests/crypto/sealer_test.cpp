@@ -1,5 +1,7 @@
 #include "crypto/sealer.h"
 
+#include <openssl/evp.h>
+
 #include <set>
 
 #include "crypto/password.h"
@@ -67,6 +69,22 @@ TEST(Sealer, DigestsAndDerivedKeysAreKeyedAndApart) {
   EXPECT_NE(sealer.derive("abc").secret, sealer.digest("abc"));
   EXPECT_NE(sealer.derive("abc").secret, sealer.derive("abd").secret);
   EXPECT_TRUE(sealer.derive("abc").encrypt);
+}
+
+TEST(Password, GivesTheKeyOfOpenSslsScrypt) {
+  const auto compare = [](ByteView password, const PasswordCost& cost) {
+    const unsigned char salt[] = "salt";
+    Bytes expected(32, '\0');
+    ASSERT_EQ(EVP_PBE_scrypt(password.data(), password.size(), salt, 4, cost.n, cost.r, cost.p, UINT64_MAX,
+                             reinterpret_cast<unsigned char*>(expected.data()), expected.size()),
+              1);
+    EXPECT_EQ(toHex(keyFromPassword(password, "salt", cost).secret), toHex(expected)) << cost.n;
+  };
+  compare("usual", {});
+  for (const PasswordCost cost : {PasswordCost{2, 1, 1}, {16, 1, 16}, {1024, 3, 2}, {256, 16, 5}}) {
+    for (const ByteView password : {ByteView(""), ByteView("p"), ByteView("with a \0 in it", 14)})
+      compare(password, cost);
+  }
 }
 
 TEST(Password, RefusesAnAbsurdCost) {
