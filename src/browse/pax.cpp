@@ -176,9 +176,13 @@ void PaxMember::skipTo(uint64_t offset) {
 }
 
 void PaxMember::write(uint64_t offset, ByteView bytes) {
-  skipTo(offset);
+  pass(offset, bytes.size());
   out_.append(bytes);
-  at_ += bytes.size();
+}
+
+void PaxMember::pass(uint64_t offset, uint64_t size) {
+  skipTo(offset);
+  at_ += size;
 }
 
 void PaxMember::finish() {

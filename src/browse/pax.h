@@ -16,6 +16,8 @@ class PaxMember {
 
   // The bytes of `data`, in order.
   void write(uint64_t offset, ByteView bytes);
+  // The same for bytes that the caller writes itself, after what the string holds.
+  void pass(uint64_t offset, uint64_t size);
   void finish();
 
  private:

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/error.h"
+#include "browse/file_parts.h"
 #include "browse/file_reader.h"
 #include "browse/ordered_listing.h"
 #include "browse/pax.h"
@@ -18,7 +19,7 @@ namespace {
 constexpr size_t kBatchBytes = 2 * kMiB;
 // Smaller files are read for many batches at once, since those would all open the same blocks.
 constexpr uint64_t kMostEarlyBytes = kKiB;
-// A larger file is not held, but streamed when its turn comes.
+// A larger file is not held, but read piece by piece.
 constexpr uint64_t kMostHeldBytes = 12 * kMiB;
 constexpr size_t kHeaderBytes = 2 * kKiB;  // with a pax header and padding, about
 constexpr size_t kReadsInFlight = 4;
@@ -116,25 +117,50 @@ void readContents(ContentReader& reader, std::vector<Member>& members, uint64_t 
   });
 }
 
-// `drain` is called whenever data has been added to `out`.
-void writeMember(Readers& readers, const Member& member, Bytes& out, const std::function<void()>& drain) {
+std::vector<Span> dataOf(Readers& readers, const Member& member) {
   std::vector<Span> data;
   forEachPiece(readers.snapshot, member.id, member.record, {0, member.dataBytes()}, [&](FilePiece piece) {
     if (piece.chunk.spans.empty()) piece.chunk.spans.push_back({piece.offset, piece.chunk.size});
     data.insert(data.end(), piece.chunk.spans.begin(), piece.chunk.spans.end());
     return true;
   });
+  return data;
+}
+
+void writeMember(Readers& readers, const Member& member, Bytes& out) {
+  const std::vector<Span> data = dataOf(readers, member);
   PaxMember pax(out, member.path, member.record.attributes, data, member.first_name);
-  const auto write = [&](uint64_t offset, ByteView bytes) {
-    pax.write(offset, bytes);
-    drain();
-  };
+  const auto write = [&](uint64_t offset, ByteView bytes) { pax.write(offset, bytes); };
   if (!member.contents.spans.empty()) {
     forEachSpan(member.contents, write);
   } else if (!data.empty()) {
     streamFile(readers.snapshot, readers.contents, member.id, member.record, write);
   }
   pax.finish();
+}
+
+void planLargeMember(const Member& member, std::vector<Part>& out) {
+  struct Writing {
+    Bytes text;
+    std::unique_ptr<PaxMember> pax;
+  };
+  const auto writing = std::make_shared<Writing>();
+  const auto begin = [writing, member](Readers& readers, const Write& /*write*/) {
+    writing->pax =
+        std::make_unique<PaxMember>(writing->text, member.path, member.record.attributes, dataOf(readers, member));
+  };
+  const auto add = [writing](uint64_t offset, ByteView bytes, const Write& write) {
+    writing->pax->pass(offset, bytes.size());
+    if (!writing->text.empty()) write(std::exchange(writing->text, {}));
+    write(bytes);
+  };
+  const auto finish = [writing](Readers& /*readers*/, const Write& write) {
+    writing->pax->finish();
+    write(writing->text);
+  };
+  out.push_back({.stream = begin, .held_bytes = 2 * member.header_bytes});
+  out.push_back(fileWork(member.id, member.record, add));
+  out.push_back({.stream = finish});
 }
 
 // Cuts members into batches, each of which one thread reads and renders.
@@ -147,7 +173,7 @@ void planMembers(std::vector<Member> members, std::vector<Part>& out) {
       readContents(readers.contents, batch, kChunkBytes);
       std::vector<Part> parts(1);
       parts[0].text.reserve(bytes);
-      for (const Member& member : batch) writeMember(readers, member, parts[0].text, [] {});
+      for (const Member& member : batch) writeMember(readers, member, parts[0].text);
       return parts;
     };
     out.push_back({.work = std::move(work), .held_bytes = std::exchange(bytes, 0)});
@@ -155,12 +181,7 @@ void planMembers(std::vector<Member> members, std::vector<Part>& out) {
   for (Member& member : members) {
     if (bytes + member.dataBytes() > kBatchBytes) endBatch();
     if (member.dataBytes() > kMostHeldBytes) {
-      auto stream = [member](Readers& readers, const Write& write) {
-        Bytes text;
-        writeMember(readers, member, text, [&] { write(std::exchange(text, {})); });
-        write(text);
-      };
-      out.push_back({.stream = std::move(stream), .held_bytes = member.header_bytes});
+      planLargeMember(member, out);
     } else {
       bytes += member.header_bytes + member.dataBytes();
       batch.push_back(std::move(member));

@@ -9,7 +9,9 @@ Bytes readByRanges(Store& store, const PackCopy& copy, std::string* unserved) {
   Bytes bytes;
   const auto append = [&](uint64_t size) {
     try {
-      if (size > 0) bytes += store.getRange(copy.key, copy.offset + bytes.size(), size);
+      if (size == 0) return true;
+      Bytes more = store.getRange(copy.key, copy.offset + bytes.size(), size);
+      bytes.empty() ? bytes = std::move(more) : bytes += more;
       return true;
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged) throw;

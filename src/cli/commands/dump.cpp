@@ -3,6 +3,7 @@
 
 #include "base/descriptor.h"
 #include "base/error.h"
+#include "browse/file_parts.h"
 #include "browse/file_reader.h"
 #include "browse/skipped.h"
 #include "browse/tar.h"
@@ -82,11 +83,12 @@ using Write = std::function<void(uint64_t offset, ByteView bytes)>;
 void stream(Session& session, OpenSnapshot& open, const SnapshotEntry& top, const DumpOptions& options,
             const Write& write) {
   ContentReader contents(session.repository().store(), session.repository().sealer());
+  Readers readers{open.reader, contents};
   if (!options.tar) {
-    streamFile(open.reader, contents, top.id, top.record, write);
+    const auto visit = [&](uint64_t offset, ByteView bytes, const auto& /*unused*/) { write(offset, bytes); };
+    writeInOrder(open.origin(session), readers, {fileWork(top.id, top.record, visit)}, {});
     return write(top.record.attributes.size, {});
   }
-  Readers readers{open.reader, contents};
   uint64_t offset = 0;
   const auto append = [&](ByteView bytes) {
     write(offset, bytes);

@@ -11,6 +11,7 @@
 #include "repository/damage.h"
 #include "store/offline.h"
 #include "table/lists.h"
+#include "table/loading_cache.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/scratch.h"
 #include "upkeep/superseded.h"
@@ -52,6 +53,21 @@ Span partOfHole(Span hole, uint64_t lot) {
   const uint64_t skipped = lot % ((hole.size - 1) / kChunkBytes + 1) * kChunkBytes;
   return {hole.offset + skipped, std::min<uint64_t>(kChunkBytes, hole.size - skipped)};
 }
+
+bool haveSameBytes(const Contents& one, const Contents& other, Span range) {
+  const auto withZeros = [&](const Contents& contents) {
+    Bytes bytes(range.size, '\0');
+    overlay(contents, range.offset, bytes);
+    return bytes;
+  };
+  return one.spans == other.spans ? one.bytes == other.bytes : withZeros(one) == withZeros(other);
+}
+
+struct LiveFile {
+  static size_t memoryBytes() { return 16 * kKiB; }
+
+  std::optional<Capture> capture;
+};
 
 class VerifyWorker final : public Worker {
  public:
@@ -153,38 +169,46 @@ class VerifyWorker final : public Worker {
     }
   }
 
-  Bytes readSaved(const Piece& piece, const ObjectRecord& record, Step& step) {
-    Bytes saved(piece.range.size, '\0');
+  // The range is one stored piece, or lies in a hole.
+  Contents readSaved(const Piece& piece, const ObjectRecord& record, Step& step) {
+    Contents saved;
     forEachPiece(snapshot_, piece.id, record, piece.range, [&](const FilePiece& stored) {
-      overlay(readStored(stored, step), piece.range.offset, saved);
-      return true;
+      saved = readStored(stored, step);
+      return false;
     });
     return saved;
+  }
+
+  // A capture may go through the whole file. One serves all chunks, since each read checks the version again.
+  std::shared_ptr<const LiveFile> liveFile(const Bytes& path, const ObjectRecord& record) {
+    const auto capture = [&] { return std::make_shared<const LiveFile>(captureLive(path)); };
+    return record.data == ObjectRecord::kChunked ? live_files_.get(path, capture) : capture();
   }
 
   void verify(const Piece& piece, const Bytes& path, Step& step) {
     const std::optional<SnapshotEntry> entry = snapshot_.find(path);
     if (!entry || entry->id != piece.id) fail(Fault::kDamaged, "its name does not lead to it");
-    Bytes saved;
+    Contents saved;
     try {
       saved = readSaved(piece, entry->record, step);
     } catch (const Offline&) {
       return step.count(kPiecesOffline);
     }
     step.count(kPiecesRead);
-    step.count("bytes_read", saved.size());
+    step.count("bytes_read", piece.range.size);
 
-    const std::optional<Capture> live = source_ && !saved.empty() ? captureLive(path) : std::nullopt;
+    if (!source_ || piece.range.size == 0) return;
+    const std::shared_ptr<const LiveFile> file = liveFile(path, entry->record);
+    const std::optional<Capture>& live = file->capture;
     if (!live || !isUnchanged(entry->record, piece.id, *live)) return;
     Contents contents;
     uint64_t next_data = 0;
     if (!source_->read(live->handle, live->version, piece.range, contents, next_data).ok()) return;
-    Bytes bytes(saved.size(), '\0');
-    overlay(contents, piece.range.offset, bytes);
+    const bool differs = !haveSameBytes(contents, saved, piece.range);
     // A file that was young when it was saved may have changed since, with no new time.
-    if (bytes != saved && !entry->record.settled) return;
+    if (differs && !entry->record.settled) return;
     step.count(kPiecesCompared);
-    if (bytes != saved) noteFailure(piece, path, "it differs from the source, which shows no change", step);
+    if (differs) noteFailure(piece, path, "it differs from the source, which shows no change", step);
   }
 
   bool isUnchanged(const ObjectRecord& record, ObjectId id, const Capture& live) const {
@@ -200,6 +224,7 @@ class VerifyWorker final : public Worker {
   SnapshotReader snapshot_;
   ContentReader contents_;
   std::unique_ptr<Source> source_;
+  LoadingCache<LiveFile> live_files_{kMiB};
 };
 
 class Verify final : public Program {

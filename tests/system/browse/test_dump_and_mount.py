@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, needs_root
-from programs import Background, run, wait_until
+from programs import Background, Sheaf, run, wait_until
 from browse.test_through_time import ONE_JOB, change, incomplete_snapshots, listing, short_night
 from trees import MIB, allocated, assert_identical, make_rich_tree, write, write_sparse
 
@@ -49,6 +49,21 @@ def test_holes_cost_a_dump_nothing(repo, owned):
     assert len(repo("dump", "latest").out) < MIB
     repo("dump", "latest", "holes", "--target", folder / "copy")
     assert (folder / "copy").stat().st_size == 1 << 60 and 0 < allocated(folder / "copy") < MIB
+
+
+def test_a_file_that_many_threads_read_is_dumped_in_order(repo: Sheaf, tmp_path: Path) -> None:
+    source = write(tmp_path / "source" / "z-after", b"last").parent
+    with (source / "long").open("wb") as file:
+        for chunk in (*range(20), *range(25, 30)):
+            file.seek(chunk * 4 * MIB + chunk % 3 * 5000)
+            file.write(random.Random(chunk).randbytes(4 * MIB if chunk % 10 == 0 else 70_001))
+    repo.backup(source, *ONE_JOB)
+    repo("dump", "latest", "long", "--target", tmp_path / "copy")
+    run("cmp", source / "long", tmp_path / "copy")
+    repo("dump", "latest", "--target", tmp_path / "all.tar")
+    (tmp_path / "out").mkdir()
+    run(*EXTRACT, tmp_path / "all.tar", "-C", tmp_path / "out")
+    assert_identical(source, tmp_path / "out")
 
 
 def test_a_dump_that_is_killed_leaves_nothing(repo, tmp_path):

@@ -1,0 +1,18 @@
+# Reading large files back
+
+**The problem.** On 2 GiB in four files, `dump` was slower than restic's, `restore` and `check --read-data` were not twice as fast, and `verify` took twice as long as a restore.
+Figures are seconds of `./dev bench commands_large`, one run each, on two machines of one kind. About 0.2 s of each gain is [the password's](scrypt-side-by-side.md).
+
+| Command | Before | After | restic | Cause, and change |
+|---|---|---|---|---|
+| `dump` | 2.0 | 0.53 | 1.3 | One thread decrypted, expanded and digested all of a large file, and copied it once more for the archive. Now each chunk is work of its own in the sequencer. |
+| `verify` | 2.2 | 0.59 | | It captured the live file anew for each chunk, which on tmpfs goes through the whole file: 45% of the profile. Another 35% were page faults, partly in two zeroed copies of each chunk. Now one capture serves a walker, and equal spans are compared in place. |
+| `check --read-data` | 0.79 | 0.46 | 1.15 | Each pack was copied once after it was read |
+| `restore` | 0.95 | 0.70 | 1.56 | Only the password |
+
+**Pages of eight chunks.** The sequencer counts what a part will hold from the moment that it is planned. With 64 chunks planned at once it would take its memory for used up, and work only at the front.
+A second count for work that has not begun would do too, but a short page needs no change to it. With fewer than eight cores a part has several chunks, so that a distant store still gets eight reads.
+
+**One capture is enough** because each read of the source checks the version again. A file that changes meanwhile is not compared, as before.
+
+Reading through `mount` takes 4.6 s against restic's 9.8, and was left alone.
