@@ -29,6 +29,35 @@ A listing now runs beside its twin's, and the pack table is written beside the c
 The rate stayed at 1.5 times 0.4.0's. Twice would need 1.5 s less of 5.8. Sending plans and checkpoints over the lead's link would save only 0.2 s, by the log, and was not built.
 So the walk itself must gain, which still takes 3.0 s where its streams would allow 1.6. It also takes 4.0 s of CPU a GB there, against 0.4.0's 2.4 to 2.7. The first touch of memory is a guess that was not tested.
 
+## From 1.5 times to twice
+
+**The 4.0 s of CPU a GB were the machine's, and the guess was right.** In the first runs on a fresh virtual machine, 43% of all cycles cleared pages, which its host then has to provide.
+The same build took 2.5 s a GB in later runs, as 0.4.0 does. Sending was 7% of the profile, and the checksum 1.5%. So only a walker that touches less memory gains.
+
+A log of the sink showed that the walk had its full rate for 0.8 s of 3.3. It took 1.3 s to get there, and its last 1.2 s ran at a third. Two runs of each, in seconds, where 0.4.0 took 9.2:
+
+| Change | Seconds |
+|---|---|
+| None | 5.79, 5.84 |
+| A walker holds 20 MiB of unsent packs, and not 40 | 5.71, 5.70 |
+| That, and 16 MiB of reads in flight, and not 32 | 5.64, 5.64 |
+| That, and 8 MiB | 5.30, 5.39 |
+| The window starts at 24 | 5.68, 5.44 |
+| It starts and ends at 28, with 288 MiB in the job and 16 MiB of reads | 5.05, 4.81 |
+
+Fewer reads in flight were the surprise. Presumably a walker then hears sooner that it should share, since cached reads never wait.
+
+- **Kept: two chunks in flight for a local file.** Other sources keep eight, for their latency. The bare program has two for each core too.
+- **Kept: 28 parts, and 256 MiB in a job.** The memory is the walkers' own, where it had only waited.
+- Not kept: 20 MiB of unsent packs. A job of one walker would have a third fewer parts in flight.
+- Not kept: a window that starts wide, or grows by two for each part. On a slow link the second reached 11 parts where 3 fill it, and the test allows 9.
+
+With [a quicker password](scrypt-side-by-side.md), and the seal asking about several bundles at once, that gave 1.85 GB/s (1.74 to 1.86) against 0.4.0's 0.95 (0.92 to 0.98).
+Then a pack table's segments came to be written beside their twins, and the log to be released beside the removal of unused segments. By their round trips those save 0.08 and 0.04 s; they were not timed apart.
+
+**Three times is out of reach at this size.** It would be 3.0 s, of which the streams need 1.1. About 2.5 s are round trips, eight for each stage.
+Beginning each record's upload ahead would save a quarter of those, and was not built. A server that names itself as AWS or Ceph is spared half already.
+
 ## A thousand jobs
 
 A checkpoint costs about seven writes whatever it saves, since a bundle, a segment and the checkpoint take [three requests each](bugs/one-version-of-a-key.md).

@@ -5,7 +5,7 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kMaxBytesOnTheirWay = 192 * kMiB;
+constexpr size_t kMaxBytesOnTheirWay = 256 * kMiB;
 // A put may take a thread. A machine of many small jobs must not run out of them when the store is slow.
 constexpr size_t kPutsForEachWalker = 12;
 constexpr size_t kMaxPuts = 96;
@@ -14,8 +14,8 @@ constexpr uint64_t kWantedTapeBytes = kMostBundleBytes * 3 / 4;
 // Where a bundle is written by one stream, another is begun once this much waits for each.
 constexpr size_t kBusyBundleBytes = 24 * kMiB;
 constexpr size_t kLeastStreams = 3;
-// A quarter of the requests that may be at a store at once is left for checkpoints and catalogs.
-constexpr size_t kMostParts = 24;
+// Four of the requests that may be at a store at once are left for checkpoints and catalogs.
+constexpr size_t kMostParts = 28;
 
 }  // namespace
 

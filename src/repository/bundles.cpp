@@ -2,7 +2,8 @@
 
 #include "repository/pack.h"
 #include "repository/sealed_object.h"
-#include "repository/segments.h"
+#include "store/forwarding.h"
+#include "store/side_by_side.h"
 #include "table/buffered_sink.h"
 #include "table/writer.h"
 
@@ -19,6 +20,15 @@ class PackTableSink final : public BufferedSink {
  public:
   using BufferedSink::BufferedSink;
   std::string newKey(const ObjectKind& /*kind*/) override { return BufferedSink::newKey(stored::kPackTables); }
+};
+
+// No root names a segment yet, so it and its twin may be written in any order.
+class TwinningStore final : public ForwardingStore {
+ public:
+  using ForwardingStore::ForwardingStore;
+  void put(const std::string& key, ByteView bytes) override {
+    sideBySide(inner_, [&] { inner_.put(key, bytes); }, [&] { inner_.put(twinKey(key), bytes); });
+  }
 };
 
 }  // namespace
@@ -51,17 +61,15 @@ void storePackTable(Store& store, Sealer& sealer, const std::string& run, const 
   SegmentCache cache(store, sealer);
   TableReader reader(cache, rows);
   PackTableSink sink(run);
+  TwinningStore twice(store);
   SegmentWriter writer(sealer, sink);
   size_t written = 0;
   for (Cursor cursor = reader.scan({}); cursor.row() != nullptr; cursor.next()) {
     writer.add({cursor.row()->key, cursor.row()->value});
-    if (++written % kRowsBetweenPuts == 0) sink.storeIn(store);
+    if (++written % kRowsBetweenPuts == 0) sink.storeIn(twice);
   }
   const TableRoot root{writer.finish()};
-  sink.storeIn(store);
-  for (const Segment& segment : root.segments) {
-    if (!segment.object.empty() && !writeTwin(store, segment)) completePair(store, segment.object);
-  }
+  sink.storeIn(twice);
   putSealed(store, sealer, rootsFolder(run) + randomName(), root);
 }
 

@@ -170,6 +170,8 @@ struct SourceInfo {
   size_t run_length = 1;
   // How many captures one process should have in flight.
   size_t width = 1;
+  // True if a read waits for no server, so that few chunks need be in flight.
+  bool is_local = false;
   // What a change log would take, if the filesystem keeps one that this process cannot read.
   std::string log_needs;
   std::optional<Time> made;  // of a view

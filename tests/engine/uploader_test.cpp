@@ -145,7 +145,7 @@ TEST(Uploader, GivesEachWalkerABundleForTapeAndHoldsNoneUp) {
 }
 
 TEST(Uploader, SendsMorePartsAtOnceOnlyWhileThatRaisesTheRate) {
-  for (const auto& [link_rate, least, most] : {std::tuple(1e10, 24U, 24U), std::tuple(1e8, 3U, 9U)}) {
+  for (const auto& [link_rate, least, most] : {std::tuple(1e10, 28U, 28U), std::tuple(1e8, 3U, 9U)}) {
     runFibers(*makeVirtualDriver(1), [&] {
       const std::unique_ptr<Store> memory = makeMemoryStore();
       FarStore store(*memory, link_rate);

@@ -117,9 +117,14 @@ void PackChecker::check(const ContentRef& content, Step& step) {
 
 void PackChecker::checkUses(const KeyRange& range, Step& step) {
   if (spawnPartitions(uses_, range, checking(width_), step)) return;
-  const std::vector<ContentRef> contents = usesIn(range);
-  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) {
-    if (!objects_.vouchesFor(contents[i].pack) || has_met_loss_) check(contents[i], step);
+  std::vector<ContentRef> contents = usesIn(range);
+  std::erase_if(contents,
+                [&](const ContentRef& content) { return objects_.vouchesFor(content.pack) && !has_met_loss_; });
+  // Neighbours lie in one bundle, and would all wait for the one request about it.
+  const size_t lanes = std::min(contents.size(), kRequestsAtOnce);
+  parallelFor(lanes, kRequestsAtOnce, [&](size_t lane) {
+    for (size_t i = contents.size() * lane / lanes; i < contents.size() * (lane + 1) / lanes; ++i)
+      check(contents[i], step);
   });
 }
 

@@ -67,11 +67,13 @@ void spawnParts(Walk& walk, const RangeTask& task, uint64_t most, Step& step) {
   if (task.from >= task.to) return;
   const uint64_t chunks = (task.to - task.from - 1) / kChunkBytes + 1;
   const uint64_t parts = std::min(chunks, most);
+  // Of a local file two chunks are in flight, and not eight. What has not begun takes no memory, and can be stolen.
+  const uint32_t weight = walk.weighBytes(kChunkBytes) * (walk.source.info().is_local ? 4 : 1);
   // The lowest part is spawned last, and so is read first.
   RangeTask part = task;
   for (uint64_t index = parts; index-- > 0; part.to = part.from) {
     part.from = task.from + chunks * index / parts * kChunkBytes;
-    step.spawn(makeTask(BackupTask::kRange, part, walk.weighBytes(kChunkBytes)));
+    step.spawn(makeTask(BackupTask::kRange, part, weight));
   }
 }
 

@@ -312,7 +312,8 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .trust = trustOf(first_->parts(), log_.get(), options),
            .listings_may_be_short = true,
            .run_length = connection_.dispatcher().local() ? longestRun() : 1,
-           .width = connection_.dispatcher().local() ? connection_.dispatcher().width() : Width::kMost};
+           .width = connection_.dispatcher().local() ? connection_.dispatcher().width() : Width::kMost,
+           .is_local = connection_.dispatcher().local()};
   if (options.cross_mounts) info_.mounts = first_->crossings().marks();
   const std::optional<ViewFacts>& view = first_->parts().view;
   if (view) info_.made = view->making.ended.value_or(view->making.began);
