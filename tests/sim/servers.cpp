@@ -118,6 +118,8 @@ void SimStore::recall(const std::string& key, RecallTier /*tier*/) {
     tape_.recall(key);
     return true;
   });
+  // Most recalls come after the other faults have ended.
+  if (world_.chance(0.1)) fail(Fault::kUnavailable, "the answer to a recall is lost");
 }
 
 void SimStore::list(const std::string& folder, const std::function<void(const Entry&)>& visit) {
