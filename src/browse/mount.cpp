@@ -206,6 +206,8 @@ class SnapshotTree {
 
   void open(fuse_req_t request, fuse_ino_t number, fuse_file_info* file) {
     if ((file->flags & O_ACCMODE) != O_RDONLY) throw FuseRefusal(EROFS);
+    // With no rights to check, the kernel may open and close all files by itself, and keep their pages.
+    if (!shared_) throw FuseRefusal(ENOSYS);
     requireAccess(request, *node(number), R_OK);
     file->keep_cache = 1;
     file->noflush = 1;
@@ -217,7 +219,9 @@ class SnapshotTree {
     const Node file = *node(number);
     const uint64_t end = std::min(offset + size, file.record.attributes.size);
     Bytes bytes;
-    for (uint64_t at = offset; at < end; at = offset + bytes.size()) {
+    if (offset == 0 && end == file.record.attributes.size)
+      bytes = readRange(*file.snapshot, contents_, file.id, file.record, {0, end});
+    for (uint64_t at = offset + bytes.size(); at < end; at = offset + bytes.size()) {
       const Span span{at - at % kChunkBytes, kChunkBytes};
       const auto window = windows_.get(file.key + encode(span.offset), [&] {
         return std::make_shared<Window>(Window{readRange(*file.snapshot, contents_, file.id, file.record, span)});
