@@ -7,6 +7,7 @@
 #include "backup/walk/shared_ids.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
+#include "base/prefetch.h"
 
 namespace sheaf {
 namespace {
@@ -17,6 +18,15 @@ constexpr int kChases = 16;
 constexpr size_t kChasePage = 256;
 // In a larger directory the next pass finds it sooner.
 constexpr size_t kMostChasedEntries = 65536;
+
+void prefetchParts(const EntryCapture& each) {
+  prefetch(&each);
+  prefetch(each.entry);
+  prefetch(each.capture.attributes.layout.extents.data());
+  if (!each.capture.contents) return;
+  prefetch(each.capture.contents->spans.data());
+  prefetch(each.capture.contents->bytes.view().data());
+}
 
 }  // namespace
 
@@ -106,6 +116,7 @@ void EntryTaker::takeRun(std::span<const Entry> entries, std::span<Prefetched> p
     if (is_new(entries[i])) (prefetched[i].capture = &captures.emplace_back())->entry = &entries[i].listed;
   }
   if (!captures.empty()) directory_.captureAll(*request, captures);
+  std::ranges::for_each(captures, prefetchParts);
   // In a first walk nothing is looked up after a capture.
   std::vector<size_t> waiting;
   for (size_t i = 0; i < entries.size(); ++i)

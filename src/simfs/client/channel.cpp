@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/retry.h"
 #include "simfs/client/split_read.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr size_t kSendBytes = 256 * kKiB;
 constexpr size_t kWideClient = 128;  // outstanding requests
 constexpr size_t kFullSend = 256;
+constexpr uint64_t kCallsAhead = 12;
 constexpr int kGatherRounds = 32;
 constexpr int kQuietRounds = 2;
 constexpr Duration kShortestHold = 200us;
@@ -195,8 +197,14 @@ void Channel::receiveReplies(const Stream& stream, MessageReader& reader) {
     // What a reply waits for here is no delay of the server's.
     received_at_ = now() - stream.lastWait();
     Header header;
+    uint64_t ahead = 0;
     for (ByteView body; reader.next(header, body);) {
       const uint64_t number = numberOf(header);
+      // Replies mostly come in order, and what waits for them has long left the processor's cache.
+      for (ahead = std::max(ahead, number); ahead < std::min(number + kCallsAhead, next_to_send_); ++ahead) {
+        prefetch(callAt(ahead).batch);
+        prefetch(static_cast<const char*>(callAt(ahead).result));
+      }
       const Call& call = callAt(number);
       noteReply(number);
       if (header.code == EAGAIN) {

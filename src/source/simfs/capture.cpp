@@ -1,5 +1,6 @@
 #include "source/simfs/capture.h"
 
+#include "base/prefetch.h"
 #include "simfs/client/layout.h"
 
 namespace sheaf {
@@ -231,7 +232,13 @@ void captureSimfsEntries(SimfsConnection& connection, const CaptureRequest& requ
     capturers[i].emplace(connection, connection.localId(entry->id), entry->type, request, capture, outcome);
   }
   for (bool more = true; std::exchange(more, false);) {
-    for (size_t i = 0; i < entries.size(); ++i) more |= capturers[i]->advance();
+    for (size_t i = 0; i < entries.size(); ++i) {
+      if (i + 1 < entries.size()) {
+        prefetch(&capturers[i + 1]);
+        prefetch(&entries[i + 1]);
+      }
+      more |= capturers[i]->advance();
+    }
   }
 }
 
