@@ -150,6 +150,22 @@ def test_a_copy_from_the_mount_keeps_its_holes(repo, tmp_path, mount):
 
 
 @needs_fuse
+def test_a_small_file_of_a_private_mount_takes_one_request(repo, tmp_path, mount):
+    files = 300
+    (tmp_path / "source").mkdir()
+    for number in range(files):
+        (tmp_path / "source" / str(number)).write_text(str(number))
+    repo.backup(tmp_path / "source", *ONE_JOB)
+    paths = list((mount() / "latest").resolve().iterdir())
+
+    def replies() -> int:
+        return int(Path(f"/proc/{repo.started[-1].process.pid}/io").read_text().split("syscw:")[1].split()[0])
+    before = replies()
+    assert run("cat", *paths).stdout == "".join(path.name for path in paths)
+    assert files / 2 < replies() - before < 1.5 * files
+
+
+@needs_fuse
 @needs_root
 def test_a_shared_mount_holds_users_to_the_saved_permissions(repo, public, mount):
     source = public / "source"
