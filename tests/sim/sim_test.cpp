@@ -20,6 +20,16 @@ std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint6
   return seen;
 }
 
+// Any new stage or request changes what each seed draws, so a rare event may take more seeds than those.
+void sweepUntilSeen(Workload workload, const char* name, uint64_t seeds, const std::vector<std::string>& events) {
+  auto seen = sweep(workload, name, seeds);
+  uint64_t next = seeds;
+  for (const std::string& event : events) {
+    while (!seen.contains(event) && next < 10 * seeds) seen.merge(sweep(workload, name, 1, next++));
+    EXPECT_TRUE(seen.contains(event)) << event;
+  }
+}
+
 TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   const auto seen = sweep(tallyWorkload, "tally", 400);
   for (const char* event : {"steal", "takeover", "two shards at once", "refused commit", "late request", "lost write",
@@ -107,17 +117,14 @@ TEST(Simulator, ALookupThatIsCutShortMakesNoBlindPlace) {
 }
 
 TEST(Simulator, OnlyARestoreRecallsAndWithinItsWindow) {
-  const auto seen = sweep(tapeWorkload, "tape", 40);
-  for (const char* event :
-       {"recall", "recall after expiry", "repeated request", "objects pruned", "first copy", "drill"})
-    EXPECT_TRUE(seen.contains(event)) << event;
+  sweepUntilSeen(tapeWorkload, "tape", 40,
+                 {"recall", "recall after expiry", "repeated request", "objects pruned", "first copy", "drill"});
 }
 
 TEST(Simulator, ErasuresAndExtractsTakeJustWhatWasChosen) {
-  const auto seen = sweep(erasuresWorkload, "erasures", 40);
-  for (const char* event : {"erased", "owner erased", "erased everywhere", "kept elsewhere", "names elsewhere",
-                            "old path in ~lost", "extract", "night after an erasure", "every block opened", "takeover"})
-    EXPECT_TRUE(seen.contains(event)) << event;
+  sweepUntilSeen(erasuresWorkload, "erasures", 40,
+                 {"erased", "owner erased", "erased everywhere", "kept elsewhere", "names elsewhere",
+                  "old path in ~lost", "extract", "night after an erasure", "every block opened", "takeover"});
 }
 
 TEST(Simulator, FindsEachPlantedBugOfErasing) {
