@@ -58,3 +58,8 @@ without its source, and must have as many files as were acknowledged, with their
 
 Sweeps of new seeds: 4,000 each of `tally` and `nights` before these changes, and 40,000 of `nights` after. One failed, 9223412, by the oracle's fault: after the upgrade it took
 another source's snapshot for the last night's. With `keepWhatShortNightsLack` taken out, 1 of the first 1,000 seeds fails.
+
+## A prune that never met the pull
+
+`nights` started a pull and the copy's prune each at a time of its own within 10 s, and counted the prune as seen. But both take far less. A planted bug, by which prune takes the open pull for given up, failed none of 200 seeds.
+Starting both within 0.3 s found it in 2. The prune now waits until the pull has stored a segment, which finds it in 17. Without the bug, 1,500 new seeds passed. An event's count shows that it happened; only a planted bug shows that it mattered.

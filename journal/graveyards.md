@@ -28,3 +28,15 @@ A graveyard goes only for one that has all of its names, so several forgets need
 
 With three snapshots kept, the folder has at most 16 keys on any of 365 nights, where it had 365. Each listing costs one more request for each source that has a graveyard.
 If both copies of one are lost, its snapshots show as lost, and prune deletes nothing.
+
+## Timed after a year
+
+200 sources of one file were backed up to a directory in memory. A program then published each manifest 364 times more, and had `forget` keep 41. One file was restored, in turn from that and from a copy of its first night, on a busy machine.
+
+| Seconds | After one night | After 365 |
+|---|---|---|
+| With `--source`, five runs | 0.07 to 0.10 | 0.07 to 0.11 |
+| By its absolute path alone, three runs | 0.22 to 0.27 | 2.8 to 4.1 |
+
+The second form read every entry twice. It now does so once, which takes 1.8 to 2.1 s beside 3.2 to 3.7. It still follows the 8,200 kept snapshots, since a source may once have had another root.
+Asking only the heads would be flat, but would silently miss such a source. A record of each source's roots would need a new kind of object, and was not built.

@@ -70,4 +70,17 @@ No cost shows above the noise. The virtual disk slows after bursts, and stood st
 No offline bundle was read. 8.8% of the stored bytes were warm, catalogs and twins included. The restore recalled the 5 of 21 bundles that it had listed, each once, and was judged.
 So few files have few large ones, and hardly any of those changed: the run says nothing of how much a year pins or recalls.
 With 5,000 files and 16 nights, 10.9% were warm. The share hangs on the few largest files: these two trees have at most 0.6 MB a file, and one of 300,000 has 2.4. The model's tree had 4% of its bytes in small files.
+
+**What stays warm** is the files of up to 4 MiB, and next to nothing else. By the law of `real` sizes those have about 54 KB for each file of a tree, however large it is. The mean of 2.5 MB comes from files of gigabytes, which a tree of 5,000 seldom has. So the 10.9% were that sample's, and nothing was changed.
+A tree of 20,000 has about the law's mean. It played the same year, with 224 kills of upkeep, and with each cold bundle thrown away as it was stored, so there was no restore. None of them was read.
+
+| Night | Cold, MiB | Warm contents | Catalogs and twins | Warm share |
+|---|---|---|---|---|
+| 1 | 21,982 | 542 | 2 | 2.4% |
+| 105 | 22,356 | 959 | 12 | 4.2% |
+| 210 | 22,725 | 1,315 | 18 | 5.6% |
+| 365 | 23,177 | 1,765 | 29 | 7.2% |
+
+The share grows since the churn hardly changes the large files, and each monthly snapshot keeps its own small ones. By the policy, that ends with the twelfth.
+
 The model's figure is that the newest snapshot pins 1.7 to 2.7 times its bytes.

@@ -65,11 +65,16 @@ std::string withoutLinks(const std::string& path) {
 std::set<std::string> sourcesHolding(Session& session, ByteView typed) {
   std::set<std::string> sources;
   if (!isAbsolute(typed)) return sources;
+  // It takes the entry of every snapshot, and one command asks several times.
+  static std::map<std::pair<std::string, Bytes>, std::set<std::string>> known;
+  const std::pair question(session.access().location, Bytes(typed));
+  if (const auto found = known.find(question); found != known.end()) return found->second;
+  std::set<std::pair<std::string, std::string>> places;
   for (const SnapshotInfo& info : session.repository().snapshots([](const Error& /*damage*/) {})) {
-    if (info.extract_of.empty() && !sources.contains(info.source) && belowSource(info, typed))
+    if (info.extract_of.empty() && places.emplace(info.source, info.location).second && belowSource(info, typed))
       sources.insert(info.source);
   }
-  return sources;
+  return known[question] = sources;
 }
 
 bool isConfigured(const Session& session, const std::string& name) {
