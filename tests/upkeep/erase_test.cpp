@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "repository/holds.h"
+#include "store/fixtures.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/extract/extract.h"
 #include "upkeep/site.h"
@@ -68,6 +69,14 @@ class ErasingSite : public Site {
     return calls > call;
   }
 
+  bool overtake(uint64_t call, const std::function<void()>& work) {
+    const auto eraseAndPrune = [this] {
+      erase();
+      prune(100);
+    };
+    return interrupt(call, eraseAndPrune, work);
+  }
+
  private:
   // Keeps the last stage, as the ledger does.
   struct Deciding final : Program {
@@ -116,12 +125,7 @@ TEST(Erase, IsFinishedByTheSameCommandAfterAKillAtAnyCall) {
 TEST(Erase, LeavesNoByteToAPruneThatWasPausedAtAnyCall) {
   sweep([](ErasingSite& site, uint64_t call) {
     site.keepLast(2);
-    const auto eraseAndPrune = [&] {
-      site.erase();
-      site.prune(100);
-    };
-    const bool paused =
-        site.interrupt(call, eraseAndPrune, [&] { tolerate(Fault::kUnavailable, [&] { site.prune(0); }); });
+    const bool paused = site.overtake(call, [&] { tolerate(Fault::kUnavailable, [&] { site.prune(0); }); });
     if (paused) site.expectErasedAndPruned();
     return paused;
   });
@@ -132,11 +136,7 @@ TEST(Erase, IsNoDamageToACheckOrADrillThatWasPausedAtAnyCall) {
     sweep(
         [&](ErasingSite& site, uint64_t call) {
           const VerifyParameters drill{site.repository.findSnapshot("latest")};
-          const auto eraseAndPrune = [&] {
-            site.erase();
-            site.prune(100);
-          };
-          const bool paused = site.interrupt(call, eraseAndPrune, [&] {
+          const bool paused = site.overtake(call, [&] {
             if (drills) return void(tolerate(Fault::kNotFound, [&] { site.runProgram(makeVerify, drill); }));
             for (const Problem& problem : site.check()) EXPECT_TRUE(problem.harmless) << problem.message;
           });
@@ -154,14 +154,40 @@ TEST(Erase, TakesNoGuardFromAForgetThatWasPausedAtAnyCall) {
     const std::string last_of_its_filesystem = site.repository.findSnapshot("latest").id;
     site.filesystem = "another";
     site.publish();
-    const auto eraseAndPrune = [&] {
-      site.erase();
-      site.prune(100);
-    };
-    const bool paused = site.interrupt(call, eraseAndPrune, [&] { site.keepLast(1); });
+    const bool paused = site.overtake(call, [&] { site.keepLast(1); });
     EXPECT_EQ(site.repository.snapshots().front().id, last_of_its_filesystem);
     return paused;
   });
+}
+
+TEST(Erase, CostsAPullThatWasPausedAtAnyCallOnlyARepetition) {
+  sweep([](ErasingSite& site, uint64_t call) {
+    Site copy;
+    const bool paused = site.overtake(call, [&] { faultOf([&] { copy.pull(site); }); });
+    copy.pull(site);
+    EXPECT_THAT(copy.check(), testing::IsEmpty());
+    EXPECT_EQ(copy.repository.snapshots().size(), 3);
+    for (const SnapshotInfo& info : copy.repository.snapshots()) {
+      Site::Files expected = site.saved.at(info.id);
+      if (info.edition > 0) expected.erase(kErased);
+      EXPECT_TRUE(copy.read(info) == expected);
+    }
+    return paused;
+  });
+}
+
+TEST(Erase, NeverTakesWhatAHoldThatWasPausedAtAnyCallHasPromised) {
+  sweep(
+      [](ErasingSite& site, uint64_t call) {
+        const SnapshotInfo first = site.repository.snapshots().front();
+        bool is_held = false;
+        const bool paused =
+            site.overtake(call, [&] { is_held = !faultOf([&] { placeHold(site.repository, first, "court"); }); });
+        EXPECT_EQ(site.repository.listing().front().holds.empty(), !is_held);
+        if (is_held) EXPECT_TRUE(site.read(first) == site.saved.at(first.id));
+        return paused;
+      },
+      /*least_calls=*/2);
 }
 
 TEST(Erase, LeavesASnapshotThatIsHeldBeforeItPublishes) {
