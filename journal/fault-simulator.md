@@ -34,6 +34,9 @@ Most bugs were where two parts meet, and some took tens of thousands of seeds:
   seemed to store stale attributes.
 - Files were held open for writing before the first registration with the logs, which only a rescan can notice. The
   workload now opens them after the first snapshot.
+- A run ended with one file fewer than had been acknowledged (173008088, 1 in 20,000). A lead was cut off, and others finished its stage and removed the shard's key. Its own job then
+  committed that shard anew, and it told of that before it learned that it was deposed. Nothing reads such a commit, and the others had done the same task without reading a file. So only
+  a line of progress was too high. The check now allows for just the files in commits that came after their stage. Asking the ledger before each notice would cost a read for each checkpoint.
 
 Seeds are no regression tests: any change to the code moves the interleavings, and the seed of the third bug passed on
 a tree some minutes newer without the fix. The fix was checked on the tree that had failed.

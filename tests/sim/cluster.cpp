@@ -145,7 +145,9 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   drive->ended.await([&] { return !run.live(); });
   world.trace("the {} run {} has ended", kind, run.id);
   const uint64_t files = counter(run.counters, "files_read");
-  if (run.state == Run::kClosed && files < drive->files_acknowledged) {
+  uint64_t stale = 0;
+  for (const auto& [shard, count] : stale_files[run.id]) stale += count;
+  if (run.state == Run::kClosed && files + stale < drive->files_acknowledged) {
     fail(Fault::kFailed, "{} files were acknowledged, and the run ended with {}", drive->files_acknowledged, files);
   }
   return run;

@@ -57,6 +57,8 @@ class Cluster : public Servers {
   uint32_t jobs_each = 1;
   bool driven = true;            // or all jobs only join, and go by the run's clock
   bool has_lost_ledger = false;  // so a job may fail, and the operator then repeats the command
+  // Files read, by run and shard, in commits that came after the end of their stage. A deposed lead may tell of those.
+  std::map<std::string, std::map<std::string, uint64_t>> stale_files;
 
  private:
   class JobHost;
