@@ -121,6 +121,10 @@ class Checker:
                 elif name in listed and listed[name]["verdict"] != summary["verdict"]:
                     yield f"verdict: {name} is listed otherwise than it was reported"
 
+    def last_start(self, source: str, sequence: int, *verdicts: str) -> float:
+        return max((seconds(each["started"]) for each in self.snapshots.values() if each["source"] == source
+                    and each["sequence"] <= sequence and each["verdict"] in verdicts), default=0)
+
     def outages(self) -> Iterator[str]:
         """Only a dead server explains an error, and it costs a night nothing that lies on a disk."""
         for asked, summary in self.answers("backup", "summary"):
@@ -128,9 +132,7 @@ class Checker:
                 continue
             self.counts["nights with a dead server"] += 1
             # A short night may not get to the errors of the one before.
-            since = max((seconds(other["started"]) for other in self.snapshots.values()
-                         if other["source"] == "sim" and other["sequence"] <= snapshot["sequence"]
-                         and other["verdict"] != "incomplete"), default=0)
+            since = self.last_start("sim", snapshot["sequence"], "complete", "partial")
             if snapshot["source"] != "sim" or not self.met({**asked, "began": since}, "source"):
                 yield f"excuse: {snapshot['id']} has errors, though no server was down"
 
@@ -179,6 +181,7 @@ class Checker:
             elif not is_extract:
                 first[source, snapshot["started"]] = by_sequence[source, snapshot["sequence"]] = files
                 found += files.check_night(by_sequence.get((source, snapshot["sequence"] - 1)),
+                                           self.last_start(source, snapshot["sequence"] - 1, "complete"),
                                            self.told_of(snapshot["id"], "projects") or [])
             yield from (f"{text} (request {asked['number']}: {snapshot['id']} of {snapshot['source']}, {place})"
                         for text in found)

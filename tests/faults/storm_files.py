@@ -99,24 +99,23 @@ class Files:
         if differing := sorted(file for file in wanted ^ set(self.files) if file.serial not in erasable):
             yield f"altered: {len(differing)} files are not as in its first restore, such as {differing[0]}"
 
-    def check_night(self, last: "Files | None", rows: list[Line]) -> Iterator[str]:
+    def check_night(self, last: "Files | None", last_complete: float, rows: list[Line]) -> Iterator[str]:
         self.counts[f"nights {self.snapshot['verdict']}"] += 1
         self.counts["files in ~lost"] += (lost := sum(lies_in(file.path, LOST) for file in self.files))
         if self.complete and lost:
             yield f"verdict: it is complete, and has {LOST}"
-        yield from self.check_modes()
+        yield from self.check_modes(last_complete)
         yield from self.check_complete() if self.complete else self.check_copies(last) if last else ()
         for row in rows:
             yield from self.check_project(row)
 
-    def check_modes(self) -> Iterator[str]:
-        """A listed file may be closed to others, at a place that it may have left, or if it is newer than the run."""
+    def check_modes(self, since: float) -> Iterator[str]:
+        """A listed file may be closed to others, if it has come, moved or changed since the last complete night."""
         for file in self.files:
             if file.mode == mode_of(file.serial):
                 continue
-            has_changed = len(self.history.states(file.serial, 0, self.end)) > 1 or (
-                self.history.changes[file.serial][0]["ended"] >= self.start)
-            has_cause = has_changed or not self.history.fixed_path(file.serial, 0, self.end)
+            has_changed = any(change["ended"] >= since for change in self.history.states(file.serial, since, self.end))
+            has_cause = has_changed or not self.history.fixed_path(file.serial, since, self.end)
             owns_up = lies_in(file.path, LOST) or self.is_listed(file.serial)
             self.counts["closed files"] += 1
             if not (file.mode == mode_of(file.serial) & 0o700 and has_cause and owns_up):
