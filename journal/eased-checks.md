@@ -14,6 +14,8 @@ its promise by someone who had written neither.
 | `EHOSTDOWN` in `simfs judge` | Only if a server of that object or its directory was down during the run. |
 | An unread file may have two names in `simfs judge` | Only if all but one lie behind an error. |
 | A night that only lists the root for a gap need not gain | It must have ended before its deadline, and the season must still become complete. |
+| A night that begins a `--full` may be the first that gains nothing | The next must gain. |
+| Two sweeps go on to further seeds until a rare event has been drawn | The same seeds must pass, and the same events be seen. |
 | `checkSecrets` passes a write that a slow clock dates before the run | That is a stated limit. It used to pass everything under such a clock. |
 | The tests of giving way, of the sources' order, and of trees kept for three nights are gone | So are those rules. Sources now run side by side, which has stricter tests. |
 
@@ -24,10 +26,12 @@ its promise by someone who had written neither.
 | `simfs judge` lets any listed file be closed to others after a snapshot that was not complete. The promise is of those whose guard changed, or was not read. | A mode that is too closed |
 | The oracle of the mounts lets any directory that moved be closed, if it is listed so | The same |
 | `simulate nights` accepts an error of anything that an outage has hidden since the last complete night | An error that is listed for too long, so a false `partial` |
-| `simulate nights` excused any file's lost copy on a night with new excludes. The promise excuses one whose old path they exclude. | A lost last copy |
+
+One could hide a lost last copy, and has been narrowed: `simulate nights` excused any file on a night with new excludes. It now excuses one whose old paths they exclude.
 
 ## Closed files in a fault record
 
 An earlier checker [was taught](seasons.md#the-record-under-faults) that a pending file may be closed to others. It was not kept, so its form could not be read. Being pending is too wide an excuse: an untouched file must keep its mode.
-[The storms' checker](storms.md) requires that the file is listed, that only the bits of group and others are gone, and that it has changed, is newer than the run's start, or lies below something that has moved.
-Of the first 132 closed files in its records, each had moved since the last complete night, itself or with a directory. The one file of the earlier record that had only been written did not come again, and is still not traced.
+[The storms' checker](storms.md) requires that the file is listed, that only the bits of group and others are gone, and that since the last complete night it has come, changed or moved, itself or with a directory.
+Of the first 132 closed files in its records, each had moved. A later one had been renamed into the tree during the night before, and its lookup came too late. That rule is in the manual, and the checker's first form lacked it.
+The one file of the earlier record that had only been written did not come again, and is still not traced.

@@ -39,8 +39,13 @@ search the store for erased bytes, as `test_erase.py` does. It follows a lost fi
 |---|---|
 | A restore that an erasure overtook said "repeat the command", and each repeat failed alike | The window is the few milliseconds between opening its run and placing its hold |
 | `erase` called a sound snapshot damaged, and erased nothing. A moved file had been pending under two names, and had gone to `~lost` with a count of one link. | It takes two cut nights without a log. Only an erasure audits `~lost`. |
+| A `check` that an erasure and a prune overtook exited with 0, but noted the newest catalog as damaged. The next night began from nothing, and said no reason. Cut short, one had 479 of 1,078 files, and another none. | The check's own answer was right, and the harm came a night or two later. It showed in two storms of eleven, both with a fault about every second. |
 
-Each showed in the first minute of a storm, and both are mended. Neither lost anything.
+The third came from one error standing for two things: "not found" meant a forgotten snapshot, and also an edition that an erasure had replaced. Reading its other callers gave two more, which no storm had hit, and which a pause at one `open` then showed:
+
+- A `forget` that an erasure and a prune overtook lost its guards, and dropped the only snapshot of a replaced filesystem.
+- One that was paused over a night, another `forget` and a prune dropped a night that was in doubt.
 
 **Wrong guesses.** Servers of the source that stop for some seconds at random gave no night with an error in a record with six such stops: the users wait meanwhile, and so does a night. So one night in five now has a dead server throughout.
+The night without a base was first laid to the ledger, which had been lost a second before it. The cause lay 15 s and one night earlier.
 A vault was expected to keep for 7 days what release 0.4.0 had copied into it. That noted no time of arrival, so only the policy keeps those.
