@@ -103,7 +103,8 @@ class RestoreWorker final : public Worker {
   void besideSyncs(absl::FunctionRef<void()> work) {
     ++making_files_;
     const absl::Cleanup done = [this] { --making_files_; };
-    if (context_.moment.veils && syncing_.size() == 0) syncing_.spawn([this] { syncAllAlong(); });
+    const bool would_idle = context_.moment.veils && !context_.target.habits().flushes_on_close;
+    if (would_idle && syncing_.size() == 0) syncing_.spawn([this] { syncAllAlong(); });
     work();
   }
 

@@ -138,6 +138,8 @@ class Target {
     bool veils = false;
     // A listing tells the client what each name leads to, which saves a request for each one that is looked up next.
     bool listing_saves_lookups = false;
+    // Closing a file writes it out, so an early sync only costs requests.
+    bool flushes_on_close = false;
   };
 
   virtual ~Target() = default;

@@ -45,10 +45,11 @@ class PosixTarget final : public Target {
     const Traits& own = mounted.volume.traits();
     veils_ = keepsIds(own) && own.layouts == nullptr && !mounted.durability->syncsEachFile();
     is_nfs4_ = mounted.volume.mount().type == "nfs4";
+    is_nfs_ = is_nfs4_ || mounted.volume.mount().type == "nfs";
   }
 
   Habits habits() const override {
-    return {.width = mounts_.width(), .veils = veils_, .listing_saves_lookups = is_nfs4_};
+    return {.width = mounts_.width(), .veils = veils_, .listing_saves_lookups = is_nfs4_, .flushes_on_close = is_nfs_};
   }
   void forward(const Handle& veil) override { veil_ = veil.hint + '/'; }
   Handle root() const override { return handle_; }
@@ -126,6 +127,7 @@ class PosixTarget final : public Target {
   TargetMounts mounts_;
   Handle handle_;
   bool veils_ = false;
+  bool is_nfs_ = false;
   bool is_nfs4_ = false;
   Bytes veil_;  // its path, with a slash
   size_t most_shortcuts_ = mostHeldDirectories();
