@@ -41,3 +41,8 @@ A script gets the same message with no filter and nothing lost: [the oracle take
 
 **One tracer cannot serve many seeds.** With 16 seeds at a time under one `as_rhel8`, walkers were replaced as stuck, and seed 468 found no end in 300 s. The tracer had used 1,279 s of CPU in 1,947. With a tracer for each
 process, seeds 0 to 999 took 15 minutes on the same busy machine, and none hung. One failed, by [a fault](bugs/a-kept-name-taken-for-damage.md) that every kernel has.
+
+**`./dev rhel8` seemed to hang at 99%.** Nothing hung. The last tests are the seeds, twelve to a test, and each call of theirs now stops for the tracer as well as for the users.
+All workers shared one tracer, and pytest dealt neighbouring tests, and so the seeds, to the same worker. Now each worker has its own tracer and takes one test at a time, and a tracer serves its stopped threads in turn.
+The three were not timed apart. On a machine with five times as much work as cores, 434 tests passed in 23 minutes, of which the last 8 were one test of seeds.
+An earlier run had shown one failure, whose name was not kept. It did not come again; [a reused pid](bugs/a-test-that-killed-another.md) may have caused it.

@@ -50,3 +50,24 @@ The first whole run on other hardware took 1,385 s, so three of the options abov
 | Each worker has an ext4 of its own, on a loop device | Not timed alone. Beside builds on the same disk, a restore of 20,000 files had taken 54 s, nearly all in `syncfs`. | |
 
 A profile of the seeded tests under TSan is flat, and all in its checks of reads and writes. Its fibers are no cost.
+
+## Less compiling
+
+The whole run then took 17.3 minutes, too near its limit of 18. The three builds and clang-tidy were 11,300 of its 21,000 CPU seconds.
+clang's time trace of twelve sources, spread over the tree, put three quarters in the front end, and half of the whole in included headers. No single source stood out.
+
+| Change | Gain by itself |
+|---|---|
+| glibc's heap on huge pages, for clang and clang-tidy | The twelve sources: 56.6 to 48.1 CPU s, and 45.7 with a heap that grows in larger steps. One run on a busy machine, where the same work varied by a tenth. |
+| Precompiled headers in the plain build too, and in all builds with the project's own headers that most of a target includes | Not timed alone. With the other two rows, the plain build went from about 4,000 to 2,890 CPU s, the latter on a busy machine. |
+| `decode<BackupState>` is compiled once | 1.75 s in each of about 50 sources, in each build and in the lint. Most of it is Boost.PFR counting fields. |
+| The 120 seeds of nights are six tests, and `backup_test` has 32 shards, which begin first | No CPU. The longest test under ASan is a sixth as long. |
+
+The objection to precompiled headers was that they hide a missing include. They also hide warnings in the headers themselves. clang-tidy now has a folder of its own, configured without them.
+It reported an unused variable and a comparison of signs that were planted in `base/error.h`.
+
+| Not taken | Why |
+|---|---|
+| mimalloc under clang | 43.0 s against 45.7, which is within the noise, for one more package |
+| Unity builds | Not tried. Names in unnamed namespaces would have to differ between all sources of a target. |
+| Shorter stacks for ASan's allocations | Recording them is 11 to 15% of a profile. But with 6 frames a test took 3.1 and 4.7 s, and with 30 it took 3.5 and 4.7. Reports would say less. |
