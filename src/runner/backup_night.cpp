@@ -56,7 +56,7 @@ Exit openAndDrive(Caller& caller, BackupRequest& request, Runner& runner, ViewKe
   const auto open = [&](const View& view) {
     parameters.view = view;
     source = openWhatAnswers(caller, parameters);
-    opened = openBackupRun(caller, runner, *source, parameters, request.changes);
+    opened = openBackupRun(caller, runner, *source, parameters, request.changes, request.limits);
   };
   const auto stopped = unlessStopped(caller, request.runner.stop_at, kOvertime, [&] {
     // A timer's plain backup may open its run at the very moment of a rescan's.
@@ -76,7 +76,9 @@ Exit openAndDrive(Caller& caller, BackupRequest& request, Runner& runner, ViewKe
     observer.goingOnAfter(backupResultOf(report.run.result).snapshot);
     parameters.started = wallClock();
     parameters.full = false;
-    const auto open_next = [&] { opened = openBackupRun(caller, runner, *source, parameters, request.changes); };
+    const auto open_next = [&] {
+      opened = openBackupRun(caller, runner, *source, parameters, request.changes, request.limits);
+    };
     if (!unlessStopped(caller, request.runner.stop_at, kOvertime, open_next)) {
       applyLimits(runner.workspace(), opened, request.limits);
       report = runner.drive(opened.run);

@@ -9,7 +9,7 @@
 namespace sheaf {
 
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters,
-                        const ListOrigin& changes) {
+                        const ListOrigin& changes, const LimitOptions& limits) {
   const RepositoryAccess& access = caller.access();
   // The ledger's directory may hold users' files too.
   const std::string ledger = access.ledger.empty() ? "" : access.ledger + '/' + access.id;
@@ -32,7 +32,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
     parameters.parents = lacks_root ? caller.repository().load(*head).facts.parents : parentsOf(parameters.location);
     run.parameters = encode(parameters);
   };
-  return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare});
+  return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare, {}, limits});
 }
 
 void reportStoredSnapshot(Repository& repository, const BackupParameters& parameters, RunReport& report) {

@@ -14,7 +14,7 @@ inline std::string backupRunName(const std::string& source) { return "backup-" +
 
 // Opens the source's run, or takes it up. `parameters` holds what the user chose, and the source's identity.
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters,
-                        const ListOrigin& changes);
+                        const ListOrigin& changes, const LimitOptions& limits);
 
 // Makes the report tell of the snapshot that is stored under its run's id, if the run is over and there is one. The
 // ledger forgets a run when the next one opens, and an old copy of it can revive one that has published.

@@ -72,7 +72,7 @@ class Pull {
                                       .source = source,
                                       .guards = request_.guards,
                                       .inventory = approachTo(from.location).inventory};
-      const OpenedRun opened = runner_.open({kCopyKind, kCopyKind, encode(parameters)});
+      const OpenedRun opened = runner_.open({kCopyKind, kCopyKind, encode(parameters), {}, {}, request_.limits});
       applyLimits(runner_.workspace(), opened, request_.limits);
       const RunReport earlier = std::exchange(report(), runner_.drive(opened.run));
       const Counters own = report().run.counters;

@@ -61,6 +61,16 @@ std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest
   return resumption;
 }
 
+// A machine that waits to join can be at work before the command that opened the run takes another step. If another
+// command opens the run, this write fails, or comes before that one's applyLimits().
+void capBeforehand(Workspace& workspace, const RunRequest& request) {
+  if (request.limits == LimitOptions{}) return;
+  const std::string key = limitsKey(request.name);
+  const Ledger::Version version = workspace.ledger.get(key).version;
+  if (const std::optional<Run> run = findRun(workspace, request.name); run && run->live()) return;
+  prepareSwap(workspace, key, version, request.limits.over({}))();
+}
+
 }  // namespace
 
 OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory) {
@@ -85,6 +95,7 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     // Last, as machines that have joined it wait only a moment for the next.
     if (live && (run->state == Run::kDecided ? disownRun(workspace, *run) : abortRun(workspace, run->name, run->id)))
       replaced = run->id;
+    capBeforehand(workspace, request);
     run = openRun(workspace, request.name, request.kind, fresh.parameters, fresh.start, fresh.id);
     if (run->id != fresh.id) continue;
     run->parameters = std::move(fresh.parameters);

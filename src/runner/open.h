@@ -18,28 +18,6 @@ struct NewRun {
   Stage start;  // see openRun()
 };
 
-struct RunRequest {
-  std::string name;
-  std::string kind;
-  Bytes parameters;
-  // Called before a run is opened or given up: does what only a new run needs. An id is offered to the ledger only
-  // once, so it is called again for each further attempt.
-  std::function<void(NewRun&)> prepare;
-  // Whether the run has work in the mount at this path below its directory. If unset, it may have.
-  std::function<bool(ByteView)> works_in;
-};
-
-struct OpenedRun {
-  Run run;  // with its parameters; other machines may have ended it already
-  bool resumed = false;
-  bool outdated = false;  // once it has ended, ask again
-  std::string remark;     // for the user
-  std::string replaced;   // the id of the run that was given up for it
-};
-
-// Throws if the open run may neither go on nor be replaced.
-OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory);
-
 // The caps that a command was given.
 struct LimitOptions {
   std::optional<uint64_t> operations;
@@ -54,6 +32,30 @@ struct LimitOptions {
             .greedy = greedy.value_or(limits.greedy)};
   }
 };
+
+struct RunRequest {
+  std::string name;
+  std::string kind;
+  Bytes parameters;
+  // Called before a run is opened or given up: does what only a new run needs. An id is offered to the ledger only
+  // once, so it is called again for each further attempt.
+  std::function<void(NewRun&)> prepare;
+  // Whether the run has work in the mount at this path below its directory. If unset, it may have.
+  std::function<bool(ByteView)> works_in;
+  // They hold from a new run's first moment. applyLimits() must still follow.
+  LimitOptions limits;
+};
+
+struct OpenedRun {
+  Run run;  // with its parameters; other machines may have ended it already
+  bool resumed = false;
+  bool outdated = false;  // once it has ended, ask again
+  std::string remark;     // for the user
+  std::string replaced;   // the id of the run that was given up for it
+};
+
+// Throws if the open run may neither go on nor be replaced.
+OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory);
 
 // Sets a new run's caps. Of a resumed run's it changes only those that are given with another value than last
 // time, so a command that is merely repeated undoes no `sheaf limit`. Returns the caps that now hold.

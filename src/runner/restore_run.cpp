@@ -192,8 +192,8 @@ class RestoreRun {
     };
     const auto works_in = [&](ByteView mount) { return worksIn(mount); };
     try {
-      parameters_ =
-          decode<RestoreParameters>(scratch.open({name(), kRestoreKind, encode(parameters_), prepare_new, works_in}));
+      parameters_ = decode<RestoreParameters>(
+          scratch.open({name(), kRestoreKind, encode(parameters_), prepare_new, works_in, request_.limits}));
     } catch (const AllHandedOver&) {
       return false;
     }

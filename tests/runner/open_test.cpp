@@ -46,9 +46,10 @@ class OpenOrResume : public testing::Test {
  protected:
   static void run(const std::function<void()>& body) { runFibers(*makeVirtualDriver(1), body); }
 
-  OpenedRun open(const Bytes& parameters, const std::function<void(NewRun&)>& prepare = {}) {
+  OpenedRun open(const Bytes& parameters, const std::function<void(NewRun&)>& prepare = {},
+                 const LimitOptions& limits = {}) {
     return openOrResume(
-        workspace_, {"name", "kind", parameters, prepare},
+        workspace_, {"name", "kind", parameters, prepare, {}, limits},
         [this](const std::string&, ByteView, Services&) { return std::make_unique<Scripted>(answer_); });
   }
 
@@ -78,6 +79,17 @@ class OpenOrResume : public testing::Test {
   Sealer sealer_{MasterKey{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
 };
+
+TEST_F(OpenOrResume, ARunHasItsCapsFromTheFirstMoment) {
+  run([&] {
+    uint64_t cap = 0;
+    ledger_->meanwhile = [&] { cap = readLimits(workspace_, "name").operations_per_second; };
+    const auto overtake = [&](NewRun&) { open("first", {}, {.operations = 7}); };
+    EXPECT_TRUE(open("late", overtake, {.operations = 1000}).resumed);
+    EXPECT_EQ(cap, 7);
+    EXPECT_EQ(readLimits(workspace_, "name").operations_per_second, 7);
+  });
+}
 
 TEST_F(OpenOrResume, DoesAsTheProgramAnswers) {
   run([&] {
