@@ -1,10 +1,16 @@
 #include "base/fiber.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <boost/intrusive/set.hpp>
 #include <deque>
+#include <fstream>
 #include <list>
+#include <unordered_map>
 
 #include "base/blocking.h"
 #include "base/context.h"
@@ -204,6 +210,25 @@ std::string randomName() { return toHex(randomBytes(8)); }
 namespace {
 thread_local std::list<Instant> blocking_since;
 thread_local std::list<Instant> left_since;
+// The thread that performs each watched call, by its place in those lists. 0 before it has begun, and after its end.
+thread_local std::unordered_map<const Instant*, std::atomic<pid_t>> performers;
+
+pid_t ownThread() { return static_cast<pid_t>(::syscall(SYS_gettid)); }
+
+bool isRunnable(pid_t thread) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread)), status);
+  return status.find(") R ") != std::string::npos;
+}
+
+// On a crowded machine a sound call can take as long as one that hangs (journal/silent-servers.md).
+bool onlyLacksACore(const Instant& since) {
+  constexpr Duration kLongestWait = 5s;
+  if (now() - since > kLongestWait) return false;
+  const pid_t thread = performers.at(&since);
+  // A simulation performs its calls in place.
+  return thread == 0 || (thread != ownThread() && isRunnable(thread));
+}
 }  // namespace
 
 void offload(const std::function<void()>& call) {
@@ -216,12 +241,22 @@ void offload(const std::function<void()>& call) {
     (out->is_left ? left_since : blocking_since).erase(out->since);
     calls.out_.erase(out);
   };
-  scheduler->driver.offload(call);
+  if (&calls == &unwatched) return scheduler->driver.offload(call);
+  std::atomic<pid_t>& performer = performers[&*out->since];
+  const absl::Cleanup forget = [&] { performers.erase(&*out->since); };
+  scheduler->driver.offload([&] {
+    performer = ownThread();
+    const absl::Cleanup ended = [&] { performer = 0; };
+    call();
+  });
 }
 
 void BlockingCalls::watch(std::shared_ptr<BlockingCalls> calls) { scheduler->current->watcher = std::move(calls); }
 
-Duration BlockingCalls::present() const { return out_.empty() ? Duration() : now() - *out_.front().since; }
+Duration BlockingCalls::present() const {
+  const auto oldest = std::ranges::find_if_not(out_, [](const Out& out) { return onlyLacksACore(*out.since); });
+  return oldest == out_.end() ? Duration() : now() - *oldest->since;
+}
 
 BlockingCalls::Hold::Hold(std::function<void(bool)> release)
     : calls_(scheduler->current->watcher), release_(std::move(release)) {

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/blocking.h"
 #include "base/budget.h"
 #include "base/driver.h"
 #include "base/error.h"
@@ -98,6 +99,32 @@ TEST(SystemDriver, OffloadRunsElsewhereAndRethrows) {
     const auto here = std::this_thread::get_id();
     parallelFor(200, 200, [&](size_t) { offload([&] { EXPECT_NE(std::this_thread::get_id(), here); }); });
     EXPECT_THROW(offload([] { fail(Fault::kFailed, "broken"); }), Error);
+  });
+}
+
+TEST(SystemDriver, ACallIsOutOnlyWhileItsThreadSleeps) {
+  runFibers([] {
+    const auto calls = std::make_shared<BlockingCalls>();
+    std::atomic<bool> spins = false;
+    std::promise<void> answer;
+    const std::future<void> answered = answer.get_future();
+    const Instant began = now();
+    Group group;
+    group.spawn([&] {
+      BlockingCalls::watch(calls);
+      offload([&] {
+        for (spins = true; spins;) std::this_thread::yield();
+        answered.wait();
+      });
+    });
+    while (!spins) sleepFor(1ms);
+    // One that never gets its work done hangs too.
+    const Duration out = calls->present();
+    EXPECT_TRUE(out == 0s || now() - began > 5s);
+    spins = false;
+    while (calls->present() == 0s) sleepFor(1ms);
+    answer.set_value();
+    group.wait();
   });
 }
 

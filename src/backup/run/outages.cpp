@@ -5,7 +5,8 @@
 namespace sheaf {
 namespace {
 
-// A system call hangs if it takes this long, and so many times as long as the slowest that was lately answered.
+// A system call hangs if it takes this long, and so many times as long as the slowest that was lately answered. One
+// whose thread only waits for a core gets some seconds.
 constexpr Duration kLeastHang = 1s;
 constexpr Duration kLeastHangAmongOthers = 250ms;
 constexpr int kHangFactor = 4;

@@ -34,7 +34,8 @@ def test_files_whose_opens_hang_cost_their_night_only_themselves(repo, owned, ha
     hung = {f"f{number}" for number in range(0, 200, 4)}
     for name in hung:
         hang_opens(mock.path / "mixed" / name)
-    assert repo.backup(*source, *FEW, "--stop-at", "1m", code=3)["errors"] == len(hung)
+    # In a session of its own, builds cannot starve it: a sound call that sleeps for 0.25 s would count as hung too.
+    assert repo.start("backup", *source, *FEW, "--stop-at", "1m").wait(code=3).summary["errors"] == len(hung)
     listed = [line for line in repo.json("skipped", "latest", code=None) if line.get("errno") == errno.EHOSTDOWN]
     assert {line["path"].rpartition("/")[2] for line in listed} == hung
     sound = f"{mock.path.name}/mixed/f1" if place == "crossed" else "mixed/f1"

@@ -19,6 +19,15 @@ def operations(cluster):
     return sum(server["operations"] for line in lines for server in line.get("servers", [line]) if "kind" in server)
 
 
+def calls_below(top, repo, *command):
+    """Each call waits for strace to get a core, and a walker that is slow enough is replaced, so that calls repeat.
+    In a session of its own, the command has its own share of the machine, apart from builds and other tests."""
+    log = repo.folder / "calls"
+    traced = repo.start(*command, prefix=["strace", "--follow-forks", "--decode-fds=path", "--output", log]).wait()
+    assert traced.summary["files"] == FILES and "replacing a walker" not in traced.stdout
+    return collections.Counter(re.findall(rf"(?m)^\d+ +(\w+)\(.*<{top}", log.read_text("latin-1")))
+
+
 def test_operations_through_the_simfs_mount(repo, owned, simfs_up):
     cluster = simfs_up("--files", FILES, "--sizes", "tiny", "--mds", 2, "--oss", 2)
     mount = owned(SimfsMount, cluster).path
@@ -32,18 +41,13 @@ def test_operations_through_the_simfs_mount(repo, owned, simfs_up):
 
 @needs_strace
 @needs_fanotify
-def test_system_calls_on_a_disk(repo, owned, tmp_path):
+def test_system_calls_on_a_disk(repo, owned):
     tree = owned(Local, "ext4").path
     run(BIN / "bare", "make", tree, FILES, "tiny", "threads=1")
     run("sync", "--file-system", tree)
     made = time.time()
     wait_until(lambda: time.time() > made + 10.1, "files that are not young")
-    counts = []
-    for _ in range(2):
-        repo.prefix = ["strace", "--follow-forks", "--decode-fds=path", "--output", tmp_path / "calls"]
-        assert repo.backup(tree, *FEW)["files"] == FILES
-        calls = (tmp_path / "calls").read_text(errors="replace")
-        counts.append(collections.Counter(re.findall(rf"(?m)^\d+ +(\w+)\(.*<{tree}", calls)))
+    counts = [calls_below(tree, repo, "backup", tree, *FEW) for _ in range(2)]
     assert counts[0].total() < 10.5 * FILES and counts[1].total() < 2 * FILES, counts
 
 
@@ -62,7 +66,5 @@ def test_system_calls_of_a_restore_to_a_disk(repo, owned, tmp_path):
     run(BIN / "bare", "make", tmp_path / "tree", FILES, "tiny", "threads=1")
     repo.backup(tmp_path / "tree", *FEW)
     out = owned(Local, "ext4").path
-    repo.prefix = ["strace", "--follow-forks", "--decode-fds=path", "--output", tmp_path / "calls"]
-    assert repo("restore", "latest", out, "--json").summary["files"] == FILES
-    calls = collections.Counter(re.findall(rf"(?m)^\d+ +(\w+)\(.*<{out}", (tmp_path / "calls").read_text("latin-1")))
+    calls = calls_below(out, repo, "restore", "latest", out)
     assert calls["linkat"] + calls["unlinkat"] < FILES / 10 and calls.total() < 16 * FILES, calls
