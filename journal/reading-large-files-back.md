@@ -15,4 +15,4 @@ A second count for work that has not begun would do too, but a short page needs 
 
 **One capture is enough** because each read of the source checks the version again. A file that changes meanwhile is not compared, as before.
 
-Reading through `mount` takes 4.6 s against restic's 9.8, and was left alone.
+In this benchmark `verify` compares nothing with the source, since no version vouches for so large a file on tmpfs. Reading through `mount` takes 4.6 s against restic's 9.8, and was left alone.

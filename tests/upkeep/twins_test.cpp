@@ -131,6 +131,24 @@ TEST(Twins, OneThatOutlivesItsRemovalIsNoLoss) {
   });
 }
 
+TEST(Twins, OnlyTheLatestNoteAndEditionAreMissed) {
+  const WarningListener quiet([](const std::string&) {});
+  simulate(1, [] {
+    Site site;
+    writeConfig(site.store, {.id = "id"});
+    SnapshotInfo info = site.repository.findSnapshot(site.publish());
+    ++info.edition;
+    addListed(site.store, site.repository.sealer(), info);
+    for (const char* note : {"ledgers/00000001-a", "ledgers/00000002-b"})
+      putSealed(site.store, site.repository.sealer(), note, std::string());
+    for (const size_t lost : {0, 1}) {
+      const std::vector keys{listKeys(site.store, "ledgers/").at(lost), listKeys(site.store, "snapshots/").at(lost)};
+      site.store.remove(keys);
+      EXPECT_EQ(std::ranges::count(site.problemsOfRecords(), false, &Problem::harmless), 2 * lost);
+    }
+  });
+}
+
 TEST(Twins, AListOfDamagedFilesBearsTheLossOfAnyOneObject) {
   const WarningListener quiet([](const std::string&) {});
   simulate(1, [] {
