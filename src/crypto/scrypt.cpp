@@ -11,7 +11,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/buffer_pool.h"
 #include "base/process.h"
 
 namespace sheaf {
@@ -102,12 +101,13 @@ std::optional<Bytes> scryptSideBySide(ByteView password, ByteView salt, const Pa
   if (!lanes) return std::nullopt;
   std::atomic<size_t> next = 0;
   const auto mixLanes = [&, first = lanes->data()] {
-    const std::span<char> table = mapAtHugePage(table_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
-    if (table.empty()) return;
-    madvise(table.data(), table.size(), MADV_HUGEPAGE);
+    // Not mapAtHugePage(), whose mappings the kernel does not hold to RLIMIT_DATA.
+    void* const table = mmap(nullptr, table_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (table == MAP_FAILED) return;
+    madvise(table, table_bytes, MADV_HUGEPAGE);
     for (size_t lane = next++; lane < cost.p; lane = next++)
-      mixLane(first + lane * lane_bytes, cost, reinterpret_cast<Block*>(table.data()));
-    munmap(table.data(), table.size());
+      mixLane(first + lane * lane_bytes, cost, static_cast<Block*>(table));
+    munmap(table, table_bytes);
   };
   std::vector<std::jthread> helpers;
   try {
