@@ -4,7 +4,7 @@ Most were suspected in a review and had no test. Each was first seen in a test t
 
 | Fault | Cause | Mend |
 |---|---|---|
-| A `forget` that an erasure and a prune overtook dropped the last snapshot of a filesystem | Its guards took a manifest that had gone for a forgotten one. A fault of its own for that would not cover the projects' rows, whose loss looks like damage. | It looks for later editions once it has decided, and if there is one decides again |
+| A `forget` that an erasure and a prune overtook dropped the last snapshot of a filesystem | Its guards took a manifest that had gone for a forgotten one. A fault of its own for that would not cover the projects' rows, whose loss looks like damage. | It decides again if a snapshot that it went by has a later edition, or is forgotten. The first mend had only the editions, and so left the same loss beside a night and a second `forget`. |
 | A check that an erasure and a prune overtook had the next night drop its base | It excused a snapshot that had been forgotten meanwhile, but not one with a later edition. Nor did a drill. | `Superseded` answers for both. The check then goes on to the new editions, and `simulate erasures` runs one beside the erasure. |
 | An erased home's name stayed in the store | A run knows its mount by a few paths, which the erasure cleared in the ledger. But parameters over 16 KiB, as with a thousand exclude patterns, lie in an object. | That object is written anew |
 | A copy took back what it had erased with `--everywhere` | Its origin had erased the same path with `--keep-elsewhere`, and only the paths were compared | The origin's erasure must be as wide |

@@ -212,5 +212,31 @@ TEST(Forget, NoPolicyDropsASnapshotWhoseFilesystemIsUnknown) {
   });
 }
 
+TEST(Forget, KeepsADoubtedNightThoughAnotherHasPrunedTheNewestThatItKnows) {
+  simulate(1, [] {
+    Site site;
+    const std::string doubted = site.publish();
+    const auto night = [&] {
+      site.amend = [&](Snapshot& next) {
+        next.facts.doubts = {{.snapshot = doubted, .since = wallClock(), .anywhere = true}};
+      };
+      site.publish();
+    };
+    night();
+    placeHold(site.repository, site.repository.findSnapshot("latest"), "court");
+    night();
+    bool is_overtaken = false;
+    site.store.before = [&](std::string_view, const std::string& key) {
+      if (!key.starts_with("manifests/") || std::exchange(is_overtaken, true)) return;
+      night();
+      site.keepLast(1);
+      site.prune();
+    };
+    site.keepLast(1);
+    EXPECT_TRUE(is_overtaken);
+    EXPECT_EQ(site.repository.snapshots().front().id, doubted);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

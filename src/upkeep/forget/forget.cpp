@@ -20,6 +20,7 @@ namespace {
 using Decision = ForgetReport::Decision;
 
 constexpr size_t kForgottenAtOnce = 16;
+constexpr int kMostAttempts = 20;
 
 void requireNotHeld(Repository& repository, const Listed& listed) {
   if (listed.holds.empty()) return;
@@ -101,9 +102,9 @@ void gatherAfter(Store& store, const ForgetReport& report) {
   });
 }
 
-}  // namespace
-
-ForgetReport forget(Repository& repository, const ForgetOptions& options) {
+// Nothing, and nothing is forgotten, if a snapshot that it went by has been forgotten or written anew meanwhile. What
+// prune has taken of that one may have held the reason to keep another.
+std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOptions& options) {
   const bool by_policy = options.policy != RetentionPolicy{};
   if (std::ranges::count(std::array{by_policy, !options.names.empty(), options.all}, true) != 1) {
     fail(Fault::kUsage, "give either the snapshots to forget, or --keep-* rules that keep some, or --all");
@@ -126,10 +127,9 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   });
   if (by_policy) {
     decideByPolicy(repository, listing, snapshots, options, report);
-    // What an erasure and a prune have taken away meanwhile may have held the reason to keep a snapshot.
     const Superseded superseded(repository, options.source);
-    if (std::ranges::any_of(snapshots, [&](const SnapshotInfo& info) { return superseded.hasLaterEdition(info); }))
-      return forget(repository, options);
+    if (std::ranges::any_of(snapshots, [&](const SnapshotInfo& info) { return superseded.contains(info); }))
+      return std::nullopt;
   }
   if (options.all) decideAll(repository, listing, snapshots, report);
   for (const std::string& name : names) {
@@ -161,6 +161,16 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   for (const size_t i : without_room) forgetIfDue(i);
   gatherAfter(repository.store(), report);
   return report;
+}
+
+}  // namespace
+
+ForgetReport forget(Repository& repository, const ForgetOptions& options) {
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    if (std::optional<ForgetReport> report = tryToForget(repository, options)) return std::move(*report);
+    sleepFor(attempt * 1s);
+  }
+  fail(Fault::kUnavailable, "nothing was forgotten, since other commands keep forgetting or erasing snapshots");
 }
 
 }  // namespace sheaf
