@@ -22,6 +22,7 @@ file that the last snapshot had. With no ids it may lack whatever moved at all, 
 A snapshot is judged from the night on in which its stated time lies. That may be an earlier one only if it goes on with
 the rescan that the last snapshot left incomplete. It must keep all that that one had gained. It has no passes, so if it
 is unproved one move can hide something; but a directory that it stores is whole, unless it or what it lacks is listed.
+It may repeat an error that the last one listed for a true failure, since the rescan may not come there again.
 
 A line of `sheaf skipped` excuses its own object, or what lies below it, and only what its reason says. What is kept
 from before must be the last snapshot's copy. A saved file that lives and is not found waits in ~lost for two rounds.
@@ -30,7 +31,7 @@ from before must be the last snapshot's copy. A saved file that lives and is not
 import collections
 import enum
 import errno
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Iterator, NamedTuple
 
 from stored import Entry, Snapshot
@@ -78,6 +79,12 @@ def is_accusation(line: dict[str, Any]) -> bool:
     return never_found or line["reason"] in ("shared_id", "unproved_holes")
 
 
+def failures(skipped: list[dict[str, Any]]) -> set[tuple[object, ...]]:
+    """The errors that blame the source, each by its object, or else by its name. A path may change."""
+    return {(line["reason"], line.get("errno"), line.get("id", "").strip("0") or (line.get("parent"), line.get("name")))
+            for line in skipped if line["error"] and line["reason"] != "unproved"}
+
+
 def split(path: str) -> tuple[str, str]:
     above, _, name = path.rpartition("/")
     return above, name
@@ -89,6 +96,8 @@ class Judgement:
     night: Night  # since the snapshot's time
     tonight: Night
     earlier: Night | None = None  # the part before tonight, if it goes on with a rescan
+    true_failures: set[tuple[object, ...]]  # listed ever since a night in which calls failed
+    only_repeats: bool  # whether it goes on with a rescan, and all its failures are the last snapshot's true ones
 
     def __init__(self, night: Night, snapshot: Snapshot, conditions: Conditions, last: "Judgement | None") -> None:
         self.tonight = night
@@ -118,11 +127,20 @@ class Judgement:
         self.reasons: dict[Node, set[str]] = collections.defaultdict(set)
         self.listed_places: set[Place] = set()
         self.last_listed_places: set[Place] = last.listed_places if last else set()
+        self.carry_failures(last)
         self.identify()
         self.read_list()
         self.tally[f"snapshots of several nights {snapshot.summary['verdict']}"] += bool(self.earlier)
         self.faults = [*self.check_lost(last), *self.check_verdict(), *self.check_entries(), *self.check_names(),
                        *self.check_objects(), *self.check_gains()]
+
+    def carry_failures(self, last: "Judgement | None") -> None:
+        listed = failures(self.snapshot.skipped)
+        repeated = listed & last.true_failures if last else set()
+        self.true_failures = listed if self.conditions.errors else repeated
+        self.only_repeats = bool(self.earlier and listed) and listed == repeated
+        if last and self.only_repeats and last.conditions.errors:  # they may have hidden something from this rescan
+            self.conditions = replace(self.conditions, errors=True)
 
     def record_so_far(self) -> Night:
         return self.earlier.followed_by(self.tonight) if self.earlier else self.tonight
@@ -356,8 +374,9 @@ class Judgement:
         if accusations := [line for line in self.snapshot.skipped if is_accusation(line) and not self.tells_move(line)]:
             yield Fault("verdict", f"a sound filesystem is accused: {accusations[:2]}")
         unproved = [line for line in errors if line["reason"] == "unproved"]
-        if verdict == "partial" and not self.conditions.errors and errors != unproved:
-            yield Fault("verdict", f"partial, with errors though nothing failed: {errors[:2]}")
+        if verdict == "partial" and not self.conditions.errors and errors != unproved and not self.only_repeats:
+            blamed = [line for line in errors if line not in unproved]
+            yield Fault("verdict", f"partial, with errors though nothing failed: {blamed[:2]}")
         if unproved and (self.logged or not (self.night.changes or self.conditions.errors)):
             yield Fault("verdict", f"unproved, though nothing can have hidden: {unproved[:2]}")
         if self.complete and self.snapshot.skipped and not self.night.changes and not self.conditions.errors:

@@ -38,7 +38,7 @@ class Scene:
     def judge(self, entries, proof="relisting", verdict="complete", listed=None, old=(), time=TUESDAY, lost=None,
               **conditions):
         skipped = [{"path": path, "reason": reason, "error": reason in ("unreadable", "unlisted", "unproved"),
-                    "kept": "old" if path in old else "current"}
+                    "kept": "old" if path in old else "current", "name": path}
                    for path, reason in (listed or {}).items()]
         snapshot = Snapshot(entries, {"proof": proof, "verdict": verdict, "time": time}, skipped, lost or {})
         return Judgement(self.tree.night, snapshot, Conditions(**conditions), self.last)
@@ -405,6 +405,30 @@ def test_a_rescan_that_goes_on_twice_is_judged_with_both_days(scene):
     scene.tree.begin_night().began_ns = 6 * DAY_NS
     assert scene.kinds(scene.look(), **GOES_ON) == set()
     assert "lost" in scene.kinds(without(scene.look(), "a/still"), **GOES_ON)
+
+
+@pytest.mark.parametrize("failed, listed, time, kinds", [
+    (True, ["a/inner"], MONDAY, set()), (False, ["a/inner"], MONDAY, {"verdict", "lost"}),
+    (True, ["a/inner", "b"], MONDAY, {"verdict", "lost"}), (True, ["a/inner"], TUESDAY, {"verdict", "lost"}),
+    (True, [], MONDAY, {"verdict", "lost"})])
+def test_a_rescan_that_goes_on_may_repeat_only_its_true_errors(scene, failed, listed, time, kinds):
+    scene.tree.night.began_ns = 4 * DAY_NS
+    saved = without(scene.look(), "a/inner/")
+    scene.last = scene.judge(saved, verdict="incomplete", listed={"a/inner": "unlisted"}, time=MONDAY, errors=failed)
+    scene.begin_tuesday()
+    assert scene.kinds(saved, verdict="partial", listed=dict.fromkeys(listed, "unlisted"), time=time) == kinds
+
+
+@pytest.mark.parametrize("failed", [True, False])
+def test_an_error_from_before_a_rescan_may_stay_listed_and_excuses_nothing(scene, failed):
+    listed = {"a/inner": "unlisted"}
+    scene.last = scene.judge(scene.look(), verdict="partial", listed=listed, time=SUNDAY, errors=failed)
+    scene.tree.begin_night().began_ns = 4 * DAY_NS
+    scene.last = scene.judge(scene.look(), verdict="incomplete", listed=listed, time=MONDAY)
+    scene.begin_tuesday()
+    tuesday = GOES_ON | {"listed": GOES_ON["listed"] | listed}
+    assert scene.kinds(scene.look(), **tuesday) == (set() if failed else {"verdict"})
+    assert "lost" in scene.kinds(without(scene.look(), "a/inner/"), **tuesday)
 
 
 def test_a_rescan_that_goes_on_keeps_what_it_has_gained(scene):
