@@ -426,6 +426,7 @@ def test_an_error_from_before_a_rescan_may_stay_listed_and_excuses_nothing(scene
     scene.tree.begin_night().began_ns = 4 * DAY_NS
     scene.last = scene.judge(scene.look(), verdict="incomplete", listed=listed, time=MONDAY)
     scene.begin_tuesday()
+    scene.tree.make(Place(scene.b, "new"), size=32)
     tuesday = GOES_ON | {"listed": GOES_ON["listed"] | listed}
     assert scene.kinds(scene.look(), **tuesday) == (set() if failed else {"verdict"})
     assert "lost" in scene.kinds(without(scene.look(), "a/inner/"), **tuesday)
