@@ -37,6 +37,8 @@ Most bugs were where two parts meet, and some took tens of thousands of seeds:
 - A run ended with one file fewer than had been acknowledged (173008088, 1 in 20,000). A lead was cut off, and others finished its stage and removed the shard's key. Its own job then
   committed that shard anew, and it told of that before it learned that it was deposed. Nothing reads such a commit, and the others had done the same task without reading a file. So only
   a line of progress was too high. The check now allows for just the files in commits that came after their stage. Asking the ledger before each notice would cost a read for each checkpoint.
+- A snapshot stayed with no reason that the model knew (175003896). It was the last to have a project saved that a cut night had kept as `name~id`. The model left out all projects that are gone.
+  `forget` followed its rule, and the snapshot may indeed hold that project's last whole copy, so the model now allows it.
 
 Seeds are no regression tests: any change to the code moves the interleavings, and the seed of the third bug passed on
 a tree some minutes newer without the fix. The fix was checked on the tree that had failed.

@@ -27,7 +27,8 @@ class Monitor {
   World& world_;
   std::map<std::string, Run> runs_;  // by id
   std::set<std::string> spawned_;
-  std::map<std::string, Time> times_;  // by the key of each run's lead
+  std::map<std::string, uint64_t> files_in_time_;  // read, by shard, before its stage ended
+  std::map<std::string, Time> times_;              // by the key of each run's lead
 };
 
 }  // namespace sheaf::sim

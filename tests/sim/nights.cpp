@@ -131,6 +131,7 @@ class Site {
     if (with_upkeep && restores_ && forgetting.kept < snapshots_.size()) ++world_.seen["forget beside a restore"];
     forgetting.before = snapshots_;
     forgetting.saved = saved_;
+    forgetting.with_unsaved_gone = with_unsaved_gone_;
     forgetting.doubts = doubts_;
     forgetting.raced = snapshots_.size() > earlier;
     if (with_upkeep) noteForgotten(forgetting);
@@ -317,6 +318,7 @@ class Site {
     lacks_log_ = parameters.patience_ms > 0 && info.mode != BackupMode::kLog;
     snapshots_.push_back(info);
     saved_[info.sequence] = savedTimes(cluster_.truth, info);
+    if (hasUnsavedGoneProject(cluster_.truth, info)) with_unsaved_gone_.insert(info.sequence);
   }
 
   // Whether the snapshot's path to the directory leads through one on the server that is down.
@@ -441,6 +443,7 @@ class Site {
   Archive archive_;
   std::vector<SnapshotInfo> snapshots_;  // that are not forgotten, oldest first
   std::map<uint64_t, SavedTimes> saved_;
+  std::set<uint64_t> with_unsaved_gone_;
   decltype(Forgetting::doubts) doubts_;
   Group jobs_;
 };

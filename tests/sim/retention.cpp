@@ -49,7 +49,9 @@ Fate fateByProjects(Snapshots all, size_t place, const Forgetting& forgetting) {
   // One row stands for all projects.
   const SavedTimes& own = forgetting.saved.at(all[place].sequence);
   const bool lacks_some = std::ranges::any_of(newest, [](const auto& each) { return !each.second; });
-  return own.size() == 1 && own.at("") && lacks_some && newest.size() > 1 ? Fate::kEither : fate;
+  const bool lacks_one =
+      (lacks_some && newest.size() > 1) || forgetting.with_unsaved_gone.contains(all.back().sequence);
+  return own.size() == 1 && own.at("") && lacks_one ? Fate::kEither : fate;
 }
 
 Fate fateOf(Snapshots all, size_t place, const Forgetting& forgetting) {
@@ -71,6 +73,13 @@ SavedTimes savedTimes(Repository& repository, const SnapshotInfo& info) {
     if (!row.gone) times[path] = row.lacks_history ? std::nullopt : row.saved;
   }
   return times;
+}
+
+bool hasUnsavedGoneProject(Repository& repository, const SnapshotInfo& info) {
+  return std::ranges::any_of(readProjects(repository, info), [](const auto& project) {
+    const auto& [path, row] = project;
+    return row.gone && (!row.saved || row.lacks_history);
+  });
 }
 
 void checkForgetting(const Forgetting& forgetting, const std::set<uint64_t>& left) {

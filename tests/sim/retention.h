@@ -13,6 +13,8 @@ namespace sheaf::sim {
 // By the project's path.
 using SavedTimes = std::map<Bytes, std::optional<Time>>;
 SavedTimes savedTimes(Repository& repository, const SnapshotInfo& info);
+// savedTimes() leaves out the projects that are gone.
+bool hasUnsavedGoneProject(Repository& repository, const SnapshotInfo& info);
 
 struct Forgetting {
   std::vector<SnapshotInfo> before;  // oldest first
@@ -23,6 +25,7 @@ struct Forgetting {
   // The id of a snapshot, and that of one which its blind places keep while it is the newest.
   std::set<std::pair<std::string, std::string>> doubts;
   std::map<uint64_t, SavedTimes> saved;  // by sequence
+  std::set<uint64_t> with_unsaved_gone;
 };
 
 // Throws unless `left`, by sequence, is what it could have left.
