@@ -96,3 +96,17 @@ A restore of 20,000 files takes 90 requests. Past a lost bundle it takes 140, or
 
 Each prune still reads every kept catalog. A list of deaths may choose bundles, but only the full mark may justify a deletion, so all that such a list can safely do is tell prune that a mark is not worth it yet.
 That would leave wholly dead bundles for weeks, which a user with a full disk does not expect. The next step is a mark for each key range of the catalog, stored, and reused while no snapshot's list for that range has come or gone.
+
+## Counted again before 0.5.0
+
+One run each, on a machine with four times as much work as cores, so only the counts say much.
+
+| Benchmark | Result |
+|---|---|
+| `pruning --scale 0.5` | 16 objects become 4. An idle night then makes 24 reads, where it made 21. The benchmark had been failing unseen: a fifth is under the default limit, so it now gives `--max-unused 0`. |
+| `ageing --scale 0.1`, 200 nights | A night makes 1.16 times the reads and 1.63 times the listings, for the same CPU. Prunes write 0.008 of what nights store. `check` reads 3.06 catalogs. |
+| `rolling` | A default night reads 2.1 to 2.5 catalogs |
+| `lead` | 364,578 segments, with one lead. No process passes 211 MiB. |
+| `segments` | An idle night over 73,936 makes 351 reads and 176 listings, in 15 s at worst. A walker holds 32 MiB. |
+
+Prune's own reading grew 6.2 times in those 200 nights, with the snapshots that it keeps. Reading each kept row is its proof, so that was left.
