@@ -29,7 +29,7 @@ A join for each level of the tree would cost about 30 stages. Instead a task own
 | A directory of 200,000 files is renamed | 1.68, 1.68 | 44, 71 | 27, 31 | 0.05, 0.04 |
 | One file changes | 1.59, 1.72 | 33, 85 | 21, 27 | 0.03, 1.07 |
 
-So a night of real work pays under a tenth. A nearly idle one pays some dozens of requests, which is far more than a tenth of its own.
+So a night of real work pays under a tenth. A nearly idle one pays some dozens of requests, which is far more than a tenth of its own. [That was cut later](sums-at-any-size.md).
 
 ## Grades from the walk that there is
 
@@ -44,6 +44,8 @@ The model gave each project a walk of its own, a *turn*, in batches, with a hidd
 | Drill, as a plain user (`bench/projects.py`) | Result |
 |---|---|
 | 600 projects, of which the 20 largest never rest; three nights | Each night 600 saved and 580 proved. The ten that had lost or renamed directories restored exactly, with exit code 0. |
+| With simfs's log instead, as root, beside 2,000 changes a second; three nights | All of 286 to 799 projects proved |
+| 50,000 projects, on a crowded machine | `sheaf projects` takes 1.0 s, and 4.9 s with `--all --json` |
 | A first backup of 10.5 nights under `--max-ops` and `--stop-at` | `complete` on night 12, with 28 of 100 projects safe after the first and 47 after the second. It was night 13 or 14 while the drill took the half second of each start for work. |
 
 **The first backup.** Its look now stays open while the nights find more files. In memory that alone gave 14 nights. The second night still rescanned what the first had saved, because a first walk kept no place; keeping it gave 13, for one more call for each directory in a first run with a deadline.

@@ -32,6 +32,7 @@ The tables are written anew each night. Deletions would save that work, but a de
 - A tree that is lost in a night from the log is listed again when it is found, though none of it is read. Before, it kept its rows.
 - The chunks of a large file that is half read are given up if it is lost.
 - A plain user cannot ask by id. So on a site with a directory that never lists, every deleted file stays for 30 days and two rounds, and each night writes those rows again.
+- In time (`bench/projects.py lost`, twice, with two walkers on a crowded machine): a night that puts 100,000 files there spends 0.8 to 2 s on that and writes 4.4 MB. One that carries them on spends 6.3 s of 14 to 17, and writes 8.8 MB. Both together took 2.9 s of CPU, mostly for single lookups, which a join would save.
 - Empty directories are not kept.
 - `check` reads its segments and contents, but audits only the catalog's shape. The tests' oracle audits both.
 

@@ -54,4 +54,4 @@ On the crowded machine, 64 walkers then saved 96% of what a slow server of 32 sl
 The eight have more files begun than that server can finish in 30 s, which may be all of the difference; a longer run was not made.
 
 **Mounts keep no loose window.** A mount's delays mix calls that the cache answers with reads of megabytes, so a window that aims at 10 ms would often sit at its floor. Through simfs's mount, beside 64 walkers, users
-who asked for half of two slow servers got 0.92 of that, with a p99 of 0.9 s. That is one run.
+who asked for half of two slow servers got 0.92 of that, with a p99 of 0.9 s. That is one run. Three more (`users_of_a_mount`, on a crowded machine) gave them 0.92 to 0.93, at 143 to 334 times their usual p99.

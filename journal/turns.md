@@ -38,7 +38,7 @@ With one turn for each project in a round, a project that takes a week to rescan
 | Further turns by a budget of entries (chosen) | A night that is cut hands on how many entries its turns got through. A larger project is *long*, and goes last. While the round waits for one, or for what is owed by the first rule above, half of that number goes to the projects that were saved longest ago. If they overrun, the next budget is smaller. |
 
 Such a project is simply put among those that the round has yet to come to. A directory that has changed since its first turn then costs the whole its proof. So a round that is still undisturbed, and may end on its second night, gets that night alone.
-At first every undisturbed round did. The drill `bench/projects.py long` then saved none of the small projects' new files on one night in five.
+At first every undisturbed round did. The drill `bench/projects.py long` then saved none of the small projects' new files on one night in five. Now it saves all ten on each of twelve nights.
 
 **A wrong guess.** To name the project in that table seemed enough. But a night that leaves a directory also marks it as unlisted, and only that keeps the row from advancing if the directory has left its path. Six of 1,500 seasons called a project saved whose name another had taken.
 The same seasons found [an older fault with links](bugs/a-count-older-than-the-name.md).
