@@ -22,8 +22,8 @@ class Sampler {
       : cache_(cache), range_(range), measure_(measure), grain_(grain) {}
 
   std::vector<Sample> sample(const std::vector<const Segment*>& entries) {
-    parallelFor(entries.size(), kSegmentReadsAtOnce,
-                [&](size_t i) { entries[i]->isList() ? sampleList(*entries[i]) : sampleSegment(*entries[i]); });
+    cache_.loadSideBySide(
+        entries.size(), [&](size_t i) { entries[i]->isList() ? sampleList(*entries[i]) : sampleSegment(*entries[i]); });
     return std::move(samples_);
   }
 

@@ -52,7 +52,7 @@ struct Cursor::State {
       if (!chain.ended() && !chain.loaded() && (chain.guessing() || also(chain))) waiting.push_back(&chain);
     }
     if (waiting.size() == 1) waiting[0]->load();
-    if (waiting.size() > 1) parallelFor(waiting.size(), kSegmentReadsAtOnce, [&](size_t i) { waiting[i]->load(); });
+    if (waiting.size() > 1) plan.cache.loadSideBySide(waiting.size(), [&](size_t i) { waiting[i]->load(); });
     heap.clear();
     for (ChainCursor& chain : chains) {
       if (!chain.ended()) heap.emplace_back(&chain);

@@ -1,5 +1,7 @@
 #include "table/segment_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/retry.h"
 #include "table/lists.h"
 
@@ -139,6 +141,13 @@ BlockHandle SegmentCache::State::openBlock(const Segment& segment, uint64_t offs
   return openEither(*this, segment, offset, sealed, [&](ByteView stored) {
     return std::make_shared<const Block>(sealer.open(blockContext(segment.object, offset), stored));
   });
+}
+
+void SegmentCache::State::loadSideBySide(size_t count, const std::function<void(size_t)>& load) {
+  const size_t fibers = std::min({count, kSegmentReadsAtOnce, spare_fibers});
+  spare_fibers -= fibers;
+  const absl::Cleanup give_back = [&] { spare_fibers += fibers; };
+  parallelFor(count, fibers, load);
 }
 
 std::string_view segmentNamedBy(std::string_view damage) { return damage.substr(0, damage.find_first_of(": ")); }

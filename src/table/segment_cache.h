@@ -10,8 +10,9 @@
 
 namespace sheaf {
 
-// How many segments one reader asks the store for at once.
+// The fibers on which readers load segments side by side: for one, and for all together.
 constexpr size_t kSegmentReadsAtOnce = 32;
+constexpr size_t kLoadingFibers = 256;
 
 constexpr size_t kPieceBytesAtOnce = 48 * kMiB;
 
@@ -59,6 +60,8 @@ struct SegmentCache::State {
   // At least `least` bytes, through the pages, and up to `most` if the last of those has them.
   Bytes fetchPaged(const Segment& segment, uint64_t offset, uint64_t least, uint64_t most);
   BlockHandle openBlock(const Segment& segment, uint64_t offset, ByteView sealed);
+  // On the caller's own fiber if none is spare, since thousands of lookups may each wait for every layer.
+  void loadSideBySide(size_t count, const std::function<void(size_t)>& load);
 
   Store& store;
   Sealer& sealer;
@@ -67,6 +70,7 @@ struct SegmentCache::State {
   LoadingCache<Page> pages;
   LoadingCache<SegmentList> lists;
   Budget pieces{kPieceBytesAtOnce};
+  size_t spare_fibers = kLoadingFibers;
   Copy copy = Copy::kEither;
 };
 

@@ -1,4 +1,5 @@
 #include "table/model.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -127,6 +128,30 @@ TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
       EXPECT_EQ(Model::readAll(reader.scan({Model::numberKey(2 * i), Model::numberKey(2 * i + 2000)})).size(), 1000);
     }
     EXPECT_LT(store.reads, 90);
+  });
+}
+
+TEST(Table, ManyLookupsShareTheFibersThatLoadTheirLayers) {
+  simulate(1, [] {
+    Model model(1);
+    std::vector<Table> tables(24);
+    for (Table& table : tables) {
+      while (table.size() < 16) table.push_back(writeLarge(model, 1000).at(0));
+    }
+    const Bytes key = Model::readAll(TableReader(model.cache, {tables[0][0]}).scan({})).rbegin()->first;
+    size_t waiting = 0;
+    size_t most = 0;
+    model.store.before = [&](auto, auto&) {
+      most = std::max(most, ++waiting);
+      sleepFor(20ms);
+      --waiting;
+    };
+    SegmentCache cache(model.store, model.sealer);
+    const auto lookUp = [&](size_t i) { EXPECT_TRUE(TableReader(cache, tables[i]).get(key)); };
+    parallelFor(tables.size() - 1, tables.size(), lookUp);
+    EXPECT_LT(std::exchange(most, 0), kLoadingFibers + tables.size());
+    lookUp(tables.size() - 1);
+    EXPECT_EQ(most, 16);
   });
 }
 
