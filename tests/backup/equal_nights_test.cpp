@@ -364,8 +364,8 @@ TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
   for (const uint64_t seed : {918670, 7010828, 100040344, 160004194, 173001844}) runSeason(seed, {});
-  for (const uint64_t seed :
-       {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875, 20021510, 320019092})
+  for (const uint64_t seed : {55, 630, 1698, 2640, 5748, 14200621, 16007263, 16025616, 16034161, 18602460, 18824875,
+                              20021510, 320019092, 352010912})
     runSeason(seed, {.gaps = true});
 }
 

@@ -121,9 +121,9 @@ void leaveUnlooked(Walk& walk, ObjectId directory, const Entry& entry, Step& ste
 bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
 
 bool isPartOfLook(Walk& walk, ObjectId directory) {
-  const Bytes key = idKey(directory);
-  return walk.catalog.names.scan(prefixRange(key)).row() != nullptr || hasRow(walk, kLastUnlookedTable, key) ||
-         walk.base().fullyListed(directory);
+  const auto has_rows = [&](TableReader& table) { return table.scan(prefixRange(idKey(directory))).row() != nullptr; };
+  // Single names count too: their listing would take the place of the one that is owed, and leave out what is new.
+  return has_rows(walk.catalog.names) || has_rows(walk.table(kLastUnlookedTable)) || walk.base().fullyListed(directory);
 }
 
 // A listing would leave it to a later stage, which a short night may never reach.
