@@ -130,6 +130,10 @@ class Judgement:
         self.carry_failures(last)
         self.identify()
         self.read_list()
+        self.last_heirs: dict[Node, set[Node]] = last.heirs if last else {}
+        self.heirs: dict[Node, set[Node]] = {
+            node: {heir for path in self.paths.get(node, ()) for heir in self.heirs_at(path, node)}
+            for node in self.old if node.kind != "directory"}
         self.tally[f"snapshots of several nights {snapshot.summary['verdict']}"] += bool(self.earlier)
         self.faults = [*self.check_lost(last), *self.check_verdict(), *self.check_entries(), *self.check_names(),
                        *self.check_objects(), *self.check_gains()]
@@ -280,13 +284,18 @@ class Judgement:
         copies += [copy for path, copy in self.last_lost.items() if node in self.lost_owners[path]]
         return any(copy.data == entry.data for copy in copies)
 
-    def is_inherited(self, path: str, node: Node) -> bool:
-        """Whether the entry is another file, which was not read, with the copy that its path or its name had."""
+    def heirs_at(self, path: str, node: Node) -> set[Node]:
+        """The other files that the entry may be: unread, with the copy that their path or their name had. Such a file
+        takes that copy along to its later names."""
         above, name = split(path)
-        kept = any(line["path"] == path and line.get("kept") == "old" for line in self.snapshot.skipped)
+        if not any(line["path"] == path and line.get("kept") == "old" for line in self.snapshot.skipped):
+            return set()
+        holders = set(self.holders(self.owners[above], name))
         had_it = path in self.last_paths.get(node, ()) or any(
             node in self.last_rows.get(Place(directory, name), ()) for directory in self.owners[above])
-        return kept and had_it and set(self.holders(self.owners[above], name)) != {node}
+        if not had_it:
+            return holders & self.last_heirs.get(node, set()) - {node}
+        return holders - {node} if holders else {node}
 
     def can_hide(self, node: Node) -> bool:
         moments = self.night.moves.get(node, set()) | self.night.carried.get(node, set())
@@ -478,7 +487,7 @@ class Judgement:
         night, has_ids = self.night, self.conditions.ids is not Ids.NONE
         for node, places in night.places.items():
             paths = self.paths.get(node, [])
-            certain = [path for path in paths if len(self.owners[path]) == 1 and not self.is_inherited(path, node)]
+            certain = [path for path in paths if len(self.owners[path]) == 1 and not self.heirs_at(path, node)]
             if len(certain) > night.most_links.get(node, len(node.places)):
                 if (has_ids or not self.can_hide(node)) and not any(map(self.lies_unseen, certain)):
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")

@@ -397,6 +397,21 @@ def test_only_a_pending_file_may_have_a_name_too_many(scene, had_both, old):
     assert scene.kinds(both, old=old, **GOES_ON | pending) == set()
 
 
+@pytest.mark.parametrize("is_heirs, kinds", [(True, set()), (False, {"doubled"})])
+def test_an_unread_file_takes_its_predecessors_copy_to_its_own_names_alone(scene, is_heirs, kinds):
+    scene.next_night()
+    scene.tree.night.began_ns, before = 4 * DAY_NS, scene.look()
+    heir = scene.tree.make(Place(scene.a, "tmp"), size=32)
+    scene.tree.rename(Place(scene.a, "tmp"), Place(scene.a, "twin"))
+    scene.last = scene.judge(before, verdict="incomplete", listed={"a/twin": "pending"}, old=["a/twin"], time=MONDAY)
+    scene.begin_tuesday()
+    for name in "xy":
+        scene.tree.link(heir, Place(scene.b, name)) if is_heirs else scene.tree.make(Place(scene.b, name), size=32)
+    kept = dict.fromkeys(["b/x", "b/y"], before["a/twin"])
+    listed = GOES_ON["listed"] | dict.fromkeys(kept, "vanished")
+    assert scene.kinds(scene.look() | kept, old=kept, **GOES_ON | {"listed": listed}) == kinds
+
+
 def test_a_rescan_that_goes_on_twice_is_judged_with_both_days(scene):
     scene.end_monday()
     scene.begin_tuesday()
