@@ -9,4 +9,4 @@ It took only the one name, and the directory then counted as listed. The next re
 **Fix.** A directory is a part of the look if the last night has left any of its names to it, as well as all of it. So a listing of single names never waits with what is owed.
 The other rows that can meet in that table all take the new entries.
 
-**Test.** The season is in `EqualNights.WithSeedsThatHaveFoundFaults`, and fails without the fix.
+**Tests.** `EqualNights.TakeTheNewEntriesOf*` arranges it with a young file that moves away, and 70 new ones. Without the fix it ends `complete` with 2 of 72 files. The season is kept too.

@@ -330,6 +330,31 @@ TEST(EqualNights, DoNotGoOnSeekingFilesThatHaveMovedBehindTheLook) {
   });
 }
 
+// A night that closes before it has read the young file leaves it to the look, by the name that it has lost.
+TEST(EqualNights, TakeTheNewEntriesOfADirectoryThatHasLostItsLastSavedOne) {
+  int with_both_debts = 0;
+  for (uint64_t moment = 2; moment < 48; ++moment) {
+    onSite(1, optionsFor(Kind::kNoLog, 11), [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      ObjectId drop = makeFiles(filesystem, {kRoot, "a"}, 1);
+      ObjectId other = makeFiles(filesystem, {kRoot, "b"}, 1);
+      if (moment % 2 == 0) std::swap(drop, other);
+      backUp(site);
+      filesystem.rename({drop, "0"}, {other, "moved"});
+      for (int number = 1; number <= 70; ++number) filesystem.make({drop, std::to_string(number)}, FileType::kRegular);
+      sleepFor(24h);
+      const SnapshotInfo cut = Night(site, {.begin = moment / 2, .hurry = moment / 2}).run([] {});
+      SegmentCache cache(*site.store, site.repository.sealer());
+      TableReader unlooked(cache, readHandover(site.repository.load(cut)).tables.unlooked);
+      with_both_debts += unlooked.get(nameKey(drop, "0")) && !unlooked.get(idKey(drop));
+      sleepFor(24h);
+      const SnapshotInfo last = Night(site, {.begin = 10'000}).run([] {});
+      EXPECT_EQ(last.verdict, Verdict::kComplete);
+      EXPECT_EQ(last.files, 72);
+    });
+  }
+  EXPECT_GT(with_both_debts, 0);
+}
+
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.
 TEST(EqualNights, FindTheFilesThatHaveReplacedOwedOnes) {
   for (uint64_t calls = 30; calls < 70; ++calls) {
