@@ -23,6 +23,7 @@ A snapshot is judged from the night on in which its stated time lies. That may b
 the rescan that the last snapshot left incomplete. It must keep all that that one had gained. It has no passes, so if it
 is unproved one move can hide something; but a directory that it stores is whole, unless it or what it lacks is listed.
 It may repeat an error that the last one listed for a true failure, since the rescan may not come there again.
+Where a listing can miss a name that is saved over, it may lack such a name if no snapshot had it.
 
 A line of `sheaf skipped` excuses its own object, or what lies below it, and only what its reason says. What is kept
 from before must be the last snapshot's copy. A saved file that lives and is not found waits in ~lost for two rounds.
@@ -458,7 +459,7 @@ class Judgement:
                 if len(nodes) == 1 and node in self.last_rows.get(place, ()) and not self.moments(node):
                     yield Fault("deleted", f"the last snapshot had {self.describe(node)}")
             elif not (self.unproved and self.conditions.listings_miss_saves and len(nodes) > 1
-                      and place not in self.last_rows and self.is_listed(place.directory)):
+                      and place not in self.last_rows and (self.earlier or self.is_listed(place.directory))):
                 yield Fault("dropped", f"{place.name} in {place.directory} always held a file: {nodes[:6]}")
 
     def check_gains(self) -> Iterator[Fault]:

@@ -412,6 +412,16 @@ def test_an_unread_file_takes_its_predecessors_copy_to_its_own_names_alone(scene
     assert scene.kinds(scene.look() | kept, old=kept, **GOES_ON | {"listed": listed}) == kinds
 
 
+@pytest.mark.parametrize("unsaved, misses, kinds", [
+    (["a/changed"], True, set()), (["a/changed"], False, {"dropped"}), ([], True, {"dropped"})])
+def test_a_rescan_that_goes_on_may_miss_a_save_only_over_an_unsaved_name(scene, unsaved, misses, kinds):
+    scene.end_monday(*unsaved)
+    scene.begin_tuesday()
+    scene.tree.make(Place(scene.a, "tmp"), size=32)
+    scene.tree.rename(Place(scene.a, "tmp"), Place(scene.a, "changed"))
+    assert scene.kinds(without(scene.look(), "a/changed"), listings_miss_saves=misses, **GOES_ON) == kinds
+
+
 def test_a_rescan_that_goes_on_twice_is_judged_with_both_days(scene):
     scene.end_monday()
     scene.begin_tuesday()

@@ -103,6 +103,7 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
   std::unique_ptr<Directory> opened;
   const Outcome opening = openDirectoryById(walk, directory.handle, opened);
   int error = isError(opening) ? opening.error : 0;
+  std::map<const Entry*, NameRow> successors;
   parallelFor(opening.ok() ? lacking.size() : 0, kLookUpsAtOnce, [&](size_t i) {
     Entry& entry = lacking[i];
     if (error != 0 || !is_saved(entry)) return;
@@ -111,6 +112,7 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
     const Outcome outcome = opened->lookUp(entry.listed.name, handle, type);
     if (isError(outcome)) error = outcome.error;
     if (outcome.ok() && handle.id == entry.held->id) entry.listed.type = type;
+    if (outcome.ok() && handle.id != entry.held->id) successors[&entry] = {handle.id, type};
   });
   if (error == kLostNames) error = EIO;
 
@@ -130,6 +132,12 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
   }
   std::vector<Entry> gone;
   for (Entry& entry : lacking) {
+    // A listing can miss a name that is saved over meanwhile. A night that is cut short has no pass to find it later.
+    if (const auto successor = successors.find(&entry);
+        successor != successors.end() && error == 0 && directory.policy == kRescan) {
+      entry.listed.type = successor->second.type;
+      entry.listed.number = walk.source.numberOf(successor->second.id);
+    }
     if (is_there(entry)) {
       present.push_back(std::move(entry));
     } else if (error == 0) {

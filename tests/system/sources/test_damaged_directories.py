@@ -157,3 +157,18 @@ def test_a_name_that_was_exchanged_and_then_removed_is_no_damage(repo, owned, ki
     one.unlink()
     assert repo.backup(tree, *FEW)["verdict"] == "complete"
     assert repo.paths() == [b"a", b"b", b"b/other"]
+
+
+def test_a_name_that_a_changing_directory_does_not_list_is_saved_with_its_new_file(repo, owned):
+    """With a log there are no passes, as in a rescan of several nights. The save comes before the log begins."""
+    tree = owned(Local, "ext4").path / "tree"
+    make_wide(tree / "wide")
+    name = os.listdir(tree / "wide")[-1]
+    repo.backup(tree, *FEW)
+    write(tree / "new", b"new").rename(tree / "wide" / name)
+    repo.env |= {"LD_PRELOAD": str(BIN / "listing_faults.so"), "LISTING_FAULT": "short",
+                 "LISTING_FAULT_AT": str(tree / "wide"), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    with held_at(tree / "wide", repo, tree, "--stop-at", "1h") as backup:
+        os.utime(tree / "wide")
+    assert backup.wait().summary["files"] == FILES
+    assert repo("dump", "latest", f"wide/{name}").out == b"new"
