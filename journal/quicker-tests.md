@@ -59,7 +59,7 @@ clang's time trace of twelve sources, spread over the tree, put three quarters i
 | Change | Gain by itself |
 |---|---|
 | glibc's heap on huge pages, for clang and clang-tidy | The twelve sources: 56.6 to 48.1 CPU s, and 45.7 with a heap that grows in larger steps. One run on a busy machine, where the same work varied by a tenth. |
-| Precompiled headers in the plain build too, and in all builds with the project's own headers that most of a target includes | Not timed alone. With the other two rows, the plain build went from about 4,000 to 2,890 CPU s, the latter on a busy machine. |
+| Precompiled headers in the plain build too, and in all builds with the project's own headers that most of a target includes | Not timed alone. With the other two rows, the plain build went from about 4,000 to 2,890 CPU s, and to 3,620 in a second run. Both shared the machine with other work, which inflates CPU time. |
 | `decode<BackupState>` is compiled once | 1.75 s in each of about 50 sources, in each build and in the lint. Most of it is Boost.PFR counting fields. |
 | The 120 seeds of nights are six tests, and `backup_test` has 32 shards, which begin first | No CPU. The longest test under ASan is a sixth as long. |
 

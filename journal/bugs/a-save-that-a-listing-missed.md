@@ -14,4 +14,4 @@ After it 26 did, and all over names that had never been saved. The manual allows
 **Seed 3 failed once too,** and that was the oracle. A new file was left pending, with the copy that its name had. It then got two more names and vanished unread, and the oracle counted those as names of the copy's first owner.
 It now follows such a file to its later names.
 
-**Why 2,500 new seeds showed none of this.** Only about one seed in a hundred reaches a rescan of several nights, since a deadline must fall in the right stage. Repeating the seeds that have one finds far more for the time.
+**Why 2,750 new seeds showed none of this.** Only 13 of their snapshots ended a rescan of several nights, since a deadline must fall in the right stage. Repeating the seeds that have one finds far more for the time.
