@@ -148,6 +148,11 @@ TEST(Projects, KeepBothGradesAndTheirSums) {
   }
 }
 
+// journal/bugs/a-name-missed-by-an-old-path.md
+TEST(Projects, ANameThatWasSeenTonightOutweighsAMissByAnOldPath) {
+  EXPECT_EQ(runSeason(933013476, [](ProjectRow&, const SnapshotInfo&) {}), "");
+}
+
 TEST(Projects, KeepThemBesideALongTurn) {
   int repeats = 0;
   int seasons = 0;

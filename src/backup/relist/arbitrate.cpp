@@ -141,6 +141,8 @@ void giveUpMissedNames(Walk& walk, ObjectId id, uint32_t links, std::vector<Sigh
   if (skip && lackOf(*skip).isPending()) return;
   size_t left = sightings.size();
   std::erase_if(sightings, [&](const Sighting& each) {
+    // It may have been sought by the old path of a directory that has moved.
+    if (each.stamp > walk.state.base_stamp) return false;
     if (left <= links || !walk.table(kLossesTable).get(missedNameKey(id, each.place))) return false;
     giveUp(id, each, step);
     putNote(step, {.reason = Note::kSlipped, .place = each.place});
