@@ -60,3 +60,18 @@ On RHEL 8 a sixth of the CPU goes on the job's mapping and unmapping of each pac
 
 Not tried: digest and cipher by turns on 256 KiB, which saved 0.11 to 0.15 s a GB in a bare loop on a Xeon. The CRC32C of uploads, at 18 GB/s since ISA-L went, is 0.06 s a GB.
 `check --read-data`, `prune` and `copy` read whole packs, and still go through the cache.
+
+## The release's figures
+
+A walker now has [two chunks of a local file in flight](parts-side-by-side.md), and [the password](scrypt-side-by-side.md) takes 0.2 s less. On a disk the two were not timed apart.
+
+| Medians of three | Before | Now | Wanted |
+|---|---|---|---|
+| Backup, time over the bare program's | 1.35 | 1.20 | 1.2 |
+| Restore, the same | 1.26 | 1.29 | 1.2 |
+| Backup, CPU over 0.4.0's | 0.64 | 0.61 | 0.6 |
+| Restore, the same | | 0.54 | 0.55 |
+
+The restores ran from 0.76 to 1.20 GB/s, and the bare program's from 0.77 to 1.38, so this disk cannot tell 1.2 from 1.3. A steadier one is needed.
+The bare backup takes 0.44 of 0.4.0's CPU. In a profile from before those two changes, page faults were 8% of Sheaf's, making the slots huge 5%, and loading libraries into 37 processes 2.5%.
+Smaller packs would cut the first two, and make more rows in the pack table. That was not tried.

@@ -31,7 +31,7 @@ So the walk itself must gain, which still takes 3.0 s where its streams would al
 
 ## From 1.5 times to twice
 
-**The 4.0 s of CPU a GB were the machine's, and the guess was right.** In the first runs on a fresh virtual machine, 43% of all cycles cleared pages, which its host then has to provide.
+**The 4.0 s of CPU a GB came from the first touch of memory, as guessed.** In the first runs on a fresh virtual machine, 43% of all cycles cleared pages, which its host then has to provide.
 The same build took 2.5 s a GB in later runs, as 0.4.0 does. Sending was 7% of the profile, and the checksum 1.5%. So only a walker that touches less memory gains.
 
 A log of the sink showed that the walk had its full rate for 0.8 s of 3.3. It took 1.3 s to get there, and its last 1.2 s ran at a third. Two runs of each, in seconds, where 0.4.0 took 9.2:
@@ -54,8 +54,9 @@ Fewer reads in flight were the surprise. Presumably a walker then hears sooner t
 
 With [a quicker password](scrypt-side-by-side.md), and the seal asking about several bundles at once, that gave 1.85 GB/s (1.74 to 1.86) against 0.4.0's 0.95 (0.92 to 0.98).
 Then a pack table's segments came to be written beside their twins, and the log to be released beside the removal of unused segments. By their round trips those save 0.08 and 0.04 s; they were not timed apart.
+The release gives 1.92 GB/s (1.91 to 1.93) against 0.95 (0.92 to 1.04), which is 2.01 times, with no margin.
 
-**Three times is out of reach at this size.** It would be 3.0 s, of which the streams need 1.1. About 2.5 s are round trips, eight for each stage.
+**Three times is out of reach at this size.** It would be 3.0 s, of which the streams need 1.1. About 2 s are round trips, eight for each stage.
 Beginning each record's upload ahead would save a quarter of those, and was not built. A server that names itself as AWS or Ceph is spared half already.
 
 ## A thousand jobs

@@ -16,3 +16,6 @@ A second count for work that has not begun would do too, but a short page needs 
 **One capture is enough** because each read of the source checks the version again. A file that changes meanwhile is not compared, as before.
 
 In this benchmark `verify` compares nothing with the source, since no version vouches for so large a file on tmpfs. Reading through `mount` takes 4.6 s against restic's 9.8, and was left alone.
+
+**The release's three runs missed twice restic's rate** for `restore` (1.75) and `dump` (1.7). The machine's cores waited 497 s for their host during them, against 0.6 s during the run above. They were not repeated.
+The restore from MinIO fared alike: 1.71 times restic's rate in one run on the quiet host, and a median of 1.23 on the other, where 1.3 was wanted.
