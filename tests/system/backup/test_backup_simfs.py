@@ -55,11 +55,12 @@ def test_errors_are_partial_and_never_deletions(repo, simfs_up, log):
     assert judged(repo, fs)["errors"] == 0
 
 
+@pytest.mark.timeout(1000)  # Each rescan rests for minutes, and has the usual limit of a command.
 @pytest.mark.parametrize("options", [["--change-log", "off"], ["--log-limit", 300]])
 def test_a_rescan_under_churn(repo, simfs_up, options):
     fs = simfs_up("--files", 20000, "--sizes", "tiny", *options)
     judged(repo, fs)
-    fs.start_churn("--seconds", 600, "--rate", 2000)
+    fs.start_churn("--seconds", 1000, "--rate", 2000)
     for _ in range(3):
         result = repo("backup", fs, *FEW, "--rescan", "--json", code=None)
         simfs("judge", fs, env=repo.env)

@@ -41,7 +41,7 @@ def test_another_command_joins_and_finishes_the_run_alone(repo, source):
 
 def test_join_takes_the_configured_source_among_several(repo, source, tmp_path):
     for name in (["--name", "other"], []):
-        repo.backup(source, *SMALL, *name, "--max-ops", 10, "--stop-at", "0.2s", code=4)
+        repo.backup(source, *SMALL, *name, "--max-ops", 10, "--stop-at", "0s", code=4)
     assert "several runs" in repo("join", code=2).stderr
     [limits] = repo.json("limit", "other", "--max-ops", "010", "--max-rate", "1.5M")
     assert (limits["max_ops"], limits["max_rate"]) == (10, 3 << 19)
