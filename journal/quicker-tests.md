@@ -71,3 +71,9 @@ It reported an unused variable and a comparison of signs that were planted in `b
 | mimalloc under clang | 43.0 s against 45.7, which is within the noise, for one more package |
 | Unity builds | Not tried. Names in unnamed namespaces would have to differ between all sources of a target. |
 | Shorter stacks for ASan's allocations | Recording them is 11 to 15% of a profile. But with 6 frames a test took 3.1 and 4.7 s, and with 30 it took 3.5 and 4.7. Reports would say less. |
+
+**The whole run gained nothing by this.** It took 1,106 s, and 28,700 CPU s. The builds took 3,890, 3,370 and 2,270 CPU s, about as before, and the lint 2,740. The tree had grown a little,
+and the earlier run was on another machine, so the two do not compare well. The old and the new build were never timed in turn.
+
+The tail was still ASan's. Its build had a lower priority than the C++ tests of the other two builds, so it ended at 762 s, and its tests ran alone for the last two minutes.
+The sharded tests, which go by simulated clocks, now yield to that build. The floor is 900 s.

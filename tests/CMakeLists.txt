@@ -2,11 +2,11 @@ find_package(GTest REQUIRED)
 include_directories(.)
 
 # Runs a test program as several tests, each with its share of the cases. Under a sanitizer some take many minutes in
-# one process. Those of a higher cost begin first.
+# one process. Those of a higher cost begin first. They yield to any build beside them, whose tests are still to come.
 function(add_shards name count cost)
   math(EXPR last "${count} - 1")
   foreach(shard RANGE ${last})
-    add_test(NAME ${name}.${shard} COMMAND ${name}_test)
+    add_test(NAME ${name}.${shard} COMMAND nice -n 8 $<TARGET_FILE:${name}_test>)
     set_tests_properties(${name}.${shard} PROPERTIES COST ${cost}
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}")
   endforeach()
