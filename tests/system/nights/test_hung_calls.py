@@ -3,13 +3,15 @@
 import ctypes
 import errno
 import os
+import select
 
 import pytest
 
 from mounts import Local, needs_root
 from odd_sources import FEW, Quirky, fill, saved
+from programs import wait_until
 
-FAN_CLOEXEC_AND_CLASS_CONTENT, FAN_MARK_ADD, FAN_OPEN_PERM, AT_FDCWD = 5, 1, 0x10000, -100
+FAN_CLOEXEC_AND_CLASS_CONTENT, FAN_MARK_ADD, FAN_MARK_REMOVE, FAN_OPEN_PERM, AT_FDCWD = 5, 1, 2, 0x10000, -100
 
 
 @pytest.fixture
@@ -18,8 +20,9 @@ def hang_opens():
     libc = ctypes.CDLL(None)
     group = libc.fanotify_init(FAN_CLOEXEC_AND_CLASS_CONTENT, os.O_RDONLY | os.O_CLOEXEC)
 
-    def hang(path):
-        assert libc.fanotify_mark(group, FAN_MARK_ADD, ctypes.c_uint64(FAN_OPEN_PERM), AT_FDCWD, bytes(path)) == 0
+    def hang(path, change=FAN_MARK_ADD):
+        assert libc.fanotify_mark(group, change, ctypes.c_uint64(FAN_OPEN_PERM), AT_FDCWD, bytes(path)) == 0
+        return group
     yield hang
     os.close(group)
 
@@ -40,3 +43,17 @@ def test_files_whose_opens_hang_cost_their_night_only_themselves(repo, owned, ha
     assert {line["path"].rpartition("/")[2] for line in listed} == hung
     sound = f"{mock.path.name}/mixed/f1" if place == "crossed" else "mixed/f1"
     assert saved(repo, sound, code=None) == (tree / "mixed/f1").read_bytes()
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, reason="known issue: a call that was taken for hung stays listed")
+def test_a_file_that_a_later_pass_has_saved_is_not_listed_as_missing(repo, owned, hang_opens):
+    mock = owned(Quirky)
+    fill(mock.shown / "top")
+    group = hang_opens(mock.path / "top/f0")
+    backup = repo.start("backup", mock.path, *FEW, "--stop-at", "1m")
+    wait_until(lambda: select.select([group], [], [], 0)[0], "the first open")
+    hang_opens(mock.path / "top/f0", FAN_MARK_REMOVE)
+    backup.wait(code=None)
+    assert saved(repo, "top/f0", code=None) == (mock.shown / "top/f0").read_bytes()
+    assert [line for line in repo.json("skipped", "latest", code=None) if line.get("kept") == "none"] == []
