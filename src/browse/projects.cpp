@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "browse/lost.h"
 
 namespace sheaf {
 
@@ -32,6 +33,21 @@ std::vector<Project> readProjects(Repository& repository, const SnapshotInfo& in
   SegmentCache cache(repository.store(), repository.sealer());
   SnapshotReader snapshot(cache, repository.load(info));
   return readProjects(snapshot);
+}
+
+std::set<Bytes> projectsWaitingInLost(Repository& repository, const SnapshotInfo& info,
+                                      const std::vector<Project>& projects) {
+  constexpr size_t kLookupsAtOnce = 32;
+  std::set<Bytes> waiting;
+  if (info.pending == 0) return waiting;
+  SegmentCache cache(repository.store(), repository.sealer());
+  SnapshotReader snapshot(cache, loadTree(repository, info, /*with_lost=*/true));
+  const std::vector<Bytes> nights = lostNights(snapshot);
+  parallelFor(projects.size(), kLookupsAtOnce, [&](size_t i) {
+    const auto& [path, row] = projects[i];
+    if (row.pending > 0 && !path.empty() && !lostPaths(snapshot, nights, path).empty()) waiting.insert(path);
+  });
+  return waiting;
 }
 
 std::optional<Project> projectAt(SnapshotReader& snapshot, ByteView path) {

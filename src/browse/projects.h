@@ -2,6 +2,8 @@
 
 // A snapshot's projects (docs/projects.md).
 
+#include <set>
+
 #include "base/fiber.h"
 #include "browse/snapshot_reader.h"
 #include "format/projects.h"
@@ -21,6 +23,11 @@ inline Time usualDueTime() { return {wallClock().seconds - int64_t{kUsualMaxAgeH
 // In the order of their paths. Of a snapshot of an older release, all lies in no project.
 std::vector<Project> readProjects(SnapshotReader& snapshot);
 std::vector<Project> readProjects(Repository& repository, const SnapshotInfo& info);
+
+// The paths of those that are unfinished, and of which `~lost` has files. If those have only been renamed, the
+// project lacks them until a night has come to their new names.
+std::set<Bytes> projectsWaitingInLost(Repository& repository, const SnapshotInfo& info,
+                                      const std::vector<Project>& projects);
 
 // The project that the path is, or lies in. A directory above the projects lies in none.
 std::optional<Project> projectAt(SnapshotReader& snapshot, ByteView path);

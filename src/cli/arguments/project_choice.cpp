@@ -21,11 +21,36 @@ std::vector<Project> namedIn(Session& session, const SnapshotInfo& info, const s
   return named;
 }
 
-std::string sourceWith(Session& session, const std::vector<std::string>& names) {
+bool hasAll(Session& session, const SnapshotInfo& info, const std::vector<std::string>& names) {
+  return tolerate(Fault::kNotFound, [&] { namedIn(session, info, names); });
+}
+
+std::vector<SnapshotInfo> keptSnapshots(Session& session, const std::string& source) {
+  return snapshotsOf(session, source, {}, [](const Error& damage) { warn(damage.what()); });
+}
+
+// They may have been deleted since.
+std::optional<SnapshotInfo> newestWith(Session& session, const SnapshotInfo& latest,
+                                       const std::vector<std::string>& names) {
+  if (hasAll(session, latest, names)) return latest;
+  const std::vector<SnapshotInfo> all = keptSnapshots(session, latest.source);
+  for (const SnapshotInfo& info : all | std::views::reverse) {
+    if (hasAll(session, info, names)) return info;
+  }
+  return std::nullopt;
+}
+
+std::string sourceWith(Session& session, const std::vector<std::string>& names, bool looks_back) {
   std::vector<std::string> sources;
+  std::vector<SnapshotInfo> latest_ones;
   for (const std::string& source : session.sourceNames()) {
-    if (tolerate(Fault::kNotFound, [&] { namedIn(session, session.findSnapshot("latest", source), names); }))
-      sources.push_back(source);
+    const SnapshotInfo& latest = latest_ones.emplace_back(session.findSnapshot("latest", source));
+    if (hasAll(session, latest, names)) sources.push_back(source);
+  }
+  if (sources.empty() && looks_back) {
+    for (const SnapshotInfo& latest : latest_ones) {
+      if (newestWith(session, latest, names)) sources.push_back(latest.source);
+    }
   }
   if (sources.size() == 1) return sources[0];
   if (sources.empty()) {
@@ -39,8 +64,7 @@ std::string sourceWith(Session& session, const std::vector<std::string>& names) 
 
 // A project keeps its id when it is renamed.
 ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const std::vector<Project>& named) {
-  const auto warnOf = [](const Error& damage) { warn(damage.what()); };
-  const std::vector<SnapshotInfo> all = snapshotsOf(session, latest.source, {}, warnOf);
+  const std::vector<SnapshotInfo> all = keptSnapshots(session, latest.source);
   const auto last = std::ranges::find(all, named[0].row.last_proved_in, &SnapshotInfo::id);
   for (const SnapshotInfo& info :
        std::ranges::subrange(all.begin(), last == all.end() ? last : last + 1) | std::views::reverse) {
@@ -62,8 +86,9 @@ ChosenProjects chooseProjects(Session& session, SnapshotChoice choice, const std
   if (names.empty() && wants_proved) fail(Fault::kUsage, "{} needs --project", kLastProved);
   if (names.empty()) return {};
   if (wants_proved) choice.name = "latest";
-  if (choice.isAmbiguous(session, names[0])) choice.source = sourceWith(session, names);
+  if (choice.isAmbiguous(session, names[0])) choice.source = sourceWith(session, names, wants_proved);
   ChosenProjects chosen{choice.findWhole(session, names[0])};
+  if (wants_proved) chosen.snapshot = newestWith(session, chosen.snapshot, names).value_or(chosen.snapshot);
   std::vector<Project> named = namedIn(session, chosen.snapshot, names);
   std::ranges::sort(named, {}, &Project::path);
   named.erase(std::ranges::unique(named, {}, &Project::path).begin(), named.end());

@@ -20,15 +20,16 @@ struct Options {
   bool all = false;
 };
 
-bool isShown(const Options& options, const Project& project, Time due) {
-  return options.all || stateOf(project.row, due) < ProjectState::kSaved;
+bool isShown(const Options& options, const Project& project, Time due, const std::set<Bytes>& in_lost) {
+  return options.all || stateOf(project.row, due) < ProjectState::kSaved || in_lost.contains(project.path);
 }
 
-void printTable(const Options& options, const std::vector<Project>& projects, Time due) {
+void printTable(const Options& options, const std::vector<Project>& projects, Time due,
+                const std::set<Bytes>& in_lost) {
   const size_t time_width = formatLocalTime(wallClock()).size();
   size_t width = 0;
   for (const Project& project : projects) {
-    if (isShown(options, project, due)) width = std::max(width, shownProject(project.path).size());
+    if (isShown(options, project, due, in_lost)) width = std::max(width, shownProject(project.path).size());
   }
   if (width == 0) return;
   width = std::clamp(width, std::string_view("Project").size(), kWidestName);
@@ -42,11 +43,15 @@ void printTable(const Options& options, const std::vector<Project>& projects, Ti
   const auto time = [](const std::optional<Time>& known) { return known ? formatLocalTime(*known) : "never"; };
   print("Project", "State", "Saved as of", "Last proved", "Files", "Size", "Lacks");
   for (const Project& project : projects) {
-    if (!isShown(options, project, due)) continue;
+    if (!isShown(options, project, due, in_lost)) continue;
     const ProjectRow& row = project.row;
     print(shownProject(project.path), projectStateText(stateOf(row, due)), time(row.saved), time(row.last_proved),
-          row.files, formatBytes(row.bytes), lacksText(row));
+          row.files, formatBytes(row.bytes),
+          lacksText(row) + (in_lost.contains(project.path) ? ", files in ~lost" : ""));
   }
+  if (!in_lost.empty())
+    out.print(std::string(
+        "Files in ~lost may only have been renamed. Restore those projects from last-proved, or with --with-lost."));
   out.flush();
 }
 
@@ -66,12 +71,14 @@ bool showSnapshot(Session& session, const Options& options, const SnapshotInfo& 
   sortWorstFirst(projects, due);
   const ProjectCounts counts = countProjects(projects, due);
   const std::optional<Time> since = safeSince(projects, due);
+  const std::set<Bytes> in_lost = projectsWaitingInLost(session.repository(), info, projects);
   if (session.json) {
     LinePrinter out;
     for (const Project& project : projects) {
-      if (!isShown(options, project, due)) continue;
+      if (!isShown(options, project, due, in_lost)) continue;
       Json line = projectJson(project, due);
       line["source"] = info.source;
+      line["waits_in_lost"] = in_lost.contains(project.path);
       out.print(line);
     }
     out.flush();
@@ -80,8 +87,8 @@ bool showSnapshot(Session& session, const Options& options, const SnapshotInfo& 
                {"snapshot", info.id},
                {"projects", countsJson(counts)},
                {"saved_since", since ? Json(formatTime(*since, /*exact=*/true)) : Json()}});
-  } else if (!session.quiet || counts.unsafe() > 0) {
-    printTable(options, projects, due);
+  } else if (!session.quiet || counts.unsafe() > 0 || !in_lost.empty()) {
+    printTable(options, projects, due, in_lost);
     writeOutput(fmt::format("{}, snapshot {}: {}.{}{}\n", info.source, info.id, countsText(counts),
                             since ? fmt::format(" The saved ones are as of {} or later.", formatLocalTime(*since)) : "",
                             options.all || counts.safe() == 0 ? "" : " --all lists them."));

@@ -1,11 +1,13 @@
 """Which projects are safe, and as of when, through the commands."""
 
 import itertools
+import os
 import shutil
 import threading
 
 import pytest
 
+from programs import wait_until
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 2)
@@ -69,6 +71,32 @@ def test_a_quiet_project_is_proved_and_restored_exactly_beside_a_busy_one(repo, 
     repo("restore", "latest", tmp_path / "d", "--project", "busy", code=3)
     proved = repo("restore", "last-proved", tmp_path / "e", "--project", "busy", "--json")
     assert proved.summary["snapshot"] == first["snapshot"]
+
+
+def test_the_last_proof_of_a_deleted_project_is_found(repo, site, tmp_path):
+    first = repo.backup(site, *SMALL, "--projects", "/p/*")
+    had = names(site / "p/quiet")
+    shutil.rmtree(site / "p/quiet")
+    repo.backup(site, *SMALL, "--projects", "/p/*")
+    write(tmp_path / "other/file", b"another source")
+    repo.backup(tmp_path / "other", *SMALL)
+    restored = repo("restore", "last-proved", tmp_path / "out", "--project", "quiet", "--json")
+    assert restored.summary["snapshot"] == first["snapshot"] and names(tmp_path / "out/p/quiet") == had
+
+
+def test_an_unfinished_project_with_files_in_lost_is_listed(repo, site):
+    options = (*SMALL, AS_ANY_USER, "--projects", "/p/*")
+    repo.backup(site, *options)
+    shutil.rmtree(site / "p/busy/d0")
+    for project in ("busy", "quiet"):
+        write(site / "p" / project / "large", os.urandom(20 << 20))
+
+    def night_sees_the_loss():
+        night = repo("backup", site, *options, "--stop-at", "5s", "--max-rate", "64K", "--json", code=4)
+        return any(summary.get("lost") for summary in night.lines("summary"))
+    wait_until(night_sees_the_loss, "a night that lists the project")
+    listed = {line.split()[0]: line for line in repo("projects", "--quiet").stdout.splitlines()}
+    assert listed["p/busy"].endswith("pending, files in ~lost") and "p/quiet" not in listed
 
 
 def test_a_late_project_is_told_everywhere_and_its_name_stays_text(repo, site, tmp_path):
