@@ -83,6 +83,7 @@ ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const st
 
 ChosenProjects chooseProjects(Session& session, SnapshotChoice choice, const std::vector<std::string>& names) {
   const bool wants_proved = choice.name == kLastProved;
+  choice.warns_if_incomplete = !wants_proved;
   if (names.empty() && wants_proved) fail(Fault::kUsage, "{} needs --project", kLastProved);
   if (names.empty()) return {};
   if (wants_proved) choice.name = "latest";

@@ -283,7 +283,7 @@ ChosenPath SnapshotChoice::findTop(Session& session, ByteView hint) const {
       source.empty() && by_time ? sourcesMeantBy(session, path) : std::set<std::string>();
   const SnapshotInfo snapshot = meant.size() > 1 ? findAmong(session, which, meant, path)
                                                  : findIn(session, which, meant.empty() ? source : *meant.begin());
-  if (by_time && snapshot.verdict == Verdict::kIncomplete) {
+  if (by_time && warns_if_incomplete && snapshot.verdict == Verdict::kIncomplete) {
     warn(fmt::format("snapshot {0} is incomplete: `sheaf skipped {0}` lists what its backup did not get to",
                      snapshot.id));
   }

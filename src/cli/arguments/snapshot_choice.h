@@ -21,6 +21,7 @@ struct ChosenPath {
 struct SnapshotChoice {
   std::string name;  // an id, a prefix of one, "latest" or a date; perhaps with ":PATH"
   std::string source;
+  bool warns_if_incomplete = true;
 
   // For commands that take no path.
   SnapshotInfo find(Session& session) const { return findWhole(session, {}); }

@@ -108,8 +108,9 @@ class NightOutput final : public NightObserver {
   }
 
   void goingOnAfter(const SnapshotInfo& made) override {
-    remark(fmt::format("snapshot {} has the tree as of {}; the rest of the night goes to what has changed since",
-                       made.id, formatLocalTime(made.time())));
+    remark(fmt::format("snapshot {} is {} as of {}, and added {}. A second backup now saves what has changed since",
+                       made.id, verdictName(made.verdict), formatLocalTime(made.time()),
+                       formatBytes(made.bytes_added.value_or(0))));
   }
 
   void viewStays() override { warn("there was no time to release the view. The next backup does"); }

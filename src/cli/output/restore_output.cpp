@@ -139,9 +139,11 @@ void printSummary(Session& session, const RestoreOutcome& summary) {
     return out.flush();
   }
   if (session.quiet) return;
+  std::string target = parameters.target.location;
+  if (const auto& file = parameters.wishes.only_file) target += (target.ends_with('/') ? "" : "/") + file->to;
   std::string text =
       fmt::format("{}: {} of snapshot {} restored to {} in {:.1f} s\n", verdict, countsText(summary.counters),
-                  parameters.snapshot.id, shownPath(parameters.target.location), summary.seconds);
+                  parameters.snapshot.id, shownPath(target), summary.seconds);
   if (const uint64_t anew = counter(summary.counters, "placed_anew"); anew > 0) {
     text += fmt::format("{} files have their saved striping, but on data servers that the target chose\n", anew);
   }

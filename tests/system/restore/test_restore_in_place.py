@@ -225,3 +225,9 @@ def test_a_part_that_is_restored_in_place_links_its_names_or_says_so(repo, tmp_p
     result = repo("restore", f"latest:{top}", tree / top, "--json", code=code)
     assert [line["kind"] for line in result.lines("remark")] == (["inexact"] if code else [])
     assert (tree / "one/f").samefile(tree / other) == (code == 0)
+
+
+def test_the_last_line_names_a_single_file(repo, tmp_path):
+    repo.backup(write(tmp_path / "home/thesis", b"draft").parent, "--jobs", 1, "--walkers", 1)
+    for target, file in ((tmp_path / "other", "other"), (tmp_path, "thesis")):
+        assert f"restored to {tmp_path / file} in" in repo("restore", "latest:thesis", target).stdout
