@@ -18,8 +18,8 @@ The code's words (cut, look, owed, closing, young) stay in the internals. The us
 
 | Stumble | What was done |
 |---|---|
-| After a short night, a project was `saved`, and restored as an empty directory. Its renamed directories were in `~lost`. | The promise held, but the guide had said "safe". It now warns, and gives two ways to restore. That `sheaf projects` does not show it is a [known issue](../docs/known-issues.md). |
-| A deleted project had no recipe, and `last-proved` denied that it existed. | The guide has the recipe. The denial is a known issue. |
+| After a short night, a project was `saved`, and restored as an empty directory. Its renamed directories were in `~lost`. | The promise held, but the guide had said "safe". It now warns, and gives two ways to restore. `sheaf projects` now lists such a project. |
+| A deleted project had no recipe, and `last-proved` denied that it existed. | The guide has the recipe, and `last-proved` now looks back. |
 | Nothing warns when a whole project is deleted. | The guide says so. |
 | `saved` with pending work, a short night's commonest row, was not explained. | It has a section. |
 
