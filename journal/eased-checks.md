@@ -16,6 +16,10 @@ its promise by someone who had written neither.
 | A night that only lists the root for a gap need not gain | It must have ended before its deadline, and the season must still become complete. |
 | A night that begins a `--full` may be the first that gains nothing | The next must gain. |
 | Two sweeps go on to further seeds until a rare event has been drawn | The same seeds must pass, and the same events be seen. |
+| A run may end with fewer files than a deposed lead told of | By just those of commits that came after their stage had ended. |
+| The model of `forget` lets a snapshot stay for a project that is gone | It requires no less to stay. |
+| A long rescan of a mount may repeat an error, or lack a name that was saved over | The error must have been real. The name must be in no earlier snapshot, and the night unproved. |
+| An inherited copy may follow its file to a new name | It must be listed as old, and that file must have had it the night before. |
 | `checkSecrets` passes a write that a slow clock dates before the run | That is a stated limit. It used to pass everything under such a clock. |
 | The tests of giving way, of the sources' order, and of trees kept for three nights are gone | So are those rules. Sources now run side by side, which has stricter tests. |
 

@@ -46,6 +46,25 @@ The third came from one error standing for two things: "not found" meant a forgo
 - A `forget` that an erasure and a prune overtook lost its guards, and dropped the only snapshot of a replaced filesystem.
 - One that was paused over a night, another `forget` and a prune dropped a night that was in doubt.
 
+All five are mended.
+
 **Wrong guesses.** Servers of the source that stop for some seconds at random gave no night with an error in a record with six such stops: the users wait meanwhile, and so does a night. So one night in five now has a dead server throughout.
 The night without a base was first laid to the ledger, which had been lost a second before it. The cause lay 15 s and one night earlier.
 A vault was expected to keep for 7 days what release 0.4.0 had copied into it. That noted no time of arrival, so only the policy keeps those.
+
+## The check for 0.5.0
+
+Five storms ran side by side on one machine, on 56eb377d, each with 270 s of faults. Two were on S3, and two began with release 0.4.0. Their seeds were 4131 to 4135. Each record holds.
+
+| | In all |
+|---|---|
+| Faults; of those, lost or stale ledgers | 309; 11 |
+| Nights judged: complete, partial, incomplete | 97, 16, 124 |
+| Restores: from the origin, the vault, an inventory | 485, 295, 8 |
+| Files judged: in complete nights, by a project's row, as last copies | 110,300; 188,305; 121,290 |
+| Erasures; nights with errors from a dead server | 78; 17 |
+
+One planted fault passed in one record. It lay in an extract whose own snapshot had never been restored, and such extracts were compared with nothing. They are now compared with their own first restore.
+
+Two more records, of 70 faults, came from the earlier script, which also judges layouts, xattrs and hard links, and has four members of MinIO. Its checker does not know that files may be closed, and objected to three.
+Each had been written, had then left its name during a short night, and was listed as pending. That is [the rule](../docs/churn.md#private-bytes-stay-private).

@@ -178,7 +178,9 @@ class Checker:
             found = [*files.check_bytes(erased)]
             if earlier := first.get((source, snapshot["started"])):
                 found += files.check_equal(earlier, bool(is_extract))
-            elif not is_extract:
+            elif is_extract:  # its snapshot was never restored
+                first[source, snapshot["started"]] = files
+            else:
                 first[source, snapshot["started"]] = by_sequence[source, snapshot["sequence"]] = files
                 found += files.check_night(by_sequence.get((source, snapshot["sequence"] - 1)),
                                            self.last_start(source, snapshot["sequence"] - 1, "complete"),
