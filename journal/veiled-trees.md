@@ -69,4 +69,4 @@ each would need its ancestors mirrored in the veil. Through the simfs mount a re
 
 **Tests.** `tests/restore/veil_test.cpp` pauses a task in each of its calls. The simulator draws the veil in six of ten restores.
 
-**No early syncs on NFS.** The table of requests is from before the syncs at every 30 ms. In the guest they added 2,365 FSSTATs and 1,505 COMMITs to a slow restore of 2,000 files. NFS writes each file out as it is closed, so they are off there.
+**No early syncs on NFS.** The table of requests is from before the syncs at every 30 ms. In the guest they added 2,365 FSSTATs and 1,505 COMMITs to a slow restore of 2,000 files. NFS writes each file out as it is closed, so they are off there. A file then takes 6.3 requests on v3, and 9.3 on v4.2.
