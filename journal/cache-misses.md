@@ -53,3 +53,15 @@ Two thirds of the CPU is in system calls, and half of that makes the files. Noth
 
 A small file took three requests: open, read and release. A private mount has no rights to check, so it now lets the kernel open files by itself, which leaves one. And a file that one request reads whole no longer passes through the cache of windows.
 `tar` of 28,000 names took 4.0 to 4.3 s for 4.5 to 5.1, with both. Most of the rest is the switch between the two processes for each file. Putting a directory's files into the kernel's cache unasked would save that, but `ls` and `find` would pay for it.
+
+## Where the targets stand
+
+The last column is after [the quicker password](scrypt-side-by-side.md), which takes 0.2 s off every row, and cheaper sums of projects. The columns are of different machines.
+
+| Measure | Must; goal | Before | After |
+|---|---|---|---|
+| A cold full run, over bare | 1.25 and ahead of tar; 1.1 | 1.19 | 1.13, but 1.10 of tar. Real files, once on a starved host: 1.8, and 0.95 of tar. |
+| The same at 3 ms | 1.6; 1.25 | 1.54 | 1.48, on a starved host, where 0.4.0 had 1.52 |
+| A warm rescan's CPU, over bare | 2.5; 1.5 | 3.9 | 4.1; 3.1 on 7 cores |
+| A restore, over tar | 0.9; 0.7 | 1.04 with 125,000 files | 0.85 with 300,000. The larger tree is part of that gain. |
+| `simfs://`, over 0.4.0's rate | 1; 1.5 | 0.94 | 1.08 (0.98 to 1.14), so equal within the noise |
