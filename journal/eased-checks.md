@@ -18,8 +18,8 @@ its promise by someone who had written neither.
 | Two sweeps go on to further seeds until a rare event has been drawn | The same seeds must pass, and the same events be seen. |
 | A run may end with fewer files than a deposed lead told of | By just those of commits that came after their stage had ended. |
 | The model of `forget` lets a snapshot stay for a project that is gone | It requires no less to stay. |
-| A long rescan of a mount may repeat an error, or lack a name that was saved over | The error must have been real. The name must be in no earlier snapshot, and the night unproved. |
-| An inherited copy may follow its file to a new name | It must be listed as old, and that file must have had it the night before. |
+| A long rescan of a mount may repeat an error, or lack a name that was saved over | The error must have been real. The name must have held several files, the last snapshot must lack it, and the night must be unproved. So its file [moved and was never saved](../docs/nights.md#without-one). On ext4 and simfs it is not excused. |
+| An inherited copy may follow its file to a new name | It must be listed as old, and that file must have had it the night before, and have held the new name. It is only left out when the names of the replaced file are counted and compared. |
 | `checkSecrets` passes a write that a slow clock dates before the run | That is a stated limit. It used to pass everything under such a clock. |
 | The tests of giving way, of the sources' order, and of trees kept for three nights are gone | So are those rules. Sources now run side by side, which has stricter tests. |
 
@@ -30,6 +30,10 @@ its promise by someone who had written neither.
 | `simfs judge` lets any listed file be closed to others after a snapshot that was not complete. The promise is of those whose guard changed, or was not read. | A mode that is too closed |
 | The oracle of the mounts lets any directory that moved be closed, if it is listed so | The same |
 | `simulate nights` accepts an error of anything that an outage has hidden since the last complete night | An error that is listed for too long, so a false `partial` |
+| The storms' checker knows the refusals of `restore`, `erase` and `forget` by their words alone. It does not ask whether the record has that `forget`, hold, open run or fall. | A refusal with no cause, even an `erase` that never works. A snapshot that leaves the list too early still shows. |
+| It accepts any error of a `join` that overlaps a loss of the ledger. Other commands must name the ledger. | Another failure of that `join`, however long after the loss. Death by a signal still shows. |
+| It lets a listed file be closed after any change since the last complete night. For one that was renamed in, [the rule](../docs/churn.md#private-bytes-stay-private) also needs a date after the first cut, and a backup that ended without its log. | A mode that is too closed, on a file that was only written |
+| It lets what 0.4.0 copied leave a vault at any time. The promise is that the policy still keeps those. | The loss of such a snapshot while it is its source's newest. The check should require a newer one in the same listing. |
 
 One could hide a lost last copy, and has been narrowed: `simulate nights` excused any file on a night with new excludes. It now excuses one whose old paths they exclude.
 
