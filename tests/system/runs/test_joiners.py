@@ -260,6 +260,21 @@ def test_a_command_that_was_paused_reports_the_snapshot_that_others_made(repo, s
     assert (summary["snapshot"], summary["verdict"], summary["files"]) == (its_own, "complete", 500)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: runs are ordered by their machines' clocks")
+def test_a_command_that_wakes_after_its_run_does_not_blame_the_ledger(repo, tmp_path):
+    require("faketime", "it is in Debian's faketime")
+    fill(tmp_path / "tree", 300)
+    backup = ("backup", tmp_path / "tree", *ONE)
+    paused = repo.start(*backup, "--max-ops", 1)
+    paused.wait_for("progress", lambda line: line["phase"] == "walk")
+    paused.signal_all(signal.SIGSTOP)
+    repo("abort")
+    only_the_date = {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    repo.start(*backup, "--max-ops", 0, prefix=["faketime", "-f", "-1h"], env=only_the_date).wait()
+    paused.signal_all(signal.SIGCONT)
+    assert "the run has ended, and another has taken its place" in paused.wait(code=1).stderr
+
+
 @needs_root
 def test_a_machine_whose_crossed_mount_has_died_spoils_no_file(repo, owned, tmp_path):
     sound, dying = owned(Quirky), owned(Quirky)

@@ -127,6 +127,18 @@ def test_a_damaged_catalog_stops_prune_and_is_replaced_by_a_full_backup(repo, tr
     repo("check", "--read-data")
 
 
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: it gives no reason")
+def test_a_backup_that_drops_a_damaged_base_says_why(repo, tree):
+    tree.write(names(0, 300), 100)
+    tree.backup()
+    for path in objects(repo, "segments") + objects(repo, "twin/segments"):
+        os.unlink(path)
+    repo("check", code=1)
+    summary = repo.backup(tree.path)
+    assert summary["mode"] == "full"
+    assert "damage" in summary["rescan_reason"]
+
+
 def test_a_snapshot_that_has_dropped_off_the_list_is_missed(repo, tree):
     tree.write(names(0, 3))
     tree.backup()
