@@ -18,10 +18,12 @@ constexpr size_t kKeyBytes = 32;
 constexpr uint64_t kBlockBytes = 128;
 constexpr uint64_t kMostBlocks = kGiB / kBlockBytes;
 constexpr uint64_t kMostPasses = 16;
+constexpr uint64_t kLargestR = kMostBlocks / kMostPasses;  // Each pass holds r blocks, however small n is.
 
 bool isSensible(const PasswordCost& cost) {
   // RFC 7914 bounds n by 2^(16 r).
-  const bool fits = cost.r > 0 && cost.n <= kMostBlocks / cost.r && (cost.r > 1 || cost.n < 1 << 16);
+  const bool fits =
+      cost.r > 0 && cost.r <= kLargestR && cost.n <= kMostBlocks / cost.r && (cost.r > 1 || cost.n < 1 << 16);
   return fits && cost.n > 1 && std::has_single_bit(cost.n) && cost.p > 0 && cost.p <= kMostPasses;
 }
 

@@ -90,6 +90,7 @@ TEST(Password, GivesTheKeyOfOpenSslsScrypt) {
 TEST(Password, RefusesAnAbsurdCost) {
   EXPECT_EQ(errorOf([] { keyFromPassword("p", "s", {uint64_t{1} << 40, 8, 1}); }).fault(), Fault::kDamaged);
   EXPECT_EQ(errorOf([] { keyFromPassword("p", "s", {1024, 8, 100000}); }).fault(), Fault::kDamaged);
+  EXPECT_EQ(errorOf([] { keyFromPassword("p", "s", {2, 1 << 22, 16}); }).fault(), Fault::kDamaged);
 }
 
 }  // namespace
