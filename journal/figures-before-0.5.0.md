@@ -133,3 +133,58 @@ These have **one run only, at `--scale 0.1`, on a crowded machine**. It ranks th
 | restic | 14,600 | 14,800 | 4,300 | 1,100 | 1,100 |
 | borg | 14,300 | 18,500 | 6,900 | 760 | 780 |
 | fpsync | 3,200 | 3,900 | 3,100 | 200 | 300 |
+
+## On 42 machines, with release 0.2.0
+
+| Machines, virtual, with AMD EPYC cores and 4 GiB for each | Cores | Ran |
+|---|---|---|
+| 9, of which one was destroyed during the full run | 8 | One job of 8 walkers each |
+| 24 | 4 | MinIO, in sets of 4 with one parity drive. Eight also ran simfs. |
+| 9 | 4 | simfs on eight: 32 metadata and 16 data servers in all. etcd on three, and the churn. |
+
+That is 204 cores. **Their network is tunnelled, slow and uneven**: a round trip takes 3 ms or more, and the tunnels take nearly as much
+CPU as the programs. Each figure is from one run.
+
+```sh
+export MDS_EACH=2 OSS_EACH=1 PARITY=1 MINIO_ERASURE_SET_DRIVE_COUNT=4   # and the hosts: see bench/site.sh
+bench/site.sh simfs HOST DIR --files 1200000000 --sizes tiny --big-stripes 8    # likewise minio and etcd
+eval "$(bench/site.sh env)"; sheaf init
+simfs churn $SOURCE --seconds 3000 &                 # 5,000 changes a second, until the full run ends
+sheaf backup $SOURCE --listen HOST:6000              # on the others: sheaf join --wait --listen HOST:6000
+simfs last-opens $SOURCE > touched                   # 12 s after a machine is destroyed
+simfs churn $SOURCE --files 12000000 --part I/8; simfs churn $SOURCE --rename-big; sheaf backup ...
+simfs judge $SOURCE SNAPSHOT --part I/8 --from MARK --to MARK
+simfs sample $SOURCE --files 1000000 --changed 200000 --ids touched > paths
+sheaf restore latest $EMPTY --paths-from paths --scratch s3:...
+simfs judge $SOURCE --restored $EMPTY --sample --restored-only
+```
+
+| Run | Result |
+|---|---|
+| 1. Full: 1.2 billion files and 116 million directories, 40 million in one, under churn, with a job's machine destroyed halfway | `complete` in 21 min 44 s |
+| 2. The next night: 12 million files changed among 120 million records, and the large directory renamed; no rolling rescan | `complete` in 83 s |
+| 3. The judge, on every entry of both snapshots | No finding, in 8 parts of about 3 minutes |
+| Restoring 3.2 million files of such a night's snapshot, and comparing every byte¹ | 384 s; all equal |
+| Restoring one file, 16 or 17 levels down, from a cold start | 3.9 and 4.1 s |
+| 4. Full: 200,000 files of `real` sizes, 470 GB, judged by identity | 139 s: 3.4 GB/s |
+
+¹ A million drawn from all, 200,000 from those that had changed, and the 2.1 million that the destroyed machine had opened last.
+
+**Run 1** walked for 891 s, at about 1.4 million files a second; the busiest metadata server's floor is 430 s. Merging took 115 s, catching up 252
+and the seal 46. The lost machine's shard was taken over after 3 s. The snapshot lists 2,557 entries that were busy, vanished or renamed, and no errors.
+It holds 94 GB of packs and a catalog of 46 GB, which is 35 bytes an entry. With the segments that merges replaced, 360 GB were written.
+A judge that works in parts does not see faults that span two of them; the parts' counts of files add up to the snapshot's.
+
+**Run 4** is 0.37 GB/s for each job machine, and 0.047 for each of their cores. It stored 248 GB, which with parity is 60% of the disks. With curl, the same
+machines together could download 3.7 GB/s and upload 4.0, so reading alone has a floor of 125 s, and the run took 1.11 times that. That limit may be the store's
+and not the links'; against the upload alone, the run is 2.3 times the floor. Sheaf's own processes used about 1.8 cores on each machine.
+
+### More machines
+
+Each machine has one walker and 2 million tiny files to back up, with `--jobs 1 --walkers 1`; half of the machines also run MinIO.
+All three runs were `complete` with the right count, and the judge passed the last two.
+
+| 2 machines, s | 16 machines, s | Share of linear |
+|---|---|---|
+| 40.1, 38.2, 42.0 | 46.6, 46.1, 47.9 | 86%, 83%, 88% |
+

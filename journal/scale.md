@@ -58,7 +58,7 @@ go before a walk of ten minutes. [rounds.md](rounds.md) has the remedy.
 
 ## 1.2 billion files
 
-The site and the figures that stand are in [scale.md](../docs/scale.md). Two full runs were made, an hour apart.
+The site and its figures are [among the earlier ones](figures-before-0.5.0.md). Two full runs were made, an hour apart.
 
 **Scratch would not have fitted.** A run kept every segment that a merge had replaced until its end: 2.3 times the catalog at 20
 million files, and, as it turned out, 5 times at 1.2 billion, where 384 GB were written for a repository of 140. They were also most of its objects, and
