@@ -65,6 +65,7 @@ class Storm:
         self.recalls_served = 0
         self.erased_in_origin: queue.Queue[tuple[str, int, list[str]]] = queue.Queue()
         self.locks: list[Line] = []
+        self.listed: set[str] = set()  # the snapshots whose list of skipped entries is in the record
 
     def set_up(self) -> None:
         site = self.site
@@ -95,6 +96,10 @@ class Storm:
         ask = functools.partial(site.ask, repo=repo, host=host, snapshot=snapshot, lock=lock)
         target, recall = site.work / f"out-{next(site.numbers)}", ["--recall", *self.tape.options] * (repo == "vault")
         began = time.time()
+        if snapshot not in self.listed and not any(ask("skipped", snapshot, *view)["code"] in (0, 3)
+                                                   for _ in range(TRIES)):
+            return  # The checker wants a cause for each of those failures.
+        self.listed.add(snapshot)
         for _ in range(TRIES):
             asked = ask("restore", snapshot, target, "--with-lost", "--no-layouts", *view, *recall)
             if asked["code"] in (0, 3):
@@ -107,7 +112,7 @@ class Storm:
         asked = self.site.ask("backup", name, *self.configured, *self.always[name], "--checkpoint-interval", 0.3,
                               "--rescan-every", "10min", *options, source=name)
         for snapshot in [line["snapshot"] for line in lines(asked, "summary") if line["snapshot"]]:
-            for words in (("snapshots",), ("skipped", snapshot), ("projects", snapshot, "--all")):
+            for words in (("snapshots",), ("projects", snapshot, "--all")):
                 any(self.site.ask(*words, snapshot=snapshot)["code"] in (0, 3) for _ in range(TRIES))
             self.restore(snapshot)
         return asked

@@ -103,13 +103,13 @@ class Checker:
             return self.may_be_held(found[1], asked)
         if found := says("erase", r"the run (extract|backup|copy)\S* is open"):
             return may_be_open(self.attempts(found[1], asked), asked)
-        if says("erase", "the run was given up"):
+        if says("erase", "the run was lost, or given up"):
             return self.met(asked, "ledger") or any(
                 overlap(other, asked) for kind in ("extract", "backup", "copy") for other in self.attempts(kind, asked))
         if found := says("forget", r"\.long has had a sharp fall, from (\d+) in snapshot (\w+) to (\d+) in (\w+)"):
             before, after = int(found[1]), int(found[3])
             return before > 2 * after and before in self.file_counts(found[2]) and after in self.file_counts(found[4])
-        if found := says("forget", r"no snapshot of (\w+) yet"):
+        if found := says("forget", r"no snapshot of (\w+)"):
             return not any(night["source"] == found[1] and has_concluded(night) and night["ended"] < asked["began"]
                            for night in self.requests("backup"))
         return False
@@ -233,11 +233,14 @@ class Checker:
             place = "inventory" if asked.get("lock") else asked["repo"]
             self.counts[f"restores from the {place}"] += 1
             files = Files(self.histories[source], snapshot, [Found(*row) for row in restored["files"]],
-                          self.erasable(asked, source), self.told_of(snapshot["id"], "skipped"), self.counts)
+                          self.erasable(asked, source), self.told_of(snapshot["id"], "skipped") or [], self.counts)
             began = self.numbered[asked["lock"]]["began"] if asked.get("lock") else restored["began"]
             erased = {serial for line in self.of["erased"] for serial in line["serials"]
                       if (line["repo"], line["source"]) == (asked["repo"], source) and line["at"] < began}
             found = [*files.check_bytes(erased)]
+            if is_extract:
+                found += files.check_extract([night for (name, _), night in by_sequence.items()
+                                              if name == source and night.snapshot["started"] <= snapshot["started"]])
             if earlier := first.get((source, snapshot["started"])):
                 found += files.check_equal(earlier, bool(is_extract))
             elif is_extract:  # its snapshot was never restored

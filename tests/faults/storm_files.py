@@ -67,7 +67,7 @@ class History:
 
 class Files:
     def __init__(self, history: History, snapshot: Line, files: list[Found], erasable: set[int],
-                 skipped: list[Line] | None, counts: collections.Counter[str]) -> None:
+                 skipped: list[Line], counts: collections.Counter[str]) -> None:
         self.history, self.snapshot, self.files, self.erasable = history, snapshot, files, erasable
         self.skipped, self.counts = skipped, counts
         self.start = min(seconds(snapshot["started"]), seconds(snapshot["time"]))
@@ -76,11 +76,18 @@ class Files:
         for file in files:
             if not lies_in(file.path, LOST):
                 self.in_tree[file.serial].append(file)
-        self.listed_names = {line["path"].rpartition("/")[2].partition("~")[0] for line in skipped or ()}
+        self.closed = {line["path"] for line in skipped if line["reason"] == "closed"}
+        self.listed_names = {line["path"].rpartition("/")[2].partition("~")[0] for line in skipped
+                             if line["reason"] != "closed"}
 
     def is_listed(self, serial: int) -> bool:
-        """Faults may have kept the list from being read."""
-        return self.skipped is None or f"f{serial}" in self.listed_names
+        return f"f{serial}" in self.listed_names
+
+    def guards(self, serial: int) -> bool:
+        """Whether it has that file in ~lost, or below a directory that it lists as closed or could not read."""
+        unread = {line["path"] for line in self.skipped if line["error"] and line["kept"] != "current"}
+        return any(lies_in(file.path, above) for file in self.files if file.serial == serial
+                   for above in {LOST, *self.closed, *unread})
 
     def living(self, start: float) -> Iterator[tuple[int, list[Line]]]:
         return ((serial, self.history.states(serial, start, self.end)) for serial in self.history.files
@@ -103,24 +110,39 @@ class Files:
         if differing := sorted(file for file in wanted ^ set(self.files) if file.serial not in erasable):
             yield f"altered: {len(differing)} files are not as in its first restore, such as {differing[0]}"
 
+    def check_extract(self, nights: list["Files"]) -> Iterator[str]:
+        """It has each file of its projects that a night up to its own had saved, and that has lived since."""
+        present = {file.serial for file in self.files}
+        for night in nights:
+            for serial, _ in self.living(night.start):
+                if night.in_tree[serial] and not self.history.was_replaced(serial, night.start, self.end) and any(
+                        self.history.stayed_in(serial, project, night.start, self.end)
+                        and lies_in(night.in_tree[serial][0].path, project) for project in CLASS):
+                    self.counts["files owed to an extract"] += 1
+                    if serial not in present:
+                        present.add(serial)
+                        yield f"extract: it lacks {night.in_tree[serial][0]}, which an earlier night had"
+
     def check_night(self, last: "Files | None", last_complete: float, rows: list[Line]) -> Iterator[str]:
         self.counts[f"nights {self.snapshot['verdict']}"] += 1
         self.counts["files in ~lost"] += (lost := sum(lies_in(file.path, LOST) for file in self.files))
         if self.complete and lost:
             yield f"verdict: it is complete, and has {LOST}"
-        yield from self.check_modes(last_complete)
+        yield from self.check_modes(last, self.start if self.complete else last_complete)
         yield from self.check_complete() if self.complete else self.check_copies(last) if last else ()
         for row in rows:
             yield from self.check_project(row)
 
-    def check_modes(self, since: float) -> Iterator[str]:
-        """A listed file may be closed to others, if it has come, moved or changed since the last complete night."""
+    def check_modes(self, last: "Files | None", since: float) -> Iterator[str]:
+        """A file may be closed to others if it is listed so, and has come, moved or changed unseen. So may a last copy
+        that the night before had behind a guard."""
         for file in self.files:
             if file.mode == mode_of(file.serial):
                 continue
             has_changed = any(change["ended"] >= since for change in self.history.states(file.serial, since, self.end))
             has_cause = has_changed or not self.history.fixed_path(file.serial, since, self.end)
-            owns_up = lies_in(file.path, LOST) or self.is_listed(file.serial)
+            has_cause |= bool(last and not self.complete and self.is_listed(file.serial) and last.guards(file.serial))
+            owns_up = lies_in(file.path, LOST) or file.path in self.closed
             self.counts["closed files"] += 1
             if not (file.mode == mode_of(file.serial) & 0o700 and has_cause and owns_up):
                 yield f"mode: {file.path} has {file.mode:o}"
@@ -160,7 +182,7 @@ class Files:
             return
         since, project = seconds(row["saved"]), row["path"]
         self.counts["rows proved" if row["proved"] else "rows saved"] += 1
-        failed = [line["path"] for line in self.skipped or () if line["reason"] in ("unlisted", "lookup_failed")
+        failed = [line["path"] for line in self.skipped if line["reason"] in ("unlisted", "lookup_failed")
                   or line["reason"] == "unreadable"]
         for serial, states in self.living(since):
             path = self.history.fixed_path(serial, since, self.end)

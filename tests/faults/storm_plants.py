@@ -110,6 +110,13 @@ def drop_a_file_from_an_extract(checker: "Checker") -> None:
     restore_of(checker, lambda asked, snapshot: "." in snapshot["source"])
 
 
+@brings("extract")
+def drop_a_file_of_its_period_from_an_extract(checker: "Checker") -> None:
+    whole = {each["started"] for line in checker.of["restored"]
+             if "." not in (each := checker.snapshots[checker.numbered[line["request"]]["snapshot"]])["source"]}
+    restore_of(checker, lambda asked, snapshot: "." in snapshot["source"] and snapshot["started"] in whole)
+
+
 @brings("not erased")
 def keep_an_erased_file(checker: "Checker") -> None:
     erased = next(iter(checker.of["erased"]))

@@ -408,16 +408,37 @@ class Judgement:
             if all(found):
                 yield next(filter(None, found))
 
-    def may_be_closed(self, node: Node) -> bool:
-        """Whether it is listed so, and something at or above it has moved, changed its mode, or not been read."""
-        todo, seen = [node], {node}
-        while todo and node in self.closed:
-            if self.night.moves.get(at := todo.pop()) or self.night.old_modes.get(at) or at in self.old:
-                return True
-            above = {place.directory for place in self.night.places.get(at, ())} - seen
+    def ways_to(self, node: Node) -> set[Node]:
+        """The directories that it was below at some moment."""
+        todo, seen = [node], set[Node]()
+        while todo:
+            above = {place.directory for place in self.night.places.get(todo.pop(), ())} - seen
             seen |= above
-            todo += above
-        return node in self.closed and not self.complete
+            todo += above - {self.night.root}
+        return seen
+
+    def may_guard(self, directory: Node) -> bool:
+        """Whether it truly shut somebody out, or the run had no means to learn that it did not."""
+        modes = {directory.mode, *self.night.old_modes.get(directory, ())}
+        return any(mode & 0o055 != 0o055 for mode in modes) or not directory.places or self.behind_error(directory)
+
+    def may_be_closed(self, node: Node) -> bool:
+        """Whether it is listed so, and may have gained or lost a guard. A move among open directories is no cause."""
+        if node not in self.closed:
+            return False
+        ways = self.ways_to(node)
+        if any(self.night.old_modes.get(each) for each in {node, *ways} if each.kind == "directory"):
+            return True
+        if not self.moments(node):
+            return False
+        places = self.night.places[node]
+        if self.logged:  # A log tells neither where the links are that outlive a name, nor a new directory's rights.
+            lost_a_link = self.night.most_links.get(node, 0) > 1 and len(node.places) < len(places)
+            is_untraced = lost_a_link or any(map(self.night.is_newborn, ways))
+        else:  # Only an id that opens leads up from a new place whose own way has changed.
+            is_untraced = self.conditions.ids is not Ids.OPENED and any(
+                self.night.moves.get(place.directory) for place in places[1:])
+        return is_untraced or any(map(self.may_guard, ways))
 
     def modes_of(self, path: str, node: Node) -> set[int]:
         """That the entry may have. What was never read is made up, and closed."""

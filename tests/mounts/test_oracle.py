@@ -548,6 +548,17 @@ def test_only_what_is_listed_and_may_have_been_hidden_may_be_closed(scene, is_hi
     assert ("stale" in kinds) != (is_hidden and is_listed)
 
 
+@pytest.mark.parametrize("verdict", ["complete", "incomplete"])
+@pytest.mark.parametrize("mode, kinds", [(0o755, {"stale"}), (0o750, set())])
+def test_a_move_is_a_cause_to_close_only_if_it_passes_a_guard(scene, verdict, mode, kinds):
+    scene.tree.chmod(scene.b, mode)
+    scene.tree.begin_night()
+    entries = scene.look()
+    scene.tree.rename(scene.inner.places[0], Place(scene.b, "inner"))
+    entries["a/inner"].mode = 0o700
+    assert scene.kinds(entries, proof="log", verdict=verdict, listed={"a/inner": "closed"}) == kinds
+
+
 def test_what_was_not_read_gets_no_wider_mode(scene):
     entries = scene.look()
     entries["b"].mode = 0o777

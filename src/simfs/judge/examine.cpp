@@ -59,8 +59,13 @@ class Examination {
   bool had(Field field) const {
     if (field == Field::kXattrs && claim_.earlier_xattrs) return hadXattrsEarlier();
     const bool closed = claim_.may_be_closed && (claim_.attributes.mode & 077) == 0;
-    const bool is_roots = closed && claim_.attributes.uid == 0 && (claim_.attributes.mode & ~0700U) == 0;
-    if (is_roots && (field == Field::kOwner || field == Field::kMode)) return true;
+    // Only a file that others may write to can hold what its owner must not read.
+    const auto went_to_root = [&](const Attributes& state) {
+      return state.type == FileType::kRegular && (state.mode & 022) != 0 && claim_.attributes.uid == 0 &&
+             claim_.attributes.mode == (state.mode & 0700);
+    };
+    if (closed && (field == Field::kOwner || field == Field::kMode) && std::ranges::any_of(states_, went_to_root))
+      return true;
     return std::ranges::any_of(states_, [&](const Attributes& state) {
       return sameField(field, state, claim_.attributes) ||
              (closed && sameField(field, closedToOthers(state), claim_.attributes));

@@ -23,6 +23,9 @@ bool wasClosedAndChanged(const States& states) {
          !std::ranges::all_of(states, isOpenToAll);
 }
 
+// Whether a directory got new attributes, which a log does not spell out. A subdirectory changes only its links.
+bool wasSet(const States& states) { return std::ranges::adjacent_find(states, {}, &Attributes::links) != states.end(); }
+
 bool hadXattrs(const History& history, Id id, Window window) {
   return std::ranges::any_of(statesOf(history, id, {0, window.to}),
                              [](const Attributes& state) { return !state.xattrs.empty(); });
@@ -115,7 +118,7 @@ bool Trial::wasTrue(const Skip& skip) const {
   }
   if (skip.reason == "lacks_attributes") return skip.error_number == EBUSY && mayHideXattrs(skip.id);
   if (skip.reason == "closed")
-    return cameLate(skip.id) || mayHoldSecrets(skip.id) || leftAChangingPlace(skip.id) || mayBeMisplaced(skip.id);
+    return cameLate(skip.id) || mayHoldSecrets(skip.id) || leftAGuard(skip.id) || mayBeMisplaced(skip.id);
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" && mayBeHeldBack(skip.id)) return true;
@@ -149,27 +152,40 @@ bool Trial::unseen(Id id) const {
          history.anyAbove(id, root, {0, window.to}, [this](Id above) { return failed_.contains(above); });
 }
 
+// Whether a way to `directory` had a guard that the one to `other` may lack. What the snapshot need not know counts as
+// a guard. A move within a private home passes none.
+bool Trial::hasFurtherGuard(Id directory, Id other) const {
+  absl::flat_hash_set<Id> shared{other};
+  for (Tenures up = history.tenures(other, window); other != root && up.size() == 1 && unmoved(up);) {
+    shared.insert(other = up[0].parent);
+    up = history.tenures(other, window);
+  }
+  return history.anyAbove(directory, root, window, [&](Id above) {
+    return !shared.contains(above) && (!owed(above) || unseen(above) || gaps.unread.contains(above) ||
+                                       !std::ranges::all_of(statesOf(history, above, window), isOpenToAll));
+  });
+}
+
 // Whether people may have lost their way to it during the run: a directory on that way was closed, or something on it
-// went below a closed directory, or below one that the snapshot need not know.
+// went behind a further guard.
 bool Trial::mayBeHidden(Id id) const {
-  const auto may_be_closed = [this](Id directory) {
-    return !owed(directory) || unseen(directory) ||
-           !std::ranges::all_of(statesOf(history, directory, window), isOpenToAll);
-  };
-  const auto went_behind = [&](const Tenure& tenure) {
-    return tenure.from > window.from && history.anyAbove(tenure.parent, root, window, may_be_closed);
+  const auto went_behind = [this](const Tenures& tenures) {
+    return std::ranges::any_of(tenures, [&](const Tenure& late) {
+      return late.from > window.from && std::ranges::any_of(tenures, [&](const Tenure& other) {
+               return hasFurtherGuard(late.parent, other.parent);
+             });
+    });
   };
   return history.anyAbove(id, root, window, [&](Id above) {
     const States states = statesOf(history, above, window);
     // Nobody can ask any more what that change was.
     const bool changed_and_died =
         states.size() > 2 && states[0].type == FileType::kDirectory && states.back().links == 0;
-    return wasClosedAndChanged(states) || changed_and_died ||
-           std::ranges::any_of(history.tenures(above, window), went_behind);
+    return wasClosedAndChanged(states) || changed_and_died || went_behind(history.tenures(above, window));
   });
 }
 
-// It is hidden, and may have been open or have changed. The truth has no opens, so any file may have been.
+// It is hidden, and was open for writing or has changed.
 bool Trial::mayHoldSecrets(Id file) const {
   const Tenures tenures = history.tenures(file, window);
   // A link that is lost leaves the file to its others, which may be anywhere.
@@ -178,7 +194,8 @@ bool Trial::mayHoldSecrets(Id file) const {
                          });
   const States states = statesOf(history, file, window);
   const auto has_links = [](const Attributes& state) { return state.links > 1; };
-  return mayBeHidden(file) || (lost_link && std::ranges::any_of(states, has_links));
+  const bool is_touched = states.size() > 1 || !unmoved(tenures) || history.hadWriter(file, window);
+  return is_touched && (mayBeHidden(file) || (lost_link && std::ranges::any_of(states, has_links)));
 }
 
 // Only what was truly changed during the run may be left out, whatever its servers' clocks say.
@@ -187,17 +204,19 @@ bool Trial::mayBeHeldBack(Id file) const {
          (statesOf(history, file, window).size() > 1 || !unmoved(history.tenures(file, window)));
 }
 
-// It moved during the run, and some way to it was closed, unknown to the run, or changed.
-bool Trial::leftAChangingPlace(Id id) const {
-  const auto may_guard = [&](Id above) {
-    const States states = statesOf(history, above, {0, window.to});
-    return above != id && (!owed(above) || unseen(above) || gaps.unread.contains(above) ||
-                           statesOf(history, above, window).size() > 1 || !std::ranges::all_of(states, isOpenToAll) ||
-                           !unmoved(history.tenures(above, {predecessor_began, window.to})));
+// It left a place during the run, and either that place may have lost a guard, or the new one lacks it.
+bool Trial::leftAGuard(Id id) const {
+  const Window lately{predecessor_began, window.to};
+  const auto may_have_opened = [&](Id above) {
+    return wasSet(statesOf(history, above, window)) || wasClosedAndChanged(statesOf(history, above, lately)) ||
+           gaps.unread.contains(above) || !unmoved(history.tenures(above, lately));
   };
-  const auto has_ended = [this](const Tenure& tenure) { return tenure.until <= window.to; };
-  return std::ranges::any_of(history.tenures(id, window), has_ended) &&
-         history.anyAbove(id, root, {predecessor_began, window.to}, may_guard);
+  const Tenures tenures = history.tenures(id, window);
+  return std::ranges::any_of(tenures, [&](const Tenure& left) {
+    const auto is_less_guarded = [&](const Tenure& other) { return hasFurtherGuard(left.parent, other.parent); };
+    return left.until <= window.to && (std::ranges::any_of(tenures, is_less_guarded) ||
+                                       history.anyAbove(left.parent, root, lately, may_have_opened));
+  });
 }
 
 bool Trial::mayHideXattrs(Id id) const {

@@ -100,9 +100,10 @@ class Trial : public Circumstances {
  private:
   void weigh(const Skip& skip);
   bool wasTrue(const Skip& skip) const;
+  bool hasFurtherGuard(Id directory, Id other) const;
   bool mayBeHidden(Id id) const;
   bool mayHoldSecrets(Id file) const;
-  bool leftAChangingPlace(Id id) const;
+  bool leftAGuard(Id id) const;
   bool mayBeMisplaced(Id id) const;
   bool mayBeHeldBack(Id file) const;
   bool mayHideXattrs(Id id) const;

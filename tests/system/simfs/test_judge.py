@@ -171,6 +171,32 @@ def test_only_what_may_be_private_and_new_may_be_held_back_or_closed(repo, simfs
     assert caught("listed_closed", "closed/hidden/new") == set()
 
 
+def test_closing_needs_a_guard_that_was_passed_and_a_file_that_was_touched(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--preset", "empty")
+    with mounted(filesystem, tmp_path / "mnt") as root:
+        (root / "home").mkdir(0o700)
+        for name in ("home/a", "home/b", "project"):
+            (root / name).mkdir(0o755)
+        for name in ("home/a/stays", "home/a/leaves", "project/idle", "project/opened"):
+            (root / name).write_text("old")
+    start = mark(filesystem)
+    with mounted(filesystem, tmp_path / "again") as root:
+        (root / "home/a/stays").rename(root / "home/b/stays")
+        (root / "home/a/leaves").rename(root / "leaves")
+        (root / "vault").mkdir(0o700)
+        (root / "project").rename(root / "vault/project")
+        (root / "vault/project/opened").open("a").close()
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
+    ids = {line["path"]: line["id"] for line in repo.json("ls", "-R", "latest")}
+
+    def caught(path):
+        env = {**repo.env, "LIE": "listed_closed", "LIE_ABOUT": ids[path]}
+        return findings(simfs("judge", filesystem, "--from", start, "--sheaf", LIAR, env=env, code=None).summary)
+
+    assert caught("home/b/stays") == caught("vault/project/idle") == {"excuse"}
+    assert caught("leaves") == caught("vault/project/opened") == set()
+
+
 def write_striped(path, contents, layout):
     """Makes the file anew, and leaves its own times and its directory's as they were."""
     times = {item: item.stat().st_mtime for item in (path, path.parent) if item.exists()}
