@@ -16,4 +16,6 @@
 
 **A wrong step.** Counted in the whole, many empty files hid scrambled small ones. A second reading found that. The files with contents now have a share of their own too.
 
+**Another.** The audit left out the notes, which excuse what a backup has skipped. So one busy or unreadable file made each catalog "unsound", and rang the alarm at every pull. A tester of the operator's tools found that before any release had it.
+
 **Tests.** `Vault.*`, `test_pulls.py`.

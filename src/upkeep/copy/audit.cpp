@@ -17,6 +17,7 @@ class AuditWorker final : public Worker {
       : cache_(cache), audited_{.roots = decode<State>(stage.state).audited}, claims_(cache, stage.tables) {
     kinds_.add(check::kAuditObjects, std::bind_front(&AuditWorker::auditObjects, this));
     kinds_.add(check::kAuditNames, std::bind_front(check::auditNames, std::ref(cache)));
+    kinds_.add(check::kAuditNotes, std::bind_front(check::auditNotes, std::ref(cache)));
     for (const AuditTask kind : {AuditTask::kDropLeaves, AuditTask::kFollowParents})
       kinds_.add(kind, std::bind_front(&check::Claims::run, &claims_));
   }
@@ -51,8 +52,9 @@ void beginAudit(SegmentCache& cache, Stage& stage, State& state) {
   std::set<std::string> compared;
   for (const auto& [first, comparison] : comparisonsOf(state)) compared.insert(comparison.head.source);
   TableReader manifests(cache, tableOf(stage.tables, kManifests));
-  for (const auto& [table, kind] :
-       {std::pair(kNamesTable, check::kAuditNames), {kObjectsTable, check::kAuditObjects}}) {
+  for (const auto& [table, kind] : {std::pair(kNamesTable, check::kAuditNames),
+                                    {kNotesTable, check::kAuditNotes},
+                                    {kObjectsTable, check::kAuditObjects}}) {
     VersionPlanner versions;
     for (uint32_t place = 0; place < state.snapshots.size(); ++place) {
       if (!compared.contains(state.snapshots[place].source)) continue;

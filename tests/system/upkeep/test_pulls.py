@@ -133,3 +133,14 @@ def test_empty_files_do_not_hide_scrambled_small_ones_from_the_alarm(repo, tmp_p
         write(file, b"scrambled")
     night(repo, tmp_path / "home", "large" * 999)
     repo("copy", "--to", tmp_path / "vault", *SMALL, code=3)
+
+
+def test_what_a_backup_could_not_read_raises_no_alarm(repo, tmp_path):
+    write(tmp_path / "home/file", b"text")
+    write(tmp_path / "home/private", b"text").chmod(0)
+    write(tmp_path / "home/closed/file", b"text").parent.chmod(0)
+    repo.prefix = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    repo("-r", tmp_path / "vault", "init")
+    for _ in range(2):
+        repo.backup(tmp_path / "home", *SMALL, code=3)
+        repo("copy", "--to", tmp_path / "vault", "--vault", *SMALL)
