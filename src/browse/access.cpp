@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "browse/dating.h"
 #include "browse/skipped.h"
 #include "catalog/lineage.h"
 #include "model/posix_acl.h"
@@ -75,6 +76,11 @@ Sighting lastSighting(Sighting seen, const LaterSnapshots& later) {
 
 bool isOfView(const Snapshot& snapshot) {
   return snapshot.info.proof == Proof::kFrozen || !snapshot.facts.view.empty();
+}
+
+Time seenAt(const Snapshot& snapshot) {
+  const SnapshotInfo& info = snapshot.info;
+  return isDatedByItself(snapshot) ? std::min(info.nightTime(), info.finished) : info.finished;
 }
 
 Bytes topOf(const SnapshotReader& snapshot) { return normalPath(snapshot.snapshot().info.location); }
@@ -185,7 +191,7 @@ class Hearing {
     const bool shares_ids =
         last_.snapshot == newest || newest->record(snapshot->root()) || snapshot->record(newest->root());
     const bool by_id = newest == snapshot || (shares_ids && meansTheSame(*snapshot, *newest, id));
-    vouched_at_ = newest->snapshot().info.finished;
+    vouched_at_ = seenAt(newest->snapshot());
     closeUnless(by_id ? is_fresh : heedNamesake(*newest, ownTopOf(*newest)), own);
   }
 
@@ -203,13 +209,18 @@ class Hearing {
         newest->snapshot().info.time() > last_.snapshot->snapshot().info.time() && pathWithin(lastPath(), top);
     const bool by_id = likeness == Likeness::kById && meansTheSame(snapshot, *newest, first_.id);
     if (!covers && !(by_id && newest->record(first_.id))) return;
-    vouched_at_ = std::max(vouched_at_, newest->snapshot().info.finished);
+    vouched_at_ = std::max(vouched_at_, seenAt(newest->snapshot()));
     if (!pathWithin(top_, top)) addWayThrough(guards_, newest->snapshot().facts.parents);
     closeUnless(by_id ? heedSighting(lastSighting(first_, later), later) : heedNamesake(*newest, top), later);
   }
 
   Guards finish() && {
-    if (wallClock().seconds - vouched_at_.seconds > kLongestVouching / 1s) leaveToOwner(guards_, known_);
+    const Time expiry{vouched_at_.seconds + kLongestVouching / 1s};
+    if (wallClock() > expiry) {
+      leaveToOwner(guards_, known_);
+    } else {
+      guards_.expiry = expiry;
+    }
     return std::move(guards_);
   }
 

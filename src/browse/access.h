@@ -23,7 +23,9 @@ struct Guards {
   std::vector<std::vector<Way>> ways;  // of each set, one must be open
   std::vector<Attributes> selves;      // later permissions of the object itself
   bool is_left_to_owner = false;
+  std::optional<Time> expiry;
 
+  bool haveExpired() const { return expiry && wallClock() > *expiry; }
   bool empty() const { return ways.empty() && selves.empty(); }
   bool allow(const Credentials& who, uint32_t rights) const;
 };

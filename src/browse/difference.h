@@ -13,7 +13,7 @@ struct Difference {
     kMoved,       // with all that lies below it
     kModified,    // its contents, or for a regular file its time of modification
     kAttributes,  // nothing but those
-    kUnreadable,  // in a live source
+    kUnreadable,  // in a live source, or for damage
     kKinds,
   };
   Kind kind = kAdded;

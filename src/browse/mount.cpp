@@ -362,7 +362,7 @@ class SnapshotTree {
       if (index_.lacksNewestOf(other.back().source)) newest.first += '?';
       newest.second += other.size();
     }
-    if (!object.guards || object.guarded_by != newest) {
+    if (!object.guards || object.guarded_by != newest || object.guards->haveExpired()) {
       const auto opening = [&](const std::vector<SnapshotInfo>& infos) {
         return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); },
                               infos.empty() ? lack_newest : index_.lacksNewestOf(infos.back().source)};

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/retry.h"
 #include "browse/file_reader.h"
 #include "browse/tree_walk.h"
 
@@ -134,7 +135,10 @@ std::optional<Difference> compareSaved(ContentReader& contents, const SavedObjec
   const bool stored_again =
       before.record.content != after.record.content || before.record.attempt != after.record.attempt;
   const bool in_doubt = likeness == Likeness::kUnknown || (likeness == Likeness::kSame && stored_again);
-  const bool same = in_doubt ? sameBytes(contents, before, after) : likeness == Likeness::kSame;
+  bool same = likeness == Likeness::kSame;
+  const auto read = [&] { same = sameBytes(contents, before, after); };
+  if (in_doubt && !tolerate(Fault::kDamaged, read))
+    return Difference{.kind = Difference::kUnreadable, .type = attributes.type, .detail = {"a saved copy is damaged"}};
   return compareVersions(before.record.attributes, attributes, same);
 }
 

@@ -1,6 +1,7 @@
 #include "browse/snapshot_index.h"
 
 #include "base/retry.h"
+#include "browse/dating.h"
 #include "browse/snapshot_reader.h"
 
 namespace sheaf {
@@ -19,15 +20,30 @@ std::optional<SnapshotInfo> SnapshotIndex::laterEditionOf(const SnapshotInfo& sn
   return found->second;
 }
 
+// The other's date must be one that the clock had reached, or a clock that once ran ahead would keep that one newest.
+bool SnapshotIndex::goesBefore(const SnapshotInfo& later, const SnapshotInfo& earlier) const {
+  return imported_.contains(later.id) && later.nightTime() < earlier.nightTime() &&
+         earlier.nightTime() <= later.started;
+}
+
+void SnapshotIndex::insertByContents(std::vector<SnapshotInfo>& earlier, const SnapshotInfo& info) const {
+  auto place = earlier.end();
+  while (place != earlier.begin() && goesBefore(info, place[-1])) --place;
+  earlier.insert(place, info);
+}
+
 std::vector<SnapshotInfo> SnapshotIndex::after(const SnapshotInfo& snapshot) {
   list("");
   std::vector<SnapshotInfo> later;
   for (const auto& [sequence, info] : by_source_[snapshot.extract_of]) {
-    if (!later.empty() || info.time() >= snapshot.time()) later.push_back(info);
+    if ((!later.empty() && !imported_.contains(info.id)) || info.time() >= snapshot.time())
+      insertByContents(later, info);
   }
   if (!later.empty()) return later;
-  const std::map<uint64_t, SnapshotInfo>& all = by_source_[snapshot.source];
-  for (auto each = all.upper_bound(snapshot.sequence); each != all.end(); ++each) later.push_back(each->second);
+  for (const auto& [sequence, info] : by_source_[snapshot.source]) {
+    if (sequence > snapshot.sequence ? !goesBefore(info, snapshot) : goesBefore(snapshot, info))
+      insertByContents(later, info);
+  }
   return later;
 }
 
@@ -47,7 +63,8 @@ std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(
     if (!pathWithin(top, own_top) && !pathWithin(own_top, top) && !is_same_tree(last)) continue;
     std::vector<SnapshotInfo> later;
     for (const auto& [sequence, info] : by_source_[last.source]) {
-      if (info.time() > snapshot.time() && sequence >= first && sequence <= last.sequence) later.push_back(info);
+      if (info.time() > snapshot.time() && sequence >= first && sequence <= last.sequence)
+        insertByContents(later, info);
     }
     if (!later.empty()) all.push_back(std::move(later));
   }
@@ -59,20 +76,34 @@ bool SnapshotIndex::lacksNewestOf(const std::string& source) {
   return !known.empty() && known.rbegin()->first < highest_[source];
 }
 
+void SnapshotIndex::findImported(const std::map<uint64_t, SnapshotInfo>& of_source) {
+  Time latest;
+  for (const auto& [sequence, info] : of_source) {
+    const bool is_known = by_source_[info.source].contains(sequence);
+    const auto ask = [&] {
+      if (isDatedByItself(repository_, info)) imported_.insert(info.id);
+    };
+    if (!is_known && info.nightTime() < latest) tolerate(Fault::kNotFound, ask);
+    latest = std::max(latest, info.nightTime());
+  }
+}
+
 void SnapshotIndex::refresh() {
   const std::vector<Listed> listing = repository_.listing();
   const std::vector<SnapshotInfo> snapshots =
       repository_.describe(listing, [](const Error& error) { fmt::print(stderr, "{}\n", error.what()); });
+  std::map<std::string, std::map<uint64_t, SnapshotInfo>> by_source;
+  for (const SnapshotInfo& info : snapshots) by_source[info.source][info.sequence] = info;
+  for (const auto& [source, all] : by_source) findImported(all);
+  by_source_ = std::move(by_source);
   highest_.clear();
   for (const Listed& listed : listing) {
     if (!listed.forgotten()) highest_[listed.source] = listed.sequence;
   }
   refreshed_ = now();
   directories_ = {{"", {{"ids", {}}, {"sources", {}}}}};
-  by_source_.clear();
   series_.clear();
   for (const SnapshotInfo& info : snapshots) {
-    by_source_[info.source][info.sequence] = info;
     if (info.edition > 0) editions_[info.id] = info;
     if (!only_source_.empty() && info.source != only_source_) continue;
     const Entry link{FileType::kSymlink, "../../ids/" + info.id, {}, info.time()};

@@ -8,6 +8,7 @@
 //   latest                   a link to the newest of all
 
 #include <map>
+#include <set>
 
 #include "base/budget.h"
 #include "base/fiber.h"
@@ -47,6 +48,10 @@ class SnapshotIndex {
 
  private:
   void refresh();
+  void findImported(const std::map<uint64_t, SnapshotInfo>& of_source);
+  // Whether the one that was made later has the older contents.
+  bool goesBefore(const SnapshotInfo& later, const SnapshotInfo& earlier) const;
+  void insertByContents(std::vector<SnapshotInfo>& earlier, const SnapshotInfo& info) const;
 
   Repository& repository_;
   TimeFormat format_time_;
@@ -55,6 +60,7 @@ class SnapshotIndex {
   std::map<std::string, uint64_t> highest_;                            // the sequence of each source that is listed
   // Of each source, the first and last sequences between its changes of location and its full backups.
   std::map<std::string, std::map<uint64_t, uint64_t>> series_;
+  std::set<std::string> imported_;  // ids of those that --time or a view has dated before an earlier one
   std::map<Bytes, Listing> directories_;
   std::map<std::string, SnapshotInfo>
       editions_;  // by id, of those that an erasure has written, also if forgotten since

@@ -25,6 +25,26 @@ std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<Sna
   return last;
 }
 
+std::vector<SnapshotInfo> extractsBeyond(Repository& repository, std::span<const SnapshotInfo> snapshots,
+                                         const std::function<void(const Error&)>& damaged) {
+  std::set<std::string> sources;
+  std::set<std::string> ids;
+  for (const SnapshotInfo& info : snapshots) {
+    sources.insert(info.source);
+    ids.insert(info.id);
+  }
+  std::vector<Listed> listing = repository.listing();
+  std::erase_if(listing, [&](const Listed& listed) {
+    return std::ranges::none_of(sources, [&](const std::string& own) { return listed.source.starts_with(own + '.'); });
+  });
+  std::vector<SnapshotInfo> extracts = repository.describe(listing, damaged);
+  std::erase_if(extracts, [&](const SnapshotInfo& info) {
+    return !sources.contains(info.extract_of) || ids.contains(info.extracted_from) || ids.contains(info.id);
+  });
+  std::ranges::sort(extracts, {}, [](const SnapshotInfo& info) { return std::tie(info.source, info.sequence); });
+  return extracts;
+}
+
 std::optional<LastSeen> lastExtractToHave(Repository& repository, const std::string& source, ByteView typed) {
   std::map<std::string, std::vector<SnapshotInfo>> classes;
   for (const SnapshotInfo& info : repository.snapshots([](const Error& error) { warn(error.what()); })) {

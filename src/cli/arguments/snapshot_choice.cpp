@@ -9,6 +9,7 @@
 #include "base/blocking.h"
 #include "base/location.h"
 #include "base/retry.h"
+#include "browse/dating.h"
 #include "browse/skipped.h"
 #include "cli/arguments/criteria.h"
 #include "cli/output/browsing.h"
@@ -108,15 +109,6 @@ enum class Reading : uint8_t {
   kOvernight,  // its run read on, with no break, for less than a night
   kLater
 };
-
-// By --time, or by the view that it has read. Any other has later contents than all that were made before it.
-bool isDatedByItself(Repository& repository, const SnapshotInfo& info) {
-  RunFacts facts;
-  tolerate(Fault::kDamaged, [&] { facts = repository.load(info).facts; });
-  // Format 1 does not tell.
-  return facts.release.empty() || facts.configuration.contains("time") || info.proof == Proof::kFrozen ||
-         !facts.view.empty();
-}
 
 // A run reads a live tree up to its end, which is days after its time if it was resumed, or has gone on with a look.
 Reading readingAt(Repository& repository, const SnapshotInfo& info, Time limit) {

@@ -13,6 +13,7 @@
 #include "catalog/lineage.h"
 #include "cli/arguments/criteria.h"
 #include "cli/arguments/source_roots.h"
+#include "cli/last_seen.h"
 #include "cli/output/browsing.h"
 
 namespace sheaf {
@@ -79,7 +80,7 @@ void printSighting(LinePrinter& out, const EntryStyle& style, const SnapshotInfo
                     {"excluded", fate == "excluded"}};
     line.replace(line.rfind('}'), 1, "," + more.dump().substr(1));
   } else if (!style.zero) {
-    line.insert(0, fmt::format("{}  {}  {:<8} ", last.id, formatTime(last.time()), fate));
+    line.insert(0, fmt::format("{}  {}  {:<8} ", last.id, formatLocalTime(last.time()), fate));
   }
   const char end = line.back();
   line.pop_back();
@@ -161,11 +162,39 @@ class LostFinder final : public Finder {
   LaterPaths::Reader later_;
 };
 
-// `snapshots` are one source's. Only the latest is read in full, and of each other what the next has lost.
-// Returns whether any has the path.
-bool findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, const FindOptions& options) {
+// Shows what `later` has lost of one snapshot, and adds that to it. Returns whether it has the path.
+bool findLost(Session& session, OpenSnapshot& latest, const SnapshotInfo& info, const SourceRoots& roots,
+              const FindOptions& options, LaterPaths& later) {
+  if (!roots.topIn(info)) return false;
+  const Bytes top = roots.topIn(info).value();
+  const Bytes root = roots.rootOf(info);
+  SnapshotReader reader(latest.cache, session.repository().load(info));
+  latest.copy.add(reader.snapshot());
+  Losses losses{options, info, reader.snapshot(), root, top, later};
+  scanLostEntries(latest.origin(session), latest.cache, reader.snapshot(), later.earliest(), top,
+                  [&](SegmentCache& cache) { return std::make_unique<LostFinder>(losses, cache); });
+  LostFinder own(losses, latest.cache);
+  // It may have gone with a directory above it.
+  if (const std::optional<SnapshotEntry> was = top.empty() || losses.has_top ? std::nullopt : reader.find(top)) {
+    const std::optional<SnapshotEntry> is = SnapshotReader(latest.cache, later.earliest()).find(top);
+    if (!is || is->id != was->id) own.take(top, *was);
+  }
+  std::ranges::sort(losses.held, {}, &decltype(losses.held)::value_type::first);
+  for (const auto& [path, entry] : losses.held) own.print(path, entry);
+  own.finish();
+  later.add(reader.snapshot(), root);
+  return reader.find(top).has_value();
+}
+
+// `snapshots` are one source's. Only the latest is read in full, and of each other what the next has lost. Its extracts
+// come last. Returns whether any has the path.
+bool findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, const FindOptions& options,
+                     const std::function<void(const Error&)>& damaged) {
   OpenSnapshot latest(session.repository(), snapshots.back());
-  const SourceRoots roots(session.repository(), snapshots, options.path);
+  std::vector<SnapshotInfo> all = extractsBeyond(session.repository(), snapshots, damaged);
+  std::ranges::sort(all, {}, &SnapshotInfo::time);
+  all.insert(all.end(), snapshots.begin(), snapshots.end());
+  const SourceRoots roots(session.repository(), all, options.path);
   const std::optional<Bytes> latest_top = roots.topIn(snapshots.back());
   bool has_path = latest_top && latest.reader.find(*latest_top);
   if (has_path && !options.deleted) {
@@ -173,26 +202,13 @@ bool findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, 
                 [&] { return std::make_unique<LatestFinder>(options, snapshots.back()); });
   }
   LaterPaths later(latest.reader.snapshot(), roots.rootOf(snapshots.back()));
-  for (const SnapshotInfo& info : snapshots | std::views::reverse | std::views::drop(1)) {
-    if (!roots.topIn(info)) continue;
-    const Bytes top = roots.topIn(info).value();
-    const Bytes root = roots.rootOf(info);
-    SnapshotReader reader(latest.cache, session.repository().load(info));
-    has_path = has_path || reader.find(top);
-    latest.copy.add(reader.snapshot());
-    Losses losses{options, info, reader.snapshot(), root, top, later};
-    scanLostEntries(latest.origin(session), latest.cache, reader.snapshot(), later.earliest(), top,
-                    [&](SegmentCache& cache) { return std::make_unique<LostFinder>(losses, cache); });
-    LostFinder own(losses, latest.cache);
-    // It may have gone with a directory above it.
-    if (const std::optional<SnapshotEntry> was = top.empty() || losses.has_top ? std::nullopt : reader.find(top)) {
-      const std::optional<SnapshotEntry> is = SnapshotReader(latest.cache, later.earliest()).find(top);
-      if (!is || is->id != was->id) own.take(top, *was);
+  for (const SnapshotInfo& info : all | std::views::reverse | std::views::drop(1)) {
+    try {
+      has_path = findLost(session, latest, info, roots, options, later) || has_path;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDamaged) throw;
+      damaged(error);
     }
-    std::ranges::sort(losses.held, {}, &decltype(losses.held)::value_type::first);
-    for (const auto& [path, entry] : losses.held) own.print(path, entry);
-    own.finish();
-    later.add(reader.snapshot(), root);
   }
   return has_path;
 }
@@ -201,15 +217,16 @@ Exit findInAll(Session& session, FindOptions options) {
   if (!options.path.empty()) fail(Fault::kUsage, "--all and --deleted search every snapshot, so name none");
   options.path = fromWorkingDirectory(session, options.snapshot.name, options.snapshot.source);
   Exit exit = Exit::kComplete;
-  const auto snapshots = snapshotsOf(session, options.snapshot.source, options.path, [&](const Error& error) {
+  const auto damaged = [&](const Error& error) {
     warn(error.what());
     exit = Exit::kPartial;
-  });
+  };
+  const auto snapshots = snapshotsOf(session, options.snapshot.source, options.path, damaged);
   bool has_path = options.path.empty();
   for (auto first = snapshots.begin(); first != snapshots.end();) {
     const auto last =
         std::find_if(first, snapshots.end(), [&](const auto& each) { return each.source != first->source; });
-    has_path = findThroughTime(session, {first, last}, options) || has_path;
+    has_path = findThroughTime(session, {first, last}, options, damaged) || has_path;
     first = last;
   }
   if (!has_path && exit == Exit::kComplete) {

@@ -115,8 +115,11 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
     exit = Exit::kPartial;
   };
   std::map<std::string, std::vector<SnapshotInfo>> by_source;
-  for (const SnapshotInfo& info :
-       snapshotsOf(session, options.source, path, [&](const Error& error) { leave_out(error.what()); })) {
+  const auto damaged = [&](const Error& error) { leave_out(error.what()); };
+  std::vector<SnapshotInfo> kept = snapshotsOf(session, options.source, path, damaged);
+  const std::vector<SnapshotInfo> extracts = extractsBeyond(session.repository(), kept, damaged);
+  kept.insert(kept.begin(), extracts.begin(), extracts.end());
+  for (const SnapshotInfo& info : kept) {
     sightings.push_back({info});
     by_source[info.source].push_back(info);
   }
@@ -139,11 +142,6 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
     fail(Fault::kNotFound, "only ~lost has {0}: `sheaf restore {1} TARGET --with-lost --path {0}` restores it",
          shownPath(*own), sighting.info.id);
   }
-  for (const auto& [source, snapshots] : by_source) {
-    const auto extracted = versions.empty() ? lastExtractToHave(session.repository(), source, path) : std::nullopt;
-    if (!extracted) continue;
-    fail(Fault::kNotFound, "only extracts have {}: `--source {}` lists them", shownPath(path), extracted->info.source);
-  }
   if (versions.empty()) fail(Fault::kNotFound, "no snapshot has {}: `sheaf explain` tells why", shownPath(path));
   LinePrinter out;
   std::string source;
@@ -153,6 +151,8 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
                             "first snapshot", "time", formatLocalTime(wallClock()).size(), "last snapshot", "count"));
     }
     printVersion(out, session.json, version);
+    if (version.change == differenceName(Difference::kUnreadable))
+      leave_out(fmt::format("the copy in snapshot {}, or the one before it, is damaged", version.first->info.id));
   }
   out.flush();
   return exit;

@@ -106,7 +106,7 @@ void replaceFile(const std::string& typed, ByteView bytes, mode_t mode) {
     file.directory_ = std::move(above.reached);
     file.name_ = way.path.filename().native();
     // In a directory like /tmp, anybody may have put a file in the way, to be given the new one.
-    const bool is_planted = !isOwnOrRoots(old) && (file.directory_.status().stx_mode & S_IWOTH) != 0;
+    const bool is_planted = !isOwnOrRoots(old) && (file.directory_.status().stx_mode & (S_IWOTH | S_ISVTX)) != 0;
     const bool inherits = S_ISREG(old.stx_mode) && !is_planted;
     file.makeTemporary(inherits ? OutputFile::kPrivate : mode);
     if (inherits) file.takeRightsOf(way.reached);

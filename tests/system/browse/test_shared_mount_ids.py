@@ -104,3 +104,25 @@ def test_a_source_that_is_no_longer_backed_up_is_left_to_its_owners(public, repo
     library = run("faketime", "-m", "now", "printenv", "LD_PRELOAD").stdout.strip()
     repo.prefix = ["env", "NO_FAKE_STAT=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME=+40d", f"LD_PRELOAD={library}"]
     assert for_owner_alone(mount("--allow-other") / "ids" / first) == list(NAMES)
+
+
+def test_a_running_mount_closes_a_source_that_is_no_longer_backed_up(public, repo, mount, tmp_path):
+    first = repo.backup(make_open(public / "source"), *FEW)["snapshot"]
+    library, offset = run("faketime", "-m", "now", "printenv", "LD_PRELOAD").stdout.strip(), tmp_path / "offset"
+    repo.prefix = ["env", "NO_FAKE_STAT=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_NO_CACHE=1",
+                   f"FAKETIME_TIMESTAMP_FILE={write(offset, b'+0d')}", f"LD_PRELOAD={library}"]
+    shown = mount("--allow-other") / "ids" / first
+    assert for_owner_alone(shown) == []
+    write(tmp_path / "later", b"+40d").rename(offset)
+    assert for_owner_alone(shown) == list(NAMES)
+
+
+def test_an_old_copy_that_is_imported_later_opens_nothing_again(public, repo, mount):
+    source = make_open(public / "source")
+    monday = repo.backup(source, *FEW)["snapshot"]
+    (source / "closed").chmod(0o600)
+    repo.backup(source, *FEW)
+    (source / "closed").chmod(0o644)
+    imported = repo.backup(source, "--time", "2020-01-01", *FEW)["snapshot"]
+    shown = mount("--allow-other") / "ids"
+    assert for_owner_alone(shown / monday) == for_owner_alone(shown / imported) == ["closed"]

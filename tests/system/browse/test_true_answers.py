@@ -35,7 +35,10 @@ def test_a_path_that_only_an_extract_has_is_not_denied(repo, home, tmp_path):
     [answer] = repo.json("explain", home / "ann/thesis")
     assert (answer["state"], answer["last_source"]) == ("deleted", "home.long")
     assert repo("dump", answer["last_snapshot"], "ann/thesis").out == b"sound"
-    assert "--source home.long" in repo("versions", home / "ann/thesis", code=1).stderr
+    assert [line["source"] for line in repo.json("versions", home / "ann/thesis")] == ["home.long"]
+    for how, path in (("--all", "ann/thesis"), ("--deleted", "")):
+        found = [(line["path"], line["snapshot"]) for line in repo.json("find", how, home / path)]
+        assert found == [("ann/thesis", answer["last_snapshot"])]
     assert repo.json("versions", home / "ann/thesis", "--source", "home.long")[0]["change"] == "added"
 
 
@@ -46,7 +49,8 @@ def test_the_day_that_versions_shows_gives_that_version(repo, home):
     repo.backup(home, "--time", "2020-01-08 22:00:00", *SMALL)
     day = re.search(r"2020-01-\d\d", repo("versions", home / "ann/thesis").stdout)[0]
     assert repo("dump", day, "ann/thesis").out == b"sound"
-    for command in (["explain", home / "ann"], ["report", "latest", "--output", "-"], ["verify", "latest"]):
+    for command in (["explain", home / "ann"], ["report", "latest", "--output", "-"], ["verify", "latest"],
+                    ["find", "--all"]):
         assert not re.search(r"\d:\d\dZ", repo(*command).stdout)
 
 
@@ -96,3 +100,15 @@ def test_a_project_is_found_in_a_snapshot_that_has_no_rows(sheaf, tmp_path):
     sheaf("restore", first, tmp_path / "out", "--project", project, "--no-layouts", code=0 if os.geteuid() == 0 else 3)
     assert (tmp_path / "out" / os.fsdecode(project) / os.fsdecode(inner)).exists()
     assert "no project" in sheaf("restore", first, tmp_path / "other", "--project", "never", code=1).stderr
+
+
+def test_a_damaged_version_hides_no_other_answer(repo, home):
+    first = repo.backup(home, *SMALL)["snapshot"]
+    for pack in repo.path.glob("packs/*/*"):
+        pack.unlink()
+    write(home / "new", b"x")
+    repo.backup(home, "--full", *SMALL)
+    shown = repo("diff", first, "latest", code=3).stdout
+    assert "? ann/thesis" in shown and "+ new" in shown
+    versions = repo("versions", home / "ann/thesis", "--json", code=3).lines("version")
+    assert [line["change"] for line in versions] == ["added", "unreadable"]

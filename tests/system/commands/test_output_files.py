@@ -52,11 +52,11 @@ def test_a_new_report_is_private_and_new_metrics_are_not(saved, tmp_path):
     assert [stat.S_IMODE((tmp_path / name).stat().st_mode) for name in ("report", "metrics")] == [0o600, 0o644]
 
 
-@pytest.mark.parametrize("make", [os.mkfifo, os.mknod])
-def test_what_another_user_has_put_in_the_way_does_not_get_the_report(saved, tmp_path, make):
+@pytest.mark.parametrize("make, mode", [(os.mkfifo, 0o1777), (os.mknod, 0o1777), (os.mknod, 0o3775)])
+def test_what_another_user_has_put_in_the_way_does_not_get_the_report(saved, tmp_path, make, mode):
     file = tmp_path / "public/report"
     file.parent.mkdir()
-    file.parent.chmod(0o1777)
+    file.parent.chmod(mode)
     make(file)
     os.chown(file, OTHER, OTHER)
     reader = os.open(file, os.O_RDONLY | os.O_NONBLOCK)
