@@ -42,19 +42,7 @@ class NameSorter {
 
   size_t bytes() const { return bytes_; }
 
-  // A few subdirectories are made within this stage, up to `most` of them, and so are all that lie deep.
-  void finish(size_t most) {
-    std::ranges::sort(below_, {}, &DirectoryTask::id);
-    if (below_.empty()) return;
-    if (below_.size() > most && below_.front().depth < kSortedLevels) {
-      for (const DirectoryTask& directory : below_) step_.put(kLevel, idKey(directory.id), encode(directory));
-      return;
-    }
-    for (size_t i = 0; i < below_.size(); i += kFewRows) {
-      const std::span few = std::span(below_).subspan(i, std::min(kFewRows, below_.size() - i));
-      step_.spawn(makeTask(TaskKind::kMakeDirectories, std::vector(few.begin(), few.end()), kBatchWeight));
-    }
-  }
+  void finish(size_t most) { handDown(std::move(below_), TaskKind::kMakeDirectories, most, step_); }
 
  private:
   void handOn(const DirectoryTask& directory, const Bytes& target, const Row& row) {
@@ -154,11 +142,11 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
     }
     if (directory->type() == FileType::kDirectory) return enterExisting(context, task, saved, parent, *directory, step);
     const bool is_due = isSelected(parameters, task.whole) && mayReplace(ruleIn(task.target, parameters), saved, found);
-    if (!is_due || context.ruleFor(parent.directory(), *directory, found) == Overwrite::kNever) {
+    if (!is_due || context.ruleFor(parent.directory(), name, *directory, found) == Overwrite::kNever) {
       remark(step, {.kind = RestoreRemark::kKept, .place = task.place, .cause = "type", .changed_since = is_due});
       return std::nullopt;
     }
-    context.originals.unlink(parent.directory(), *directory, found, [&] { return removeFile(parent, name, found); });
+    context.originals.unlink(parent.directory(), name, *directory, found, [&] { return removeFile(parent, name, found); });
   }
   throw TargetError{EBUSY};
 }
@@ -184,6 +172,8 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
     if (!context.scope.wasPassed(task.id)) step.count("directories");
   } else {
     entered = {task.target};
+    if (parameters.overwrite != Overwrite::kNever)
+      insist(parameters, "prepare", [&] { context.originals.census().noteWhole(); });
     if (record && !isOwn(task.target.origin)) {
       attempt(context, step, task.place, [&] { entered = enterRootAgain(context, task, saved); });
     }
@@ -250,6 +240,18 @@ void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory,
   how.rows = most / 2;
   how.state = [&](const KeyRange& part) { return encode(ListTask{directory, part}); };
   for (Task& task : partition(namesOf(context, directory), range, how)) step.spawn(std::move(task));
+}
+
+void handDown(std::vector<DirectoryTask> below, TaskKind kind, size_t most, Step& step) {
+  std::ranges::sort(below, {}, &DirectoryTask::id);
+  if (below.size() > most && below.front().depth < kSortedLevels) {
+    for (const DirectoryTask& directory : below) step.put(kLevel, idKey(directory.id), encode(directory));
+    return;
+  }
+  for (size_t i = 0; i < below.size(); i += kFewRows) {
+    const std::span few = std::span(below).subspan(i, std::min(kFewRows, below.size() - i));
+    step.spawn(makeTask(kind, std::vector(few.begin(), few.end()), kBatchWeight));
+  }
 }
 
 void makeLevel(Context& context, const RangeTask& task, Step& step) {

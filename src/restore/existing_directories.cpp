@@ -18,11 +18,6 @@ bool passesProjectOn(const Context& context, const Attributes& saved) {
   return saved.project != 0 && context.target.habits().has_borders;
 }
 
-// This command itself changes the directory that holds its scratch.
-bool holdsOwnData(const Context& context, ObjectId directory) {
-  return std::ranges::count(context.parameters.places.spared, directory, &Place::parent) > 0;
-}
-
 // Sets what `judged` says of the beginning, and leaves the notes that will say the same once the directory has changed.
 void judgePlace(Context& context, TargetDirectory& judged, ObjectId saved_id, TargetObject& parent, const Place& place,
                 TargetObject& directory, const Attributes& found) {
@@ -45,7 +40,7 @@ class Entrance {
       : context_(context), task_(task), saved_(saved), directory_(directory) {}
 
   Entered enterRoot() && {
-    rule_ = context_.ruleFor(entered_, directory_, found_);
+    rule_ = context_.ruleFor(entered_, {}, directory_, found_);
     if (context_.moment.wave > 0) entered_.stages_locally |= passesProjectOn(context_, saved_);
     if (context_.moment.wave > 0 || parameters_.selective) {
       const DirectoryFacts facts = learnFacts(Origin::kForeign, task_.whole);
@@ -71,7 +66,7 @@ class Entrance {
     entered_.unseen |= substitute == Substitute::kEarlier && directory_.liesApartFrom(parent.object());
     if (!facts.on_record) judgePlace(context_, entered_, task_.id, parent.object(), task_.place, directory_, found_);
     rule_ = holdsOwnData(context_, task_.id) ? ruleIn(entered_, parameters_)
-                                             : context_.ruleFor(entered_, directory_, found_);
+                                             : context_.ruleFor(entered_, {}, directory_, found_);
     const Entering entering = decideOnDirectory(rule_, saved_, found_, facts);
     if (!getIn(entering, facts)) {
       if (entered_.has_token) context_.originals.removeToken(directory_);
@@ -192,6 +187,10 @@ class Entrance {
 };
 
 }  // namespace
+
+bool holdsOwnData(const Context& context, ObjectId directory) {
+  return std::ranges::count(context.parameters.places.spared, directory, &Place::parent) > 0;
+}
 
 Entered enterRootAgain(Context& context, const DirectoryTask& task, const Attributes& saved) {
   return Entrance(context, task, saved, *openDirectory(context, task.target)).enterRoot();

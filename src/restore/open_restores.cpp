@@ -1,10 +1,13 @@
 #include "restore/open_restores.h"
 
+#include <filesystem>
+
 #include "base/process.h"
 #include "base/retry.h"
 #include "format/tagged.h"
 #include "repository/holds.h"
 #include "repository/listing.h"
+#include "restore/worker.h"
 
 namespace sheaf {
 
@@ -23,6 +26,7 @@ struct tagged::Schema<OpenRestore> {
     visit(optional(10), &OpenRestore::filesystem);
     visit(optional(11), &OpenRestore::host);
     visit(optional(12), &OpenRestore::is_small);
+    visit(optional(13), &OpenRestore::top);
   }
 };
 
@@ -39,7 +43,68 @@ OpenRestore OpenRestore::of(const RestoreParameters& parameters) {
           .overwritten = parameters.overwritten,
           .came_later = parameters.record.came_later,
           .filesystem = parameters.filesystem,
-          .host = parameters.host};
+          .host = parameters.host,
+ .top = parameters.wishes.top};
+}
+
+namespace {
+
+// Another machine has other paths and other device numbers, so only the record that it has left shows its target.
+std::optional<std::string> findByRecord(const OpenRestore& other, const RestoreParameters& own) {
+  const std::string& location = own.target.location;
+  std::vector<std::string> places{location};
+  const size_t root = location.starts_with('/') ? 0 : location.find('/', location.find("//") + 2);
+  for (size_t slash = root; slash != std::string::npos; slash = location.find('/', slash + 1))
+    places.push_back(location.substr(0, std::max<size_t>(slash, 1)));
+  for (size_t slash = other.target.find('/'); slash != std::string::npos; slash = other.target.find('/', slash + 1))
+    places.push_back(location + other.target.substr(slash));
+  if (pathWithin(other.top, own.wishes.top))
+    places.push_back(location + '/' + normalPath(other.top.substr(own.wishes.top.size())));
+  const auto found = std::ranges::find_if(places, [&](const std::string& place) {
+    return isTargetDirectory(place + '/' + restoring::topNameOf(other.name));
+  });
+  return found == places.end() ? std::nullopt : std::optional(*found);
+}
+
+// Whether this machine has mounted only a part of a server's tree, which ends less than so many names above the target.
+bool cannotSeeUp(Target& target, const std::string& location, size_t names) {
+  if (!location.starts_with('/')) return false;
+  std::filesystem::path above = location;
+  for (; names > 0; --names) above = above.parent_path();
+  bool cannot = false;
+  std::ignore = restoring::catchTrouble({}, [&] {
+    const auto own = restoring::openObject(target, target.root(), FileType::kDirectory);
+    if (own->isLocal()) return;
+    const std::unique_ptr<Target> outer = openTarget({above});
+    cannot = own->liesApartFrom(*restoring::openObject(*outer, outer->root(), FileType::kDirectory));
+  });
+  return cannot;
+}
+
+}  // namespace
+
+void seeFromHere(OpenRestore& other, Target* target, const RestoreParameters& own) {
+  const std::string& location = own.target.location;
+  other.target = spelledAs(location, other.target);
+  const Bytes ours = normalPath(location);
+  if (target == nullptr || other.overwritten.empty() || own.overwritten.empty() ||
+      pathWithin(ours, normalPath(other.target)) || pathWithin(normalPath(other.target), ours))
+    return;
+  if (const std::optional<std::string> found = findByRecord(other, own)) {
+    other.target = *found;
+  } else {
+    if (!pathWithin(own.wishes.top, other.top)) return;
+    // It may be at work above this machine's mount, and nothing here could show that it is not.
+    const Bytes way = normalPath(own.wishes.top.substr(other.top.size()));
+    if (!cannotSeeUp(*target, location, splitPath(way).size())) return;
+    other.target = location;
+    for (const Bytes& path : std::exchange(other.overwritten, {})) {
+      if (pathWithin(way, path)) other.overwritten.emplace_back();
+      if (pathWithin(path, way)) other.overwritten.push_back(normalPath(path.substr(way.size())));
+    }
+  }
+  other.host = own.host;
+  if (other.target == location) other.root = OpenRestore::of(own).root;
 }
 
 void coverPath(std::vector<Bytes>& cover, ByteView path) {

@@ -23,10 +23,15 @@ struct OpenRestore {
   Bytes filesystem;
   std::string host;
   bool is_small = false;
+  Bytes top;
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
 };
+
+// Where the other's target holds that of `own`, or lies in it, this spells it by the path that leads there from here.
+// `target` is null if it does not exist.
+void seeFromHere(OpenRestore& other, Target* target, const RestoreParameters& own);
 
 // Adds a path to RestoreParameters::overwritten. Once those are too many, directories above them stand in.
 void coverPath(std::vector<Bytes>& cover, ByteView path);

@@ -28,9 +28,29 @@ Bytes noteOnQuiet(const TargetObject& directory, const Attributes& status, std::
   return "quiet " + encode(directory.handle().id) + encode(status.ctime) + encode(status.mtime) + encode(since);
 }
 
-// That the restore has left a file with one name, and with which ctime.
-Bytes noteOnLastName(const TargetObject& file, std::optional<Time> ctime = {}) {
-  return "last name of " + encode(file.handle().id) + encode(ctime);
+// These go on from noteOn(). That the file's digest has been noted, and which it is.
+Bytes noteOnContents(const Bytes& file, ByteView digest = {}) { return "contents of " + file + Bytes(digest); }
+
+// That the restore has left the file with so many names, and with which ctime.
+Bytes noteOnNamesLeft(const Bytes& file, uint32_t links, std::optional<Time> ctime = {}) {
+  return "names of " + file + encode(links) + encode(ctime);
+}
+
+// Up to the first, a file is read for each of its names. Beyond the second, one task might never get through it.
+constexpr uint64_t kMostBytesReadAgain = 16 * kMiB;
+constexpr uint64_t kMostBytesRead = kGiB;
+
+std::optional<Bytes> digestOf(TargetObject& file, const Attributes& status) try {
+  XXH128_hash_t hash{};
+  const uint64_t size = status.type == FileType::kRegular ? status.size : 0;
+  if (size > kMostBytesRead) return std::nullopt;
+  for (uint64_t at = 0; at < size; at += 256 * kKiB) {
+    const Bytes bytes = file.read({at, std::min<uint64_t>(256 * kKiB, size - at)}) + encode(hash.high64) + encode(hash.low64);
+    hash = XXH3_128bits(bytes.data(), bytes.size());
+  }
+  return encode(hash.high64) + encode(hash.low64);
+} catch (const TargetError&) {
+  return std::nullopt;
 }
 
 Bytes noteOnMode(const TargetObject& directory, uint32_t mode) {
@@ -83,6 +103,7 @@ Originals::Originals(const RestoreParameters& parameters, Staging& staging, std:
     if (std::unique_ptr<Target> target = openTargetOf(other, parameters.target))
       others_.push_back(std::make_unique<Other>(std::move(target), other));
   }
+  for (const auto& other : others_) census_.share(other->staging);
 }
 
 std::optional<Time> Originals::beginningIn(const TargetDirectory& in) const {
@@ -115,18 +136,37 @@ void Originals::addNote(Bytes note) {
   unwritten_.insert(std::move(note));
 }
 
-bool Originals::has(const TargetDirectory& in, TargetObject& object, const Attributes& status) {
-  if (isUnchanged(in, object, status)) return true;
-  const Attributes is = object.attributes();
-  if (!hasNote(noteOn(object, is))) return false;
-  // Once the ctime is known with which the restore has left a file, any other is somebody else's.
-  return is.type == FileType::kDirectory || is.links > 1 || !hasNote(noteOnLastName(object)) ||
-         hasNote(noteOnLastName(object, is.ctime));
+bool Originals::isAsAtFirst(const TargetDirectory& in, TargetObject& directory, const Attributes& status) {
+  return isUnchanged(in, directory, status) && census_.find(CensusEntry::ofDirectory(directory, status)) <= Census::kSame;
 }
 
-Overwrite Originals::ruleFor(const TargetDirectory& in, TargetObject& object, const Attributes& status) {
+bool Originals::hasDirectory(const TargetDirectory& in, TargetObject& directory, const Attributes& status) {
+  return isAsAtFirst(in, directory, status) || hasNote(noteOn(directory, directory.attributes()));
+}
+
+bool Originals::isAsNoted(TargetObject& file) {
+  const Attributes is = file.attributes();
+  const Bytes looks = noteOn(file, is);
+  if (hasNote(noteOnNamesLeft(looks, is.links, is.ctime))) return true;
+  if (!hasNote(noteOnContents(looks))) return hasNote(looks) && !hasNote(noteOnNamesLeft(looks, is.links));
+  const std::optional<Bytes> digest = digestOf(file, is);
+  return digest && hasNote(noteOnContents(looks, *digest));
+}
+
+Originals::Proof Originals::proofOf(const TargetDirectory& in, ByteView name, TargetObject& file,
+                                    const Attributes& status) {
+  const Census::Finding finding = census_.find(CensusEntry::ofName(in.handle.id, name, file, status));
+  if (finding == Census::kAbsent || finding == Census::kDoubted || finding == Census::kOther) return Proof::kNone;
+  if (finding != Census::kSameButCtime && isUnchanged(in, file, status)) return Proof::kUntouched;
+  return isAsNoted(file) ? Proof::kNoted : Proof::kNone;
+}
+
+Overwrite Originals::ruleFor(const TargetDirectory& in, ByteView name, TargetObject& object, const Attributes& status) {
   const Overwrite rule = ruleIn(in, parameters_);
-  return rule != Overwrite::kNever && !in.came_later && has(in, object, status) ? rule : Overwrite::kNever;
+  if (rule == Overwrite::kNever || in.came_later) return Overwrite::kNever;
+  const bool is_original = status.type == FileType::kDirectory ? hasDirectory(in, object, status)
+                                                               : proofOf(in, name, object, status) != Proof::kNone;
+  return is_original ? rule : Overwrite::kNever;
 }
 
 bool Originals::isQuiet(const TargetDirectory& in, TargetObject& directory) {
@@ -141,6 +181,8 @@ bool Originals::hasAnyToken(TargetObject& directory) {
 
 bool Originals::mayHaveCome(const TargetDirectory& judged, TargetObject& parent, ByteView name, TargetObject& directory,
                             const Attributes& status) {
+  const Census::Finding finding = census_.find(CensusEntry::ofName(parent.handle().id, name, directory, status));
+  if (finding == Census::kDoubted || finding == Census::kOther) return true;
   const Bytes place = noteOnPlace(parent, name, directory);
   // Some such mounts have no ctime that a move would change.
   if (!directory.hasLastingId() && hasNote(place)) return !hasAnyToken(directory);
@@ -193,14 +235,14 @@ void Originals::change(const TargetDirectory& in, TargetObject& directory, std::
                        absl::FunctionRef<void()> call) {
   if (parameters_.overwrite == Overwrite::kNever) return call();
   const Attributes before = directory.attributes();
-  if (has(in, directory, before)) note(directory, withMode(before, mode.value_or(before.mode)));
+  if (hasDirectory(in, directory, before)) note(directory, withMode(before, mode.value_or(before.mode)));
   const bool was_quiet = isQuiet(in, directory);
   call();
   if (was_quiet) noteQuiet(in, directory);
 }
 
 void Originals::noteChanged(const TargetDirectory& in, TargetObject& directory, const Attributes& before) {
-  if (!isUnchanged(in, directory, before)) return;
+  if (!isAsAtFirst(in, directory, before)) return;
   note(directory, before);
   noteQuiet(in, directory);
 }
@@ -211,21 +253,29 @@ void Originals::noteQuiet(const TargetDirectory& in, TargetObject& directory) {
 
 void Originals::note(const TargetObject& object, const Attributes& attributes) { addNote(noteOn(object, attributes)); }
 
-int Originals::unlink(const TargetDirectory& in, TargetObject& file, const Attributes& status,
+int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
                       absl::FunctionRef<int()> call) {
   if (status.links < 2 || status.type == FileType::kDirectory) return call();
   // It may have changed just now.
   const Attributes before = file.attributes();
-  if (!has(in, file, before)) return EEXIST;
-  note(file, before);
-  const int error = call();
-  if (error != 0 || !file.hasLastingId()) return error;
-  // With more names left, another walker may be at one of them.
-  if (const Attributes after = file.status(); after.links == 1) {
-    addNote(noteOnLastName(file, after.ctime));
-    addNote(noteOnLastName(file));
+  const Proof proof = proofOf(in, name, file, before);
+  if (proof == Proof::kNone) return EEXIST;
+  const Bytes looks = noteOn(file, before);
+  if (proof == Proof::kUntouched) {
+    const std::optional<Bytes> digest = digestOf(file, before);
+    if (file.status().ctime != before.ctime) return EEXIST;
+    if (digest) addNote(noteOnContents(looks, *digest));
+    addNote(digest ? noteOnContents(looks) : looks);
   }
-  return error;
+  if (const int error = call()) return error;
+  if (!file.hasLastingId() || (before.size <= kMostBytesReadAgain / before.links && hasNote(noteOnContents(looks)))) return 0;
+  // Another walker may have taken its last name.
+  unlessGone([&] {
+    const Attributes after = file.status();
+    addNote(noteOnNamesLeft(looks, after.links, after.ctime));
+    addNote(noteOnNamesLeft(looks, after.links));
+  });
+  return 0;
 }
 
 void Originals::noteClosedMode(const TargetObject& directory, uint32_t mode) { addNote(noteOnMode(directory, mode)); }

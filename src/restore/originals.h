@@ -2,8 +2,11 @@
 
 // --overwrite covers only the originals: what was there when the restore began, and has not changed since.
 //
-// The ctime tells, but the restore itself moves that of a directory which it works in, and of a file of which it
-// replaces one name. So it first leaves a note with the object's id and attributes, and while these stay as noted the
+// An original is as the census has seen it (census.h). For the time before that look, its ctime must be no later than the
+// beginning.
+//
+// The restore itself moves the ctime of a directory which it works in, and of a file of which it
+// replaces one name. So it first leaves a note with the object's id and attributes, and a file's digest, and while these stay as noted the
 // object is still an original. Notes lie in the target, where they outlast a task that runs twice and a lost scratch.
 //
 // Moving a directory leaves the ctimes below it alone. It moves its own, and its new parent's. So a directory was in
@@ -15,6 +18,7 @@
 
 #include <set>
 
+#include "restore/census.h"
 #include "restore/restore.h"
 
 namespace sheaf::restoring {
@@ -26,8 +30,10 @@ class Originals {
   // in one process.
   Originals(const RestoreParameters& parameters, Staging& staging, std::set<Bytes>& unwritten);
 
-  // The rule of `in` for an original, and for anything else kNever. The object is in that directory, or is it.
-  Overwrite ruleFor(const TargetDirectory& in, TargetObject& object, const Attributes& status);
+  Census& census() { return census_; }
+
+  // The rule of `in` for an original, and for anything else kNever. The object has `name` in that directory, or is it.
+  Overwrite ruleFor(const TargetDirectory& in, ByteView name, TargetObject& object, const Attributes& status);
   // Whether the directory that `parent` has shown under `name` may have been moved there since the beginning.
   bool mayHaveCome(const TargetDirectory& judged, TargetObject& parent, ByteView name, TargetObject& directory,
                    const Attributes& status);
@@ -50,7 +56,7 @@ class Originals {
   // For an original.
   void note(const TargetObject& object, const Attributes& attributes);
   // Around the removal of one of its names. Returns what `call` does.
-  int unlink(const TargetDirectory& in, TargetObject& file, const Attributes& status, absl::FunctionRef<int()> call);
+  int unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status, absl::FunctionRef<int()> call);
 
   // The mode of a directory that is about to be opened to its owner; and that again, from the mode that it has got.
   void noteClosedMode(const TargetObject& directory, uint32_t mode);
@@ -70,7 +76,12 @@ class Originals {
   std::optional<Time> beginningIn(const TargetDirectory& in) const;
   bool isLater(const TargetDirectory& in, Time time) const;
   bool isUnchanged(const TargetDirectory& in, TargetObject& object, const Attributes& status) const;
-  bool has(const TargetDirectory& in, TargetObject& object, const Attributes& status);
+  bool isAsAtFirst(const TargetDirectory& in, TargetObject& directory, const Attributes& status);
+  bool hasDirectory(const TargetDirectory& in, TargetObject& directory, const Attributes& status);
+  // How a file is known to be an original.
+  enum class Proof : uint8_t { kNone, kUntouched, kNoted };
+  Proof proofOf(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status);
+  bool isAsNoted(TargetObject& file);
   bool hasAnyToken(TargetObject& directory);
   bool hasNote(const Bytes& note);
   void addNote(Bytes note);
@@ -79,6 +90,7 @@ class Originals {
   Staging& staging_;
   std::set<Bytes>& unwritten_;
   std::vector<std::unique_ptr<Other>> others_;
+  Census census_{staging_, parameters_.snapshot.id, parameters_.staging.attempt.empty() ? &unwritten_ : nullptr};
 };
 
 // Whether the target may have come to its place since a restore began above it, whose beginning is shared.

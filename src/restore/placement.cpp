@@ -8,6 +8,7 @@
 #include "browse/file_reader.h"
 #include "browse/skipped.h"
 #include "restore/entering.h"
+#include "restore/replacing.h"
 
 namespace sheaf::restoring {
 namespace {
@@ -309,15 +310,19 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   const bool is_known =
       earlier && earlier->seen == Sighting::of(occupant.found) && context_.parameters.wishes.order.empty();
   if (!compared && evidence.looks_restored && is_known) evidence.contents = Match::kSame;
+  const auto decide = [&](Overwrite by) {
+    if (decideOnFile(by, saved_, occupant.found, evidence) == Decision::kCompare && (!isLarge() || at_once_)) {
+      Span all{0, saved_.size};
+      evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);
+    }
+    if (closed && evidence.contents == Match::kUnreadable) evidence.contents = Match::kSame;
+    return occupant.decision = decideOnFile(by, saved_, occupant.found, evidence);
+  };
+  // Whether it is an original costs requests, and matters only if it would go.
+  if (decide(rule()) != Decision::kReplace) return occupant;
   const Overwrite its_rule = ruleFor(*occupant.object, occupant.found);
   occupant.changed_since = its_rule != rule() && mayReplace(rule(), saved_, occupant.found);
-  const auto decide = [&] { return decideOnFile(its_rule, saved_, occupant.found, evidence); };
-  if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
-    Span all{0, saved_.size};
-    evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);
-  }
-  if (closed && evidence.contents == Match::kUnreadable) evidence.contents = Match::kSame;
-  occupant.decision = decide();
+  decide(its_rule);
   return occupant;
 }
 
@@ -514,11 +519,11 @@ int Placement::moveOver(TargetObject& file, TargetObject& staging, const Bytes& 
   if (!holder) return moveIn(file, staging, temporary);
   const Attributes found = holder->status();
   const auto replace = [&] {
-    return addName(file, [&] { return staging.moveOver(temporary, directory_.object(), name(), *holder, found); });
+    return addName(file, [&] { return replaceUnlessWritten(context_, directory_, name(), *holder, found, staging, temporary); });
   };
   if (!mayReplace(ruleFor(*holder, found), saved_, found)) return Sighting::of(found) == judged ? replace() : EEXIST;
   if (context_.isVeiled(work_.directory)) return replace();
-  return context_.originals.unlink(directory_.directory(), *holder, found, replace);
+  return context_.originals.unlink(directory_.directory(), name(), *holder, found, replace);
 }
 
 int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary) {

@@ -66,7 +66,7 @@ class Placement {
 
   const Bytes& name() const { return work_.name(); }
   Overwrite ruleFor(TargetObject& holder, const Attributes& found) const {
-    return context_.ruleFor(directory_.directory(), holder, found);
+    return context_.ruleFor(directory_.directory(), name(), holder, found);
   }
   Overwrite rule() const {
     return context_.isVeiled(work_.directory) ? Overwrite::kIfChanged : ruleIn(work_.directory, context_.parameters);

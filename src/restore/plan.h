@@ -35,6 +35,7 @@ enum ScratchTable : TableId {
   kVeiled,                          // id                    -> MadeDirectory that lies right in the veil
   kAwaited,                         // stamp, bundle         -> Store::Entry of one that is offline
   kWaiting,                         // as that, and a rank    -> Task
+  kCensus,  // CensusEntry
 };
 
 enum class TaskKind : uint8_t {
@@ -65,6 +66,12 @@ enum class TaskKind : uint8_t {
   kTakeUp,  // KeyRange of kWaiting
   kNothing,
   kSurvey,  // ListTask
+  kCountRoot,  // DirectoryTask
+  kCount,  // as kMakeDirectories
+  kCountRest,  // CountTask
+  kCountLevel,  // RangeTask
+  kCountNames,  // ListTask
+  kWriteCensus,  // PagesTask
 };
 
 // Without its record, the same command is a new restore, and would overwrite what users have done since. The root can
@@ -148,6 +155,18 @@ struct DirectoryTask {
 struct ListTask {
   DirectoryTask directory;
   KeyRange range;
+};
+
+struct CountTask {
+  std::vector<DirectoryTask> directories;  // by id
+  uint64_t most_within_stage = kFewRows;
+};
+
+// The numbers of some pages of the census.
+struct PagesTask {
+  uint32_t bits = 0;
+  uint64_t from = 0;
+  uint64_t to = 0;
 };
 
 struct MadeDirectory {

@@ -164,7 +164,7 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
     std::set<Bytes> unused;
     Originals originals(parameters, staging, unused);
     const std::vector<TargetDirectory> quiet = quietViews(originals, *root, parameters);
-    const Overwrite rule = originals.ruleFor(parameters.root, *root, root->status());
+    const Overwrite rule = originals.ruleFor(parameters.root, {}, *root, root->status());
     std::optional<uint32_t> owner = staging.make(passes, record, measure);
     parameters.own_user = owner.value_or(::geteuid());
     const std::optional<Origin> origin = enterRoot(*root, saved, parameters, staging, originals, first_attempt, rule);

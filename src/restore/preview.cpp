@@ -67,7 +67,7 @@ class Preview {
     insist(parameters_, "examine", [&] {
       const Attributes saved = scope_.wanted(snapshot_.requireRecord(parameters_.places.top).attributes);
       const std::unique_ptr<TargetObject> root = openObject(*target_, target_->root(), FileType::kDirectory);
-      judgeDirectory(*root, saved, Origin::kForeign, /*whole=*/true, finding);
+      judgeDirectory({}, *root, saved, Origin::kForeign, /*whole=*/true, finding);
       if (finding.action.kind == PlannedAction::kNothing || !isEmpty(*root)) return;
       finding.action.kind = PlannedAction::kAttributes;
       if (!finding.below) finding.action.cause = "owner";
@@ -137,8 +137,8 @@ class Preview {
     });
   }
 
-  Overwrite ruleFor(const TargetDirectory& in, TargetObject& occupant, const Attributes& found) {
-    return originals_ ? originals_->ruleFor(in, occupant, found) : ruleIn(in, parameters_);
+  Overwrite ruleFor(const TargetDirectory& in, ByteView name, TargetObject& occupant, const Attributes& found) {
+    return originals_ ? originals_->ruleFor(in, name, occupant, found) : ruleIn(in, parameters_);
   }
 
   PlannedAction::Kind kindOfKept() const {
@@ -154,17 +154,19 @@ class Preview {
     if (scope_.spares(nameKey(parent.id, listed.name))) {
       return Finding{{PlannedAction::kKeep, finding.action.path, saved.type, 0, std::string(kSparedCause)}};
     }
-    const TargetDirectory in =
+    TargetDirectory in =
         withSharedBeginning(parent.judged, parameters_, nameKey(parent.id, listed.name)).value_or(parent.judged);
+    in.handle = parent.handle.value_or(Handle());
     if (saved.type == FileType::kDirectory) {
       finding.below = {listed.row.id, finding.action.path, scope_.stateBelow(parent.state, listed.name)};
       finding.below->judged = in;
     }
     const auto trouble = catchTrouble({}, [&] {
       const Bytes other = scope_.otherName({parent.id, listed.name});
+      const Bytes& name = other.empty() ? listed.name : other;
       if (!parent.handle) return;
       const std::unique_ptr<TargetObject> directory = openObject(*target_, *parent.handle, FileType::kDirectory);
-      const std::unique_ptr<TargetObject> occupant = directory->lookUp(other.empty() ? listed.name : other);
+      const std::unique_ptr<TargetObject> occupant = directory->lookUp(name);
       if (occupant && finding.below && occupant->type() == FileType::kDirectory) {
         const Substitute substitute = substituteFor(snapshot_, listed.row.id);
         if (substitute == Substitute::kEmpty) finding = {{PlannedAction::kNothing, finding.action.path, saved.type}};
@@ -176,9 +178,9 @@ class Preview {
                                                        *directory, listed.name, *occupant, occupant->status());
         }
       }
-      if (occupant && finding.below) judgeDirectory(*occupant, saved, parent.origin, whole, finding);
+      if (occupant && finding.below) judgeDirectory(name, *occupant, saved, parent.origin, whole, finding);
       if (occupant && saved.type != FileType::kDirectory)
-        judgeFile(*occupant, listed.row.id, record, parent.origin, in, finding);
+        judgeFile(name, *occupant, listed.row.id, record, parent.origin, in, finding);
     });
     const Bytes beside = listed.name + parameters_.wishes.suffix;
     if (finding.action.kind == PlannedAction::kBeside && !parameters_.selective &&
@@ -190,14 +192,14 @@ class Preview {
     return finding;
   }
 
-  void judgeFile(TargetObject& occupant, ObjectId id, const ObjectRecord& record, Origin parent,
+  void judgeFile(ByteView name, TargetObject& occupant, ObjectId id, const ObjectRecord& record, Origin parent,
                  const TargetDirectory& in, Finding& finding) {
     const Attributes& saved = record.attributes;
     const Attributes found = occupant.attributes();
     const std::vector<std::string> differences = differingFields(saved, found);
     Evidence evidence{parent, differences.empty(),
                       /*dear_to_read=*/record.data == ObjectRecord::kChunked && found.links == 1};
-    const Overwrite rule = ruleFor(in, occupant, found);
+    const Overwrite rule = ruleFor(in, name, occupant, found);
     if (decideOnFile(rule, saved, found, evidence) == Decision::kCompare) {
       Span all{0, saved.size};
       const auto admit = [](uint64_t /*bytes*/) { return Budget::Lease(); };
@@ -224,9 +226,9 @@ class Preview {
     finding.action.cause = differences.empty() && evidence.contents ? "contents" : listOf(differences);
   }
 
-  void judgeDirectory(TargetObject& occupant, const Attributes& saved, Origin parent, bool whole, Finding& finding) {
+  void judgeDirectory(ByteView name, TargetObject& occupant, const Attributes& saved, Origin parent, bool whole, Finding& finding) {
     const Attributes found = occupant.attributes();
-    const Overwrite rule = ruleFor(finding.below->judged, occupant, found);
+    const Overwrite rule = ruleFor(finding.below->judged, name, occupant, found);
     PlannedAction& action = finding.action;
     if (found.type != FileType::kDirectory) {
       action.kind = whole && mayReplace(rule, saved, found) ? PlannedAction::kReplace : PlannedAction::kKeep;

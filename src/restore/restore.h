@@ -30,6 +30,7 @@ struct TargetDirectory {
   std::optional<int64_t> clock_lag =
       0;               // the seconds that its mount's clock is behind the target's, once that is known
   restoring::Way way;  // through it; of a root that has yet to be entered, the way to it
+  bool has_ctime = false;  // for the census: its mount has been seen to keep one
 };
 
 // An open restore that puts the same snapshot over some of the same places.

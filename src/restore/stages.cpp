@@ -59,12 +59,33 @@ void planSelection(Planner& run) {
   run.cover(inputOf(kPaths), few || run.progress.level++ >= kSortedLevels ? TaskKind::kSelectAll : TaskKind::kSelect);
 }
 
-void planRoot(Planner& run) {
+DirectoryTask rootOf(const RestoreParameters& parameters) {
+  return {.id = parameters.places.top,
+          .target = parameters.root,
+          .whole = !parameters.selective,
+          .state = Scope(parameters.wishes, parameters.places, parameters.target.layouts).topState()};
+}
+
+// It covers all waves, since nobody's work must wait unseen for its turn.
+bool takesCensus(Planner& run) {
   const RestoreParameters& parameters = run.parameters;
-  DirectoryTask root{.id = parameters.places.top,
-                     .target = parameters.root,
-                     .whole = !parameters.selective && run.isLastWave(),
-                     .state = Scope(parameters.wishes, parameters.places, parameters.target.layouts).topState()};
+  return parameters.overwrite != Overwrite::kNever && parameters.root.origin != Origin::kNew &&
+         !parameters.root.came_later && run.progress.wave == parameters.first_wave && run.progress.pass == 0;
+}
+
+void planCensus(Planner& run) {
+  run.stage.tasks.push_back(makeTask(TaskKind::kCountRoot, rootOf(run.parameters), kBatchWeight));
+}
+
+void planWritingCensus(Planner& run) {
+  if (!run.has(inputOf(kCensus))) return;
+  const uint32_t bits = CensusPage::bitsFor(rowCount(tableOf(run.stage.tables, inputOf(kCensus))));
+  run.stage.tasks.push_back(makeTask(TaskKind::kWriteCensus, PagesTask{bits, 0, uint64_t{1} << bits}, kBatchWeight));
+}
+
+void planRoot(Planner& run) {
+  DirectoryTask root = rootOf(run.parameters);
+  root.whole &= run.isLastWave();
   if (run.progress.pass > 0) root.target.origin = std::max(root.target.origin, Origin::kUnfinished);
   if (run.progress.wave > 0) root.target.origin = Origin::kForeign;
   if (root.whole || run.has(kChosen)) {
@@ -117,9 +138,10 @@ void planInspection(Planner& run) {
 }
 
 // Under another lead the run may have stood still for any time since the inspection began. So that is repeated, unless
-// orderly stops have shown that it may never fit between two of them.
+// orderly stops have shown that it may never fit between two of them. One that is a single task must fit anyway.
 bool mustInspectAgain(Planner& run) {
-  if (run.pauses > 1 || (run.pauses == 1 && run.progress.inspections > 1)) run.progress.inspector = run.lead;
+  const bool may_not_fit = run.pauses > 1 || (run.pauses == 1 && run.progress.inspections > 1);
+  if (may_not_fit && rowCount(tableOf(run.stage.tables, kPlaced)) > kFewRows) run.progress.inspector = run.lead;
   return run.progress.inspector != run.lead;
 }
 
@@ -174,8 +196,15 @@ void cover(Planner& run) {
 
 const std::vector<StageRow<Planner>> kStages{
     {.id = "begin", .shown = "selecting", .plan = beginPass},
-    // The next three go down the tree, in a stage for each level.
+    // The rows that repeat go down the tree, in a stage for each level.
     {.id = "select", .shown = "selecting", .drains = {kPaths}, .plan = planSelection, .repeats = true},
+    {.id = "count root", .shown = "surveying", .due = takesCensus, .reads = {kChosen}, .plan = planCensus},
+    {.id = "count",
+     .shown = "surveying",
+     .drains = {kLevel},
+     .plan = cover<inputOf(kLevel), TaskKind::kCountLevel>,
+     .repeats = true},
+    {.id = "write census", .shown = "surveying", .drains = {kCensus}, .plan = planWritingCensus},
     {.id = "root", .shown = "directories", .reads = {kChosen, kEarlierDirectories}, .plan = planRoot},
     {.id = "directories",
      .shown = "directories",
@@ -341,7 +370,9 @@ class RestoreProgram final : public Program {
                                   Moment{progress.wave, progress.pass, veils, awaits}, unwritten_notes_});
   }
 
+  // The hold of one that overwrites tells other machines of its beginning, until closeRestore().
   void conclude(const Stage& /*last*/) override {
+    if (parameters_.overwrite != Overwrite::kNever) return;
     releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
   }
 

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <charconv>
+
 #include "base/codec.h"
 #include "base/retry.h"
 #include "restore/entering.h"
@@ -23,6 +25,7 @@ constexpr Duration kLookLasts = 100ms;
 constexpr ByteView kRecordInfix = "-record-";
 // Release 0.4.0 left names that start so too, which go with it.
 constexpr ByteView kNotes = "theirs";
+constexpr ByteView kCensusPrefix = "theirs-census-";
 
 // There may be millions, so they are spread over 256 directories.
 struct NotePath {
@@ -38,17 +41,6 @@ struct NotePath {
 Bytes veilSuffix(ByteView tree) { return fmt::format("-veil-{}", tree); }
 
 bool isGone(int error) { return error == ENOENT || error == ESTALE; }
-
-// Runs `call`. False if what it works on has been removed, as another process may do at any time.
-bool unlessGone(const std::function<void()>& call) {
-  try {
-    call();
-    return true;
-  } catch (const TargetError& failure) {
-    if (!isGone(failure.error)) throw;
-    return false;
-  }
-}
 
 // Whoever can write to the parent could have put a directory of their own there, to swap files in it.
 std::unique_ptr<TargetObject> requireOwn(std::unique_ptr<TargetObject> directory) {
@@ -73,9 +65,23 @@ Time timeOfProbe(TargetObject& directory, const Bytes& name, const Clocks& clock
 
 }  // namespace
 
+Bytes topNameOf(ByteView restore) {
+  return fmt::format("{}{:016x}", kStagingPrefix, XXH3_64bits(restore.data(), restore.size()));
+}
+
+bool unlessGone(const std::function<void()>& call) {
+  try {
+    call();
+    return true;
+  } catch (const TargetError& failure) {
+    if (!isGone(failure.error)) throw;
+    return false;
+  }
+}
+
 Staging::Staging(Target& target, const StagingNames& names, RootTime root_time)
     : target_(target),
-      top_name_(fmt::format("{}{:016x}", kStagingPrefix, XXH3_64bits(names.restore.data(), names.restore.size()))),
+      top_name_(topNameOf(names.restore)),
       attempt_(names.attempt),
       root_time_(root_time) {}
 
@@ -233,6 +239,42 @@ bool Staging::hasNote(ByteView note) {
   bool has = false;
   unlessGone([&] { has = requireOwn(requireOwn(findNotes())->lookUp(path.directory))->lookUp(path.name) != nullptr; });
   return has;
+}
+
+// One that a late walker makes would keep the root from being cleared, so it is made in the area.
+std::unique_ptr<TargetObject> Staging::makeCensus(Area area, uint32_t bits) {
+  const Bytes name = fmt::format("{}{}-{}", kCensusPrefix, bits, attempt_);
+  if (std::unique_ptr<TargetObject> found = top().lookUp(name)) return found;
+  const std::unique_ptr<TargetObject> staging = requireOwn(find(area));
+  const Bytes temporary = freshName();
+  makePrivate(*makePrivate(*staging, temporary, {.directory_stripes = target_.habits().shared_directory_stripes}),
+              "so that no rename replaces it");
+  const int error = staging->move(temporary, top(), name, TargetObject::IfTaken::kFail);
+  requireSuccess(error == EEXIST || error == ENOTEMPTY ? 0 : error);
+  return requireOwn(top().lookUp(name));
+}
+
+void Staging::forEachCensus(const std::function<void(std::unique_ptr<TargetObject>, uint32_t bits)>& visit) {
+  unlessGone([&] {
+    const std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_);
+    if (!top || !top->mayBeOwn()) return;
+    top->list([&](ByteView name) {
+      if (!name.starts_with(kCensusPrefix)) return true;
+      uint32_t bits = 0;
+      std::from_chars(name.begin() + kCensusPrefix.size(), name.end(), bits);
+      visit(requireOwn(top->lookUp(name)), bits);
+      return true;
+    });
+  });
+}
+
+bool Staging::showsCtime() try {
+  const std::unique_ptr<TargetObject> notes = requireOwn(findNotes());
+  notes->adjust({.mtime = Time{int64_t{1} << 29}});
+  const Attributes status = notes->status();
+  return status.ctime != status.mtime;
+} catch (const TargetError&) {
+  return false;
 }
 
 Time Staging::readClock(const Clocks& clocks) {

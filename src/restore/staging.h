@@ -25,6 +25,9 @@ constexpr ByteView kStagingPrefix = ".sheaf-";
 // The end of a large file's temporary name, before its id.
 constexpr ByteView kFilledInfix = ".sheaf-for-";
 
+// The name below which the areas of that restore lie.
+Bytes topNameOf(ByteView restore);
+
 struct StagingNames {
   std::string restore;  // the same when a restore resumes or starts anew
   std::string attempt;  // new when it starts anew; empty where the root has no room for areas
@@ -53,6 +56,9 @@ struct Area {
   auto operator<=>(const Area&) const = default;
 };
 
+// Runs `call`. False if what it works on has been removed, as another process may do at any time.
+bool unlessGone(const std::function<void()>& call);
+
 // Calls throw TargetError.
 class Staging {
  public:
@@ -71,6 +77,11 @@ class Staging {
   // A note is any fact, in bytes. It lasts through all attempts. One that comes after the restore's end is dropped.
   void addNote(ByteView note);
   bool hasNote(ByteView note);
+  // The directory of this attempt's census (census.h), which lasts as the notes do; and those of all attempts.
+  std::unique_ptr<TargetObject> makeCensus(Area area, uint32_t bits);
+  void forEachCensus(const std::function<void(std::unique_ptr<TargetObject>, uint32_t bits)>& visit);
+  // Whether the root's mount is seen to keep a ctime apart from the mtime.
+  bool showsCtime();
   // The time by the target's clock, once make() has succeeded.
   Time readClock(const Clocks& clocks);
   // By that of any directory, whose times this moves.

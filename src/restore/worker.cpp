@@ -57,6 +57,18 @@ class RestoreWorker final : public Worker {
       case TaskKind::kSelect:
       case TaskKind::kSelectAll:
         return selectPaths(context_, kind, range(), step);
+      case TaskKind::kCountRoot:
+        return countRoot(context_, decode<DirectoryTask>(task.state), step);
+      case TaskKind::kCount:
+        return countDirectories(context_, {decode<std::vector<DirectoryTask>>(task.state)}, step);
+      case TaskKind::kCountRest:
+        return countDirectories(context_, decode<CountTask>(task.state), step);
+      case TaskKind::kCountLevel:
+        return countLevel(context_, range(), step);
+      case TaskKind::kCountNames:
+        return countNames(context_, decode<ListTask>(task.state), step);
+      case TaskKind::kWriteCensus:
+        return writeCensus(context_, decode<PagesTask>(task.state), step);
       case TaskKind::kMakeLevel:
         return makeLevel(context_, range(), step);
       case TaskKind::kMakeDirectories:
@@ -175,9 +187,9 @@ bool Context::waitsOut(const RestoreRemark& trouble, const Step& step) {
   return true;
 }
 
-Overwrite Context::ruleFor(const TargetDirectory& directory, TargetObject& holder, const Attributes& found) {
+Overwrite Context::ruleFor(const TargetDirectory& directory, ByteView name, TargetObject& holder, const Attributes& found) {
   if (isVeiled(directory)) return Overwrite::kIfChanged;
-  return originals.ruleFor(directory, holder, found);
+  return originals.ruleFor(directory, name, holder, found);
 }
 
 Budget::Lease Context::admit(uint64_t bytes, Step& step) {

@@ -64,7 +64,7 @@ struct Context : WorkerSetting {
   // All that is in it is this restore's own, and nobody sees it yet.
   bool isVeiled(const TargetDirectory& directory) const { return directory.veiled && moment.veils; }
   // The rule for a name that `found` holds. Throws TargetError.
-  Overwrite ruleFor(const TargetDirectory& directory, TargetObject& holder, const Attributes& found);
+  Overwrite ruleFor(const TargetDirectory& directory, ByteView name, TargetObject& holder, const Attributes& found);
   // How many calls on the target one batch may have in flight.
   size_t callsAtOnce() const { return std::max<size_t>(1, target.habits().width * kBatchWeight / kWidth); }
   // Waits until so many bytes may be read from the repository and held in memory.
@@ -178,8 +178,21 @@ std::optional<ChosenName> wantedName(const Context& context, const DirectoryTask
 void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory, const KeyRange& range, size_t most,
                 Step& step);
 
+// A few subdirectories get tasks of that kind within this stage, up to `most` of them, and so do all that lie deep.
+// Others wait in kLevel.
+void handDown(std::vector<DirectoryTask> below, TaskKind kind, size_t most, Step& step);
+
 void selectPath(Context& context, Bytes path, Step& step);
 void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step);
+
+void countRoot(Context& context, DirectoryTask root, Step& step);
+void countDirectories(Context& context, const CountTask& task, Step& step);
+void countLevel(Context& context, const RangeTask& task, Step& step);
+void countNames(Context& context, const ListTask& task, Step& step);
+void writeCensus(Context& context, const PagesTask& task, Step& step);
+
+// Whether this command itself changes that saved directory's place, which holds its scratch.
+bool holdsOwnData(const Context& context, ObjectId directory);
 
 struct Entered {
   TargetDirectory target;

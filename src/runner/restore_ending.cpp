@@ -18,6 +18,13 @@ void addFailures(const RestoreParameters& parameters, const std::vector<RestoreR
   counters[std::string(remarkName(RestoreRemark::kFailed))] += remarks.size();
 }
 
+// Others let go of their snapshot with the end of their work.
+void releaseIfOverwriting(Repository& repository, const RestoreParameters& parameters) {
+  if (parameters.overwrite == Overwrite::kNever) return;
+  for (const bool is_small : {false, true})
+    releaseForRestore(repository, parameters.holder, parameters.snapshot.source, is_small);
+}
+
 }  // namespace
 
 void warnIfItFails(std::string_view consequence, const std::function<void()>& call) {
@@ -44,6 +51,8 @@ RestoreOutcome concludeRestore(Repository& repository, Target& target, const Res
   if (outcome.exit != Exit::kComplete) return outcome;
   if (counter(outcome.counters, kOverQuota) > 0) {
     warnUser("a quota of the target has refused some names; once it is raised, the same command restores them");
+    // Its record stays in the target, and nothing says that the command will ever be given again.
+    releaseIfOverwriting(repository, parameters);
     outcome.exit = Exit::kIncomplete;
     return outcome;
   }
@@ -81,8 +90,9 @@ RestoreOutcome concludeLate(Repository& repository, Target& target, const Restor
 }
 
 void closeRestore(Caller& caller, const RestoreOutcome& outcome) {
-  if (outcome.exit == Exit::kComplete || outcome.exit == Exit::kPartial)
-    NotedBeginning(caller, outcome.parameters).remove();
+  if (outcome.exit != Exit::kComplete && outcome.exit != Exit::kPartial) return;
+  releaseIfOverwriting(caller.repository(), outcome.parameters);
+  NotedBeginning(caller, outcome.parameters).remove();
 }
 
 void giveUpRestore(Repository& repository, Workspace& scratch, const Run& run, const std::function<void()>& abandon) {

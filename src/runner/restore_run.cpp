@@ -85,7 +85,7 @@ class RestoreRun {
     beginning.makeRoom();
     ScratchRun scratch(caller_, request_.runner, small_);
     if (!open(scratch, display)) {
-      releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
+      if (!overwrites()) releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
       return concludeLate(repository_, *target_, parameters_, request_.parameters.snapshot.id, handed_over_,
                           display.remarks);
     }
@@ -101,10 +101,8 @@ class RestoreRun {
     // Any time may have passed since. A new run of the same snapshot, with the same beginning, looks again.
     if (hadEndedBefore(report)) return std::nullopt;
     if (report.exit == Exit::kComplete) {
-      if (!scratch.isInMemory() || may_have_hold)
+      if (!overwrites() && (!scratch.isInMemory() || may_have_hold))
         releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
-      if (scratch.isInMemory() && overwrites())
-        releaseForRestore(repository_, parameters_.holder, parameters_.snapshot.source, /*is_small=*/true);
       showRemarksOfRun(parameters_, scratch.cache(), report.run, display.remarks);
       endSeries(repository_, parameters_);
       // If it has been mounted anew meanwhile, the root that is open here has lost the mounts below it.
@@ -175,7 +173,7 @@ class RestoreRun {
       std::ranges::move(noted.unheldRestores(), std::back_inserter(history.held));
     }
     for (std::vector<OpenRestore>* restores : {&history.held, &history.run.others}) {
-      for (OpenRestore& other : *restores) other.target = spelledAs(parameters_.target.location, other.target);
+      for (OpenRestore& other : *restores) seeFromHere(other, target_.get(), parameters_);
     }
     const Resumed resumed = decideResumption(asked, history);
     if (!resumed.refusal.empty()) fail(Fault::kUsage, "{}", resumed.refusal);

@@ -184,6 +184,12 @@ class PosixObject final : public TargetObject {
     return bytes;
   }
 
+  bool keepBeyondItsName() override {
+    bool is_open = false;
+    if (!exchanges()) run(1, [&] { is_open = Dispatcher::guarded([&] { readable(); }).ok(); });
+    return is_open;
+  }
+
   uint64_t nextData(uint64_t offset) override {
     run(1, [&] { offset = posix::nextData(readable(), offset); });
     return offset;
@@ -326,7 +332,7 @@ class PosixObject final : public TargetObject {
     return other.changeNames([&] {
       const Status& opened = posix::statusWhenOpened(holder);
       if (holdsAnother(other.node_, to, opened, seen, /*by_ctime=*/seen.links == 1)) return EEXIST;
-      const int error = hasLastingId() && isLocal() ? rename(RENAME_EXCHANGE) : EINVAL;
+      const int error = exchanges() ? rename(RENAME_EXCHANGE) : EINVAL;
       if (error != 0) return cannotDo(error) ? rename(0) : error;
       if (!holdsAnother(node_, from, opened, seen, /*by_ctime=*/false)) {
         ::unlinkat(node_.fd(), from.c_str(), 0);
@@ -362,6 +368,8 @@ class PosixObject final : public TargetObject {
   }
 
  private:
+  bool exchanges() const { return hasLastingId() && isLocal(); }
+
   // XFS says ENOSPC for a project's quota too. Only the top of its mount then shows room.
   int asQuotaIfOne(int error) const {
     constexpr uint64_t kAmpleRoom = 64 * kMiB;

@@ -1,13 +1,32 @@
 """What the tests of stopped restores share."""
 
 import os
+import shutil
 import signal
 from pathlib import Path
 from typing import Iterable
 
+import pytest
+
+from mounts import unmount
 from programs import Background, Result, Sheaf, run
 
 ONE = ("--jobs", 1, "--walkers", 1, "--checkpoint-interval", 0.02)
+
+
+class Remote:
+    """A directory as another machine has mounted it. Like sshfs, the mount has no ctime and no lasting ids."""
+
+    def __init__(self, folder: Path, original: Path) -> None:
+        if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
+            pytest.skip("needs bindfs")
+        self.path = folder
+        for directory in (folder, original):
+            directory.mkdir(parents=True, exist_ok=True)
+        run("bindfs", "--ctime-from-mtime", "-o", "entry_timeout=0,attr_timeout=0", original, folder)
+
+    def stop(self) -> None:
+        unmount(self.path)
 
 
 def start_until(repo: Sheaf, phase: str, *command: object) -> Background:

@@ -7,8 +7,8 @@ import signal
 import pytest
 
 from kernel import needs_strace
-from mounts import AS_NOBODY, NOBODY, Bound, Local, Overlay, SimfsMount, needs_root, unmount
-from programs import Sheaf, run, simfs, wait_until
+from mounts import AS_NOBODY, NOBODY, Bound, Local, Overlay, SimfsMount, needs_root
+from programs import Sheaf, run, simfs
 from restore.scenes import ONE, interrupt, killed_at, lift_caps, remarks, start_until
 from trees import write
 
@@ -215,46 +215,3 @@ def test_new_work_is_kept_on_a_server_whose_clock_is_behind(repo, owned, simfs_u
     assert not [path for path in paths[2:] if (mount / path).read_bytes() == SAVED]
     # The lag of a mount below the target is known only to a second or two.
     assert through == "above" or all((mount / path).read_bytes() == SAVED for path in paths[:2])
-
-
-@needs_strace
-def test_a_write_just_before_the_rename_is_kept(repo, home, tmp_path):
-    log, draft = tmp_path / "trace", home / "ann/thesis/draft"
-    hold_rename = ("strace", "-f", "-o", log, "-P", draft.parent, "-e", "trace=renameat,renameat2",
-                   "-e", "inject=renameat,renameat2:delay_enter=600s:when=1")
-    restore = repo.start("restore", "latest", home, *OVER, prefix=hold_rename)
-    wait_until(lambda: log.exists() and "draft" in log.read_text(), "the rename")
-    draft.write_bytes(b"new work")
-    restore.process.kill()
-    wait_until(lambda: not restore.pids(), "the restore, which its tracer has let go")
-    assert draft.read_bytes() == b"new work" and restore.lines("summary")[0]["kept"] == 1
-
-
-@needs_root
-@pytest.mark.xfail(strict=True, reason="known issue: a change after a clock was set back looks old")
-def test_new_work_is_kept_after_a_servers_clock_was_set_back(repo, home, owned, simfs_up):
-    cluster = simfs_up("--preset", "empty", "--mds", 1, "--oss", 1, "--clock-skew", 0)
-    mount = tree(owned(SimfsMount, cluster).path, b"damaged")
-    command = ("restore", "latest", cluster, *OVER, "--no-layouts")
-    interrupt(start_until(repo, "files", *command))
-    simfs("set", cluster, "--clock-skew", -600)
-    write(mount / "bob/notes", b"new work")
-    repo(*command, *GO_ON, code=None)
-    assert (mount / "bob/notes").read_bytes() == b"new work"
-
-
-@needs_root
-@needs_strace
-@pytest.mark.skipif(not shutil.which("bindfs"), reason="needs bindfs")
-@pytest.mark.xfail(strict=True, reason="known issue: without a ctime, a move before the restore gets there looks old")
-def test_a_directory_that_is_moved_into_place_early_is_kept_where_there_is_no_ctime(repo, home, tmp_path):
-    mine, mount = write(tmp_path / "mine/notes", b"only copy").parent, tmp_path / "mount"
-    mount.mkdir()
-    run("bindfs", "--ctime-from-mtime", "-o", "entry_timeout=0,attr_timeout=0", home, mount)
-    try:
-        repo.start("restore", "latest", mount, *OVER, prefix=(*killed_at("fsync"), "-P", mount)).wait(code=None)
-        swap(home / "bob", mine)
-        repo("restore", "latest", mount, *OVER, code=None)
-    finally:
-        unmount(mount)
-    assert (home / "bob/notes").read_bytes() == b"only copy"

@@ -1,18 +1,28 @@
 """New work that leaves an overwriting restore few signs."""
 
 import os
+import shutil
 
 import pytest
 
-from programs import wait_until
-from restore.scenes import ONE, interrupt
+from kernel import needs_strace
+from mounts import SimfsMount, needs_root
+from programs import simfs, wait_until
+from restore.scenes import ONE, Remote, interrupt, killed_at, remarks, start_until
+from restore.test_restore_among_moves import GO_ON, OVER, SAVED, swap, tree
 from trees import write
 
-OVER = ("--overwrite", "if-changed")
-THREE = pytest.mark.xfail(strict=True, reason="known issue: the ctime is noted only once one name is left")
+PATHS = ("ann/thesis/draft", "bob/notes", "cy/key", "cy/moved", "cy/untouched", "dee/notes")
 
 
-@pytest.mark.parametrize("names", ["ab", pytest.param("abc", marks=THREE)])
+@pytest.fixture
+def home(repo, tmp_path):
+    repo.backup(tree(tmp_path / "home", SAVED, *PATHS, "cy/was missing"), *ONE)
+    (tmp_path / "home/cy/was missing").unlink()
+    return tree(tmp_path / "home", b"damaged", *PATHS)
+
+
+@pytest.mark.parametrize("names", ["ab", "abc"])
 def test_a_write_through_another_link_is_kept_though_its_mtime_is_put_back(repo, tmp_path, names):
     for name in names:
         write(tmp_path / "source" / name / "file", b"" if name == "a" else os.urandom(100_000))
@@ -32,7 +42,6 @@ def test_a_write_through_another_link_is_kept_though_its_mtime_is_put_back(repo,
     assert file.read_bytes() == b"my work"
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: just before its verdict, only its own cache knows a restore")
 def test_another_cache_knows_a_restore_that_was_stopped_just_before_its_verdict(repo, tmp_path):
     file = write(tmp_path / "home/file", b"saved")
     repo.backup(file.parent, *ONE)
@@ -41,3 +50,87 @@ def test_another_cache_knows_a_restore_that_was_stopped_just_before_its_verdict(
     file.write_bytes(b"my work")
     repo(*command, env={"XDG_CACHE_HOME": str(tmp_path / "other cache")}, code=None)
     assert file.read_bytes() == b"my work"
+    assert "being restored" not in repo("hold").stdout
+    repo(*command, env={"XDG_CACHE_HOME": str(tmp_path / "other cache")})
+
+
+@needs_root
+@pytest.mark.parametrize("then", ["same", "lost scratch", "other paths", "in order"])
+@pytest.mark.parametrize("kind", ["clock set back", "no ctime"])
+def test_new_work_is_kept_though_no_stamp_shows_it(repo, home, owned, simfs_up, tmp_path, kind, then):
+    if kind == "no ctime":
+        top = target = owned(Remote, home).path
+    else:
+        target = simfs_up("--preset", "empty", "--mds", 1, "--oss", 1, "--clock-skew", 0)
+        top = tree(owned(SimfsMount, target).path, b"damaged", *PATHS)
+    mine = tree(top / "mine", b"only copy", "dee/notes", "moved", "new")
+    order = ("--in-order", write(tmp_path / "order", b"ann\n")) if then == "in order" else ()
+    command = ("restore", "latest", target, *OVER, "--no-layouts", "--scratch", tmp_path / "scratch", *order)
+    interrupt(start_until(repo, "files", *command))
+    if kind != "no ctime":
+        simfs("set", target, "--clock-skew", -600)
+    os.utime(write(top / "bob/notes", b"new work"), (1e9, 1e9))
+    (top / "cy/key").chmod(0o600)
+    (mine / "moved").rename(top / "cy/moved")
+    (mine / "new").rename(top / "cy/was missing")
+    swap(top / "dee", mine / "dee")
+    theirs = {path: (top / path).read_bytes() for path in ("bob/notes", "cy/key", "cy/moved", "cy/was missing", "dee/notes")}
+    if then == "lost scratch":
+        shutil.rmtree(tmp_path / "scratch")
+    paths = [f"--path={name}" for name in ("ann", "bob", "cy", "dee") if then == "other paths"]
+    result = repo(*command, *paths, *GO_ON, code=None)
+    assert {path: (top / path).read_bytes() for path in theirs} == theirs and result.code == 3
+    assert [path for remark, path in remarks(result) if remark == "kept"] == list(theirs)
+    assert (top / "cy/untouched").read_bytes() == (top / PATHS[0]).read_bytes() == SAVED
+
+
+@needs_root
+def test_a_large_tree_is_mended_around_one_hidden_change(repo, owned, tmp_path):
+    """Its census has several pages, and takes a stage for a level and several tasks for a directory."""
+    paths = [*(f"wide/{number}" for number in range(1100)), *(f"many/{number}/f" for number in range(260))]
+    repo.backup(home := tree(tmp_path / "home", b"saved", *paths), *ONE)
+    tree(home, b"damaged", *paths[::20])
+    command = ("restore", "latest", owned(Remote, home).path, *OVER)
+    restore = repo.start(*command, *ONE)
+    restore.wait_for("progress", lambda line: line["phase"] == "directories")
+    interrupt(restore)
+    os.utime(write(home / paths[1000], b"new work"), (1e9, 1e9))
+    assert remarks(repo(*command, *GO_ON, code=3)) == [("kept", paths[1000])]
+
+
+@needs_root
+@needs_strace
+def test_what_is_moved_into_place_before_the_first_look_is_kept_where_there_is_no_ctime(repo, home, owned, tmp_path):
+    mine, mount = tree(tmp_path / "mine", b"only copy", "bob/notes"), owned(Remote, home).path
+    repo.start("restore", "latest", mount, *OVER, prefix=(*killed_at("fsync"), "-P", mount)).wait(code=None)
+    swap(home / "bob", mine / "bob")
+    repo("restore", "latest", mount, *OVER, code=None)
+    assert (home / "bob/notes").read_bytes() == b"only copy"
+    repo("restore", "latest", mount, *OVER)
+
+
+@needs_strace
+@pytest.mark.parametrize("where", ["local", pytest.param("server", marks=needs_root)])
+def test_a_write_just_before_the_rename_is_kept(repo, home, owned, tmp_path, where):
+    log, top = tmp_path / "trace", home if where == "local" else owned(Remote, home).path
+    hold_rename = ("strace", "-f", "-o", log, "-P", top / "ann/thesis", "-e", "trace=renameat,renameat2",
+                   "-e", "inject=renameat,renameat2:delay_enter=600s:when=1")
+    restore = repo.start("restore", "latest", top, *OVER, prefix=hold_rename)
+    wait_until(lambda: log.exists() and "draft" in log.read_text(), "the rename")
+    draft = write(home / PATHS[0], b"new work")
+    restore.process.kill()
+    wait_until(lambda: not restore.pids(), "the restore, which its tracer has let go")
+    assert draft.read_bytes() == b"new work" and restore.lines("summary")[0]["kept"] == 1
+
+
+@needs_root
+@pytest.mark.parametrize("whole_first", [True, False])
+@pytest.mark.parametrize("mounted", [".", "ann"])
+def test_machines_with_other_mount_points_share_a_beginning(repo, home, owned, tmp_path, mounted, whole_first):
+    part = owned(Remote, home / mounted).path / os.path.relpath("ann/thesis", mounted)
+    forms = [("latest:ann/thesis", part), ("latest", home)]
+    interrupt(start_until(repo, "files", "restore", *forms[whole_first], *OVER))
+    draft = write(home / PATHS[0], b"new work")
+    elsewhere = {"XDG_CACHE_HOME": str(tmp_path / "other cache")}
+    result = repo("restore", *forms[not whole_first], *OVER, "--json", env=elsewhere, code=None)
+    assert draft.read_bytes() == b"new work" and remarks(result) == [("kept", PATHS[0])]

@@ -57,12 +57,11 @@ class Movers:
                         if text.startswith(b"version") and self.at_first.get(path) != text}
 
 
-def stop_at_random(repo, command, env, chance, is_first):
+def stop_at_random(repo, command, env, chance):
     """Whether the restore is still open."""
     restore, lines = repo.start(*command, env=env), chance.choice([1, 1, 2, 3, 5, 9, 14])
     wait_until(lambda: not restore.running() or len(restore.lines("checkpoint")) >= lines, "a checkpoint")
-    # After a second stop that is orderly, the verdict may be as of the first.
-    if chance.random() < 0.3 and is_first:
+    if chance.random() < 0.3:
         restore.process.send_signal(signal.SIGINT)
         restore.wait(code=None)
     restore.kill()
@@ -85,12 +84,11 @@ def test_nothing_is_replaced_that_users_have_written_or_moved_since_the_beginnin
         command = ("restore", "latest", users.home, "--overwrite", "if-changed", "--scratch", scratch, *ONE)
         for stop in range(2):
             print(users.top, spelling)
-            if not stop_at_random(repo, (*command, *spelling), env, chance, stop == 0):
+            if not stop_at_random(repo, (*command, *spelling), env, chance):
                 break
             for _ in range(chance.randint(1, 2)):
                 users.work()
-            # Between the release of its hold and its verdict, only its own cache knows of a restore.
-            elsewhere = chance.sample(["cache", "scratch", "spelling"], 2) if "restored" in repo("hold").stdout else []
+            elsewhere = chance.sample(["cache", "scratch", "spelling"], 2)
             print("  goes on with another", elsewhere)
             env = {"XDG_CACHE_HOME": str(tmp_path / f"cache{turn}.{stop}")} if "cache" in elsewhere else env
             if "scratch" in elsewhere:
@@ -102,8 +100,7 @@ def test_nothing_is_replaced_that_users_have_written_or_moved_since_the_beginnin
                 now = contents(users.top)
                 assert users.theirs <= set(now.values()) and result.code in (0, 3)
                 wrong = {path.split("/")[0] for path in FILES if now.get(users.home / path) != b"saved"}
-                # On an overlay, a directory counts as moved too if a kill has cut the making of its token short.
-                assert wrong <= users.touched or users.touched & {".", ".."} or users.top.parent != plain
+                assert wrong <= users.touched or users.touched & {".", ".."}
                 # What has been handed over is its users'.
                 assert result.code == 3 or not wrong or "--in-order" in spelling
                 break

@@ -1,0 +1,143 @@
+#include "restore/census.h"
+
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <bit>
+
+#include "base/codec.h"
+#include "restore/plan.h"
+
+namespace sheaf::restoring {
+namespace {
+
+constexpr size_t kHalfBytes = 4;
+constexpr size_t kEntryBytes = CensusEntry::kKeyBytes + 2 * kHalfBytes;
+// On average, a page has between half as many and this many.
+constexpr uint64_t kPageEntries = 512;
+constexpr size_t kCachedPages = 2048;
+constexpr ByteView kDoubt = "doubtful";
+constexpr ByteView kFree = "was free";
+static_assert(kDoubt.size() == 2 * kHalfBytes && kFree.size() == 2 * kHalfBytes);
+constexpr ByteView kEntry = "counted ";
+constexpr ByteView kGap = "the census has a gap";
+
+Bytes hashOf(ByteView bytes, size_t size) {
+  Bytes hash;
+  Encoder(hash).fixed64(XXH3_64bits(bytes.data(), bytes.size()));
+  return hash.substr(0, size);
+}
+
+Bytes keyOf(ObjectId directory, ByteView name) { return hashOf(encode(directory) + Bytes(name), CensusEntry::kKeyBytes); }
+
+CensusEntry entryOf(ObjectId directory, ByteView name, const TargetObject& object, const Sighting& seen) {
+  const ObjectId id = object.hasLastingId() ? object.handle().id : ObjectId{};
+  return {keyOf(directory, name),
+          hashOf(encode(id) + encode(seen.looks), kHalfBytes) + hashOf(encode(seen.ctime), kHalfBytes)};
+}
+
+Census::Finding compare(ByteView page, const CensusEntry& now) {
+  for (; page.size() >= kEntryBytes; page.remove_prefix(kEntryBytes)) {
+    if (!page.starts_with(now.key)) continue;
+    const ByteView was = page.substr(CensusEntry::kKeyBytes, 2 * kHalfBytes);
+    if (was == now.value) return Census::kSame;
+    if (was == kDoubt) return Census::kDoubted;
+    return now.value.starts_with(was.substr(0, kHalfBytes)) ? Census::kSameButCtime : Census::kOther;
+  }
+  return Census::kUncounted;
+}
+
+}  // namespace
+
+CensusEntry CensusEntry::ofName(ObjectId directory, ByteView name, const TargetObject& holder,
+                                const Attributes& status) {
+  return entryOf(directory, name, holder, status.type == FileType::kDirectory ? Sighting() : Sighting::of(status));
+}
+
+CensusEntry CensusEntry::ofFreeName(ObjectId directory, ByteView name) { return {keyOf(directory, name), Bytes(kFree)}; }
+
+CensusEntry CensusEntry::ofDirectory(const TargetObject& directory, const Attributes& status) {
+  return entryOf(directory.handle().id, "", directory, Sighting::of(status));
+}
+
+void CensusEntry::doubt() { value = kDoubt; }
+
+uint32_t CensusPage::bitsFor(uint64_t entries) { return std::bit_width(entries / kPageEntries); }
+
+CensusPage CensusPage::of(ByteView key, uint32_t bits) {
+  return {bits, bits == 0 ? 0 : Decoder(key).fixed64() >> (64 - bits)};
+}
+
+Bytes CensusPage::firstKey() const {
+  Bytes key;
+  if (number >> bits == 0) Encoder(key).fixed64(bits == 0 ? 0 : number << (64 - bits));
+  return key;
+}
+
+Census::Census(Staging& own, ByteView snapshot, std::set<Bytes>* unwritten)
+    : stagings_{&own}, whole_("a whole census for " + Bytes(snapshot)), unwritten_(unwritten) {}
+
+void Census::addNote(ByteView note) { unwritten_ != nullptr ? void(unwritten_->emplace(note)) : own().addNote(note); }
+
+bool Census::hasNote(ByteView note) {
+  return (unwritten_ != nullptr && unwritten_->contains(Bytes(note))) || own().hasNote(note);
+}
+
+void Census::noteGap() { addNote(kGap); }
+
+void Census::write(Area area, CensusPage page, Bytes entries) {
+  if (unwritten_ != nullptr) {
+    for (size_t at = 0; at < entries.size(); at += kEntryBytes) addNote(Bytes(kEntry) + entries.substr(at, kEntryBytes));
+    return;
+  }
+  const std::unique_ptr<TargetObject> directory = own().makeCensus(area, page.bits);
+  const Bytes name = std::to_string(page.number);
+  const uint64_t size = entries.size();
+  const Staging::Slot slot = own().take(area, {directory.get(), name}, Staging::Tenure::kThisCall, {});
+  const Attributes attributes{.type = FileType::kRegular, .mode = S_IRUSR | S_IWUSR, .size = size};
+  const std::unique_ptr<TargetObject> file = slot.directory().create(slot.name(), attributes, {directory.get(), name});
+  requireSuccess(file ? 0 : EEXIST);
+  file->write({{{0, size}}, std::move(entries)}, size);
+  file->close();
+  requireSuccess(slot.directory().move(slot.name(), *directory, name, TargetObject::IfTaken::kReplace));
+}
+
+void Census::open() {
+  if (is_open_) return;
+  const Budget::Lease permit = opening_.take();
+  if (is_open_) return;
+  volumes_.clear();
+  for (Staging* staging : stagings_) {
+    staging->forEachCensus(
+        [&](std::unique_ptr<TargetObject> directory, uint32_t bits) { volumes_.push_back({std::move(directory), bits}); });
+  }
+  if (isWhole() && !own().hasNote(kGap)) if_absent_ = kAbsent;
+  is_open_ = true;
+}
+
+std::shared_ptr<const Bytes> Census::read(size_t volume, uint64_t page) {
+  if (const auto cached = pages_.find({volume, page}); cached != pages_.end()) return cached->second;
+  Bytes entries;
+  // Another restore takes its census away when it ends.
+  unlessGone([&] {
+    if (const auto file = volumes_[volume].directory->lookUp(std::to_string(page)))
+      entries = file->read({0, file->status().size});
+  });
+  if (pages_.size() >= kCachedPages) pages_.erase(pages_.begin());
+  return pages_[{volume, page}] = std::make_shared<const Bytes>(std::move(entries));
+}
+
+Census::Finding Census::find(const CensusEntry& now) {
+  open();
+  Finding finding = if_absent_;
+  if (unwritten_ != nullptr) {
+    const auto entry = unwritten_->lower_bound(Bytes(kEntry) + now.key);
+    if (entry != unwritten_->end() && entry->starts_with(kEntry))
+      finding = std::max(finding, compare(entry->substr(kEntry.size()), now));
+  }
+  for (size_t i = 0; i < volumes_.size(); ++i)
+    finding = std::max(finding, compare(*read(i, CensusPage::of(now.key, volumes_[i].bits).number), now));
+  return finding;
+}
+
+}  // namespace sheaf::restoring

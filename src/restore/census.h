@@ -1,0 +1,90 @@
+#pragma once
+
+// The census: what each selected name of the target held before an overwriting restore changed anything.
+//
+// A stamp shows a change only if it comes from a clock that agrees with the restore's. Two looks that differ show one
+// whatever the clocks did. The census lies in the target, so it serves every attempt and every restore that shares the
+// beginning. It is a hash table of 16 bytes for each name, in files of a few KiB (journal/the-census.md).
+
+#include <map>
+#include <set>
+
+#include "restore/staging.h"
+
+namespace sheaf::restoring {
+
+struct CensusEntry {
+  static constexpr size_t kKeyBytes = 8;
+
+  // A file as it looks, or which directory it is.
+  static CensusEntry ofName(ObjectId directory, ByteView name, const TargetObject& holder, const Attributes& status);
+  static CensusEntry ofFreeName(ObjectId directory, ByteView name);
+  // A directory as it looks.
+  static CensusEntry ofDirectory(const TargetObject& directory, const Attributes& status);
+  // For a holder that may have come between the beginning and the look.
+  void doubt();
+
+  Bytes key;
+  Bytes value;  // its first half leaves the ctime out
+};
+
+// The entries whose keys start with the same `bits` bits, in order.
+struct CensusPage {
+  static uint32_t bitsFor(uint64_t entries);
+  static CensusPage of(ByteView key, uint32_t bits);
+  // Empty beyond the last page.
+  Bytes firstKey() const;
+
+  uint32_t bits = 0;
+  uint64_t number = 0;
+};
+
+// All that one restore's attempts have seen, and those whose beginning it shares. Calls throw TargetError.
+class Census {
+ public:
+  // Of several, the greatest counts.
+  enum Finding : uint8_t {
+    kUncounted,  // no look has been, or can be, taken
+    kAbsent,     // its directory was not there, or the look has failed
+    kDoubted,
+    kSame,
+    kSameButCtime,
+    kOther,
+  };
+
+  // The arguments must outlive it. A restore that has no staging areas keeps its entries in `unwritten`.
+  Census(Staging& own, ByteView snapshot, std::set<Bytes>* unwritten);
+  void share(Staging& other) { stagings_.push_back(&other); }
+
+  Finding find(const CensusEntry& now);
+
+  void write(Area area, CensusPage page, Bytes entries);
+  // Once all pages are durable. No later attempt with this snapshot takes another.
+  void noteWhole() { addNote(whole_); }
+  bool isWhole() { return hasNote(whole_); }
+  // That this user may not look into some directory, before the restore has opened it.
+  void noteGap();
+
+ private:
+  struct Volume {
+    std::unique_ptr<TargetObject> directory;
+    uint32_t bits = 0;
+  };
+
+  Staging& own() const { return *stagings_.front(); }
+  void addNote(ByteView note);
+  bool hasNote(ByteView note);
+  void open();
+  std::shared_ptr<const Bytes> read(size_t volume, uint64_t page);
+
+  std::vector<Staging*> stagings_;
+  Bytes whole_;
+  std::set<Bytes>* unwritten_;
+  Budget opening_{1};
+  bool is_open_ = false;
+  Finding if_absent_ = kUncounted;
+  std::vector<Volume> volumes_;
+  std::map<std::pair<size_t, uint64_t>, std::shared_ptr<const Bytes>> pages_;
+};
+
+}  // namespace sheaf::restoring
