@@ -22,6 +22,22 @@ And a small restore of somebody who may only read the repository left no hold; i
 **Cost.** Up to five rounds of one file on each simfs server and a second of waiting, for each attempt. A few more requests to the store for a small restore that overwrites. Three more calls for each replaced file, and three more notes if it has other names.
 An open restore of 0.5.0 must be given up with `abort`, and then keeps its beginning.
 
-**Left.** Two machines that reach one filesystem by different paths share a beginning only if their targets are the same directory. A Lustre client's own clock, and a clock that is set back during the restore. Only a list of all files at the beginning could tell those.
+**A second round** took up what that had left.
+
+| How it showed | Fix |
+|---|---|
+| A change was undone if its clock had been set back, or was a client's that lagged. | [The census](../the-census.md). |
+| So was a write through a third link that kept size and mtime. | The note has the file's digest, which no other walker's rename disturbs. A file of over 1 GiB, or one that cannot be read, has the ctime noted that each removal leaves. |
+| A restore that was stopped just before its verdict was unknown to another machine. | Its hold goes only once the verdict is printed. |
+| Two machines with nested targets at other mount points did not share a beginning. | Each looks for the other's record above and below its own target. One whose mount ends before it could see that record takes it to be there. |
+| On a server, a write just before the rename was lost. | The file is kept open across the rename. If it has changed, it is copied back. |
+| The seeded test, widened again: after another directory had come to an overlay's TARGET and the restore had been resumed, one with other options overwrote it. | A hold is written once, so only the record knew. The second restore now reads that too. |
+
+A hard link would have kept the replaced file on simfs too. It was not built: it moves the ctime, so after each kill either some damage would stay or every replaced file would need a digest.
+
+**Left.** simfs forgets an open file with its last name, so there a write in the instant before the rename is lost.
+A file of over 1 GiB with several names goes by size and mtime alone if a kill falls between a rename and its note.
+
+**No fix is possible** for a file that is *moved* to the name in that instant, on a server without `RENAME_EXCHANGE`. The only other way is to move the old file aside first. The name would then be missing for a moment, or after a kill until the restore is resumed, and a program that appends to it would start an empty file.
 
 **Tests.** `test_restore_among_moves.py`, `test_restore_hidden_writes.py`, and the first test of `test_restore_seeded_users.py`.

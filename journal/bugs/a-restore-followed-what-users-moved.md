@@ -15,6 +15,6 @@ The parent's ctime alone was safe, but then one new file in a waiting home kept 
 **Cost.** Two path lookups for each replaced file. On simfs and NFS that is one request for each directory of the path. On an overlay, `--overwrite` copies every directory up.
 A directory whose parent only got another mode counts as moved, if it has changed too before the restore got there.
 
-**Left.** sshfs has no ctime, so a directory that is moved into place there before the restore reaches it looks old.
+**Without a ctime,** as on sshfs, whatever was moved into place looked old. [The census](../the-census.md) mends that. Its tests on bindfs also showed that libfuse 2 drops a change of the mtime alone, so that no token was valid there and each mtime was `inexact`. On FUSE, the atime is now sent along.
 
 **Tests.** `test_restore_among_moves.py`. The first test of `test_restore_seeded_users.py` failed on 0.5.0 with each of its four seeds.

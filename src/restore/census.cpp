@@ -56,6 +56,10 @@ CensusEntry CensusEntry::ofName(ObjectId directory, ByteView name, const TargetO
 
 CensusEntry CensusEntry::ofFreeName(ObjectId directory, ByteView name) { return {keyOf(directory, name), Bytes(kFree)}; }
 
+CensusEntry CensusEntry::ofPlace(ObjectId parent, ByteView name, const TargetObject& directory) {
+  return entryOf(parent, Bytes(name) + '/', directory, {});
+}
+
 CensusEntry CensusEntry::ofDirectory(const TargetObject& directory, const Attributes& status) {
   return entryOf(directory.handle().id, "", directory, Sighting::of(status));
 }

@@ -19,6 +19,8 @@ struct CensusEntry {
   // A file as it looks, or which directory it is.
   static CensusEntry ofName(ObjectId directory, ByteView name, const TargetObject& holder, const Attributes& status);
   static CensusEntry ofFreeName(ObjectId directory, ByteView name);
+  // That the stamps showed a directory to have had this name since the beginning.
+  static CensusEntry ofPlace(ObjectId parent, ByteView name, const TargetObject& directory);
   // A directory as it looks.
   static CensusEntry ofDirectory(const TargetObject& directory, const Attributes& status);
   // For a holder that may have come between the beginning and the look.

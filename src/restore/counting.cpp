@@ -93,7 +93,11 @@ class Counter {
     TargetDirectory target =
         withSharedBeginning(directory.target, context_.parameters, name.key).value_or(directory.target);
     target.handle = holder->handle();
-    target.has_ctime &= !holder->liesApartFrom(opened);
+    if (holder->liesApartFrom(opened)) std::tie(target.has_ctime, target.clock_lag) = std::pair(false, std::nullopt);
+    // Only a write could tell how far another server's clock is off.
+    if ((target.clock_lag || holder->isLocal()) &&
+        context_.originals.isUnmoved(asOnSharedWay(target, context_.parameters, place), opened, *holder, status))
+      name.entries.push_back(CensusEntry::ofPlace(opened.handle().id, spelled, *holder));
     name.below = {row.id, place, target, directory.depth + 1, whole, context_.scope.stateBelow(directory.state, place.name)};
   }
 
@@ -101,7 +105,7 @@ class Counter {
   bool mayHideMoves(const DirectoryTask& directory, TargetObject& opened) {
     if (directory.target.has_ctime || opened.hasLastingId() || opened.isLocal()) return false;
     const Attributes status = opened.status();
-    return status.ctime == status.mtime && !holdsOwnData(context_, directory.id) &&
+    return status.ctime.seconds == status.mtime.seconds && !holdsOwnData(context_, directory.id) &&
            !context_.originals.isQuiet(directory.target, opened);
   }
 

@@ -179,6 +179,10 @@ bool Originals::hasAnyToken(TargetObject& directory) {
   return hasToken(directory, staging_, parameters_.began.value_or(Time{})) || std::ranges::any_of(others_, is_of);
 }
 
+bool Originals::isUnmoved(const TargetDirectory& judged, TargetObject& parent, TargetObject& directory, const Attributes& status) {
+  return isUnchanged(judged, directory, status) || isQuiet(judged, parent);
+}
+
 bool Originals::mayHaveCome(const TargetDirectory& judged, TargetObject& parent, ByteView name, TargetObject& directory,
                             const Attributes& status) {
   const Census::Finding finding = census_.find(CensusEntry::ofName(parent.handle().id, name, directory, status));
@@ -186,7 +190,8 @@ bool Originals::mayHaveCome(const TargetDirectory& judged, TargetObject& parent,
   const Bytes place = noteOnPlace(parent, name, directory);
   // Some such mounts have no ctime that a move would change.
   if (!directory.hasLastingId() && hasNote(place)) return !hasAnyToken(directory);
-  if (isUnchanged(judged, directory, status) || isQuiet(judged, parent) || hasNote(place)) return false;
+  if (isUnmoved(judged, parent, directory, status) || hasNote(place) ||
+ census_.find(CensusEntry::ofPlace(parent.handle().id, name, directory)) == Census::kSame) return false;
   const auto is_its_target = [&](const auto& other) {
     return other->began == judged.shared_beginning && directory.statusOf(other->staging.topName());
   };
@@ -301,6 +306,8 @@ bool hasComeIntoSharedTarget(const RestoreParameters& parameters) {
     std::unique_ptr<TargetObject> parent = openObject(*target, target->root(), FileType::kDirectory);
     // Where no id of that restore's root has been compared, only its record tells that from another directory.
     if ((own != above || !parent->hasLastingId()) && !parent->statusOf(staging.topName())) return true;
+    // A hold is written once, so it may not know.
+    if (staging.earlierRecord().value_or(RestoreRecord()).came_later) return true;
     return std::ranges::any_of(splitPath(ByteView(own).substr(above.size())), [&](ByteView name) {
       std::unique_ptr<TargetObject> next = parent->lookUp(name);
       const bool has_come =

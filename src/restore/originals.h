@@ -37,6 +37,8 @@ class Originals {
   // Whether the directory that `parent` has shown under `name` may have been moved there since the beginning.
   bool mayHaveCome(const TargetDirectory& judged, TargetObject& parent, ByteView name, TargetObject& directory,
                    const Attributes& status);
+  // Whether the stamps alone show that it has not.
+  bool isUnmoved(const TargetDirectory& judged, TargetObject& parent, TargetObject& directory, const Attributes& status);
   // Whether what the handle has opened is the directory that was entered.
   bool isStill(const TargetDirectory& entered, TargetObject& opened);
   bool isQuiet(const TargetDirectory& in, TargetObject& directory);

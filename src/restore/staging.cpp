@@ -272,7 +272,7 @@ bool Staging::showsCtime() try {
   const std::unique_ptr<TargetObject> notes = requireOwn(findNotes());
   notes->adjust({.mtime = Time{int64_t{1} << 29}});
   const Attributes status = notes->status();
-  return status.ctime != status.mtime;
+  return status.ctime.seconds != status.mtime.seconds;
 } catch (const TargetError&) {
   return false;
 }

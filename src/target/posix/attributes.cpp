@@ -246,8 +246,13 @@ std::optional<uint64_t> roomBeside(const Node& node) {
   return about.f_files != 0 && about.f_favail == 0 ? 0 : about.f_bavail * about.f_frsize;
 }
 
-int setTime(const Node& node, Time mtime) {
-  const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {mtime.seconds, mtime.nanoseconds}};
+int setTime(const Node& node, const Volume& volume, Time mtime) {
+  timespec times[] = {{.tv_nsec = UTIME_OMIT}, {mtime.seconds, mtime.nanoseconds}};
+  // libfuse 2 drops, without a word, a request that has only one of the two.
+  if (volume.traits().type == "fuse") {
+    const statx_timestamp atime = node.status(AT_STATX_DONT_SYNC).stx_atime;
+    times[0] = {atime.tv_sec, atime.tv_nsec};
+  }
   return (node.pathOnly() ? ::utimensat(node.fd(), "", times, AT_EMPTY_PATH) : ::futimens(node.fd(), times)) == 0
              ? 0
              : errno;
@@ -283,7 +288,7 @@ ReadBack applyAttributes(const Node& node, const Before& before, const Volume& v
   Applier applier(node, before, volume, wanted);
   applier.setOwner();
   if (options.layouts) applier.setLayoutAndProject(options);
-  applier.note(setTime(node, wanted.mtime));
+  applier.note(setTime(node, volume, wanted.mtime));
   applier.setXattrs();
   if (wanted.type != FileType::kSymlink) applier.setPermissions();
   applier.removeMark();

@@ -10,7 +10,7 @@ namespace sheaf::posix {
 // The free bytes of its filesystem, or none if that has no more inodes. Nothing if it does not tell.
 std::optional<uint64_t> roomBeside(const Node& node);
 
-int setTime(const Node& node, Time mtime);
+int setTime(const Node& node, const Volume& volume, Time mtime);
 // Only while it has the sticky bit: a call that comes late finds the directory finished.
 void markUnfinished(const Node& directory, ByteView mark);
 int setProject(const Node& node, FileType type, uint32_t project);

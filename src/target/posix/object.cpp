@@ -160,7 +160,7 @@ class PosixObject final : public TargetObject {
         if (wanted.owner) checked(::fchownat(node.fd(), "", *wanted.owner, -1, AT_EMPTY_PATH));
         if (wanted.mode) insist(node.setMode(*wanted.mode));
         if (wanted.project) insist(setProject(node, type(), *wanted.project));
-        if (wanted.mtime) insist(setTime(node, *wanted.mtime));
+        if (wanted.mtime) insist(setTime(node, volume_, *wanted.mtime));
         if (wanted.mark) markUnfinished(node, *wanted.mark);
       });
     });

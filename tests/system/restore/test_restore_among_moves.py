@@ -187,11 +187,15 @@ def test_a_wider_restore_knows_what_has_come_above_the_first_ones_path(repo, hom
 
 
 @needs_root
-def test_it_also_knows_that_where_ids_do_not_last(repo, home, owned):
+@pytest.mark.parametrize("resumed", [False, True])
+def test_it_also_knows_that_where_ids_do_not_last(repo, home, owned, resumed):
     top = owned(Overlay, owned(Local, "tmpfs").path).path
     out, mine = tree(top / "out", b"damaged"), tree(top / "mine", b"only copy")
     interrupt(start_until(repo, "files", "restore", "latest", out, *OVER))
     swap(out, mine)
+    if resumed:
+        (out / "ann/thesis/draft").unlink()
+        interrupt(start_until(repo, "files", "restore", "latest", out, *OVER))
     repo("restore", "latest", out, "--path", "bob", *OVER, code=3)
     assert (out / "bob/notes").read_bytes() == b"only copy"
 

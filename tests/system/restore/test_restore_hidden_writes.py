@@ -15,11 +15,22 @@ from trees import write
 PATHS = ("ann/thesis/draft", "bob/notes", "cy/key", "cy/moved", "cy/untouched", "dee/notes")
 
 
+def aged(top):
+    for path in (top, *top.rglob("*")):
+        os.utime(path, (1.5e9, 1.5e9))
+    return top
+
+
+def kept(result):
+    assert {kind for kind, _ in remarks(result)} <= {"kept"}
+    return [path for _, path in remarks(result)]
+
+
 @pytest.fixture
 def home(repo, tmp_path):
-    repo.backup(tree(tmp_path / "home", SAVED, *PATHS, "cy/was missing"), *ONE)
+    repo.backup(aged(tree(tmp_path / "home", SAVED, *PATHS, "cy/was missing")), *ONE)
     (tmp_path / "home/cy/was missing").unlink()
-    return tree(tmp_path / "home", b"damaged", *PATHS)
+    return aged(tree(tmp_path / "home", b"damaged", *PATHS))
 
 
 @pytest.mark.parametrize("names", ["ab", "abc"])
@@ -64,6 +75,7 @@ def test_new_work_is_kept_though_no_stamp_shows_it(repo, home, owned, simfs_up, 
         target = simfs_up("--preset", "empty", "--mds", 1, "--oss", 1, "--clock-skew", 0)
         top = tree(owned(SimfsMount, target).path, b"damaged", *PATHS)
     mine = tree(top / "mine", b"only copy", "dee/notes", "moved", "new")
+    aged(top)
     order = ("--in-order", write(tmp_path / "order", b"ann\n")) if then == "in order" else ()
     command = ("restore", "latest", target, *OVER, "--no-layouts", "--scratch", tmp_path / "scratch", *order)
     interrupt(start_until(repo, "files", *command))
@@ -80,7 +92,7 @@ def test_new_work_is_kept_though_no_stamp_shows_it(repo, home, owned, simfs_up, 
     paths = [f"--path={name}" for name in ("ann", "bob", "cy", "dee") if then == "other paths"]
     result = repo(*command, *paths, *GO_ON, code=None)
     assert {path: (top / path).read_bytes() for path in theirs} == theirs and result.code == 3
-    assert [path for remark, path in remarks(result) if remark == "kept"] == list(theirs)
+    assert kept(result) == list(theirs)
     assert (top / "cy/untouched").read_bytes() == (top / PATHS[0]).read_bytes() == SAVED
 
 
@@ -88,20 +100,18 @@ def test_new_work_is_kept_though_no_stamp_shows_it(repo, home, owned, simfs_up, 
 def test_a_large_tree_is_mended_around_one_hidden_change(repo, owned, tmp_path):
     """Its census has several pages, and takes a stage for a level and several tasks for a directory."""
     paths = [*(f"wide/{number}" for number in range(1100)), *(f"many/{number}/f" for number in range(260))]
-    repo.backup(home := tree(tmp_path / "home", b"saved", *paths), *ONE)
-    tree(home, b"damaged", *paths[::20])
+    repo.backup(home := aged(tree(tmp_path / "home", b"saved" * 200, *paths)), *ONE)
+    aged(tree(home, b"damaged", *paths[::20]))
     command = ("restore", "latest", owned(Remote, home).path, *OVER)
-    restore = repo.start(*command, *ONE)
-    restore.wait_for("progress", lambda line: line["phase"] == "directories")
-    interrupt(restore)
+    interrupt(start_until(repo, "files", *command))
     os.utime(write(home / paths[1000], b"new work"), (1e9, 1e9))
-    assert remarks(repo(*command, *GO_ON, code=3)) == [("kept", paths[1000])]
+    assert kept(repo(*command, *GO_ON, code=3)) == [paths[1000]]
 
 
 @needs_root
 @needs_strace
 def test_what_is_moved_into_place_before_the_first_look_is_kept_where_there_is_no_ctime(repo, home, owned, tmp_path):
-    mine, mount = tree(tmp_path / "mine", b"only copy", "bob/notes"), owned(Remote, home).path
+    mine, mount = aged(tree(tmp_path / "mine", b"only copy", "bob/notes")), owned(Remote, home).path
     repo.start("restore", "latest", mount, *OVER, prefix=(*killed_at("fsync"), "-P", mount)).wait(code=None)
     swap(home / "bob", mine / "bob")
     repo("restore", "latest", mount, *OVER, code=None)
@@ -110,9 +120,12 @@ def test_what_is_moved_into_place_before_the_first_look_is_kept_where_there_is_n
 
 
 @needs_strace
-@pytest.mark.parametrize("where", ["local", pytest.param("server", marks=needs_root)])
-def test_a_write_just_before_the_rename_is_kept(repo, home, owned, tmp_path, where):
-    log, top = tmp_path / "trace", home if where == "local" else owned(Remote, home).path
+@pytest.mark.parametrize("where", ["local", pytest.param("server", marks=needs_root), pytest.param(
+    "simfs", marks=[needs_root, pytest.mark.xfail(strict=True, reason="known issue: simfs keeps no nameless file")])])
+def test_a_write_just_before_the_rename_is_kept(repo, home, owned, simfs_up, tmp_path, where):
+    if where == "simfs":
+        home = tree(owned(SimfsMount, simfs_up("--preset", "empty", "--mds", 1, "--oss", 1)).path, b"damaged")
+    log, top = tmp_path / "trace", owned(Remote, home).path if where == "server" else home
     hold_rename = ("strace", "-f", "-o", log, "-P", top / "ann/thesis", "-e", "trace=renameat,renameat2",
                    "-e", "inject=renameat,renameat2:delay_enter=600s:when=1")
     restore = repo.start("restore", "latest", top, *OVER, prefix=hold_rename)
@@ -133,4 +146,4 @@ def test_machines_with_other_mount_points_share_a_beginning(repo, home, owned, t
     draft = write(home / PATHS[0], b"new work")
     elsewhere = {"XDG_CACHE_HOME": str(tmp_path / "other cache")}
     result = repo("restore", *forms[not whole_first], *OVER, "--json", env=elsewhere, code=None)
-    assert draft.read_bytes() == b"new work" and remarks(result) == [("kept", PATHS[0])]
+    assert draft.read_bytes() == b"new work" and kept(result) == [PATHS[0]]

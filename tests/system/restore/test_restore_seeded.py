@@ -1,6 +1,6 @@
 """Random trees, restored over randomly damaged and changed targets, with each rule and with kills.
 
-The comparison shares nothing with Sheaf. SHEAF_SEEDS sets how many seeds run.
+The comparison shares nothing with Sheaf. SHEAF_SEEDS sets how many seeds run, from SHEAF_FIRST_SEED on.
 """
 
 import contextlib
@@ -17,7 +17,8 @@ import pytest
 from programs import run
 from trees import MIB
 
-SEEDS = range(1, int(os.environ.get("SHEAF_SEEDS", 4)) + 1)
+FIRST_SEED = int(os.environ.get("SHEAF_FIRST_SEED", 1))
+SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("SHEAF_SEEDS", 4)))
 RULES = [None, "never", "if-newer", "if-changed", "always"]
 ROOT = os.geteuid() == 0
 EPOCH = 1_600_000_000 * 10**9
