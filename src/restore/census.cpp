@@ -28,7 +28,9 @@ Bytes hashOf(ByteView bytes, size_t size) {
   return hash.substr(0, size);
 }
 
-Bytes keyOf(ObjectId directory, ByteView name) { return hashOf(encode(directory) + Bytes(name), CensusEntry::kKeyBytes); }
+Bytes keyOf(ObjectId directory, ByteView name) {
+  return hashOf(encode(directory) + Bytes(name), CensusEntry::kKeyBytes);
+}
 
 CensusEntry entryOf(ObjectId directory, ByteView name, const TargetObject& object, const Sighting& seen) {
   const ObjectId id = object.hasLastingId() ? object.handle().id : ObjectId{};
@@ -54,7 +56,9 @@ CensusEntry CensusEntry::ofName(ObjectId directory, ByteView name, const TargetO
   return entryOf(directory, name, holder, status.type == FileType::kDirectory ? Sighting() : Sighting::of(status));
 }
 
-CensusEntry CensusEntry::ofFreeName(ObjectId directory, ByteView name) { return {keyOf(directory, name), Bytes(kFree)}; }
+CensusEntry CensusEntry::ofFreeName(ObjectId directory, ByteView name) {
+  return {keyOf(directory, name), Bytes(kFree)};
+}
 
 CensusEntry CensusEntry::ofPlace(ObjectId parent, ByteView name, const TargetObject& directory) {
   return entryOf(parent, Bytes(name) + '/', directory, {});
@@ -91,7 +95,8 @@ void Census::noteGap() { addNote(kGap); }
 
 void Census::write(Area area, CensusPage page, Bytes entries) {
   if (unwritten_ != nullptr) {
-    for (size_t at = 0; at < entries.size(); at += kEntryBytes) addNote(Bytes(kEntry) + entries.substr(at, kEntryBytes));
+    for (size_t at = 0; at < entries.size(); at += kEntryBytes)
+      addNote(Bytes(kEntry) + entries.substr(at, kEntryBytes));
     return;
   }
   const std::unique_ptr<TargetObject> directory = own().makeCensus(area, page.bits);
@@ -112,8 +117,9 @@ void Census::open() {
   if (is_open_) return;
   volumes_.clear();
   for (Staging* staging : stagings_) {
-    staging->forEachCensus(
-        [&](std::unique_ptr<TargetObject> directory, uint32_t bits) { volumes_.push_back({std::move(directory), bits}); });
+    staging->forEachCensus([&](std::unique_ptr<TargetObject> directory, uint32_t bits) {
+      volumes_.push_back({std::move(directory), bits});
+    });
   }
   if (isWhole() && !own().hasNote(kGap)) if_absent_ = kAbsent;
   is_open_ = true;

@@ -98,7 +98,8 @@ class Counter {
     if ((target.clock_lag || holder->isLocal()) &&
         context_.originals.isUnmoved(asOnSharedWay(target, context_.parameters, place), opened, *holder, status))
       name.entries.push_back(CensusEntry::ofPlace(opened.handle().id, spelled, *holder));
-    name.below = {row.id, place, target, directory.depth + 1, whole, context_.scope.stateBelow(directory.state, place.name)};
+    name.below = {
+        row.id, place, target, directory.depth + 1, whole, context_.scope.stateBelow(directory.state, place.name)};
   }
 
   // Without a ctime, what is moved into place looks as old as it is. Only its new directory tells.

@@ -146,7 +146,8 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
       remark(step, {.kind = RestoreRemark::kKept, .place = task.place, .cause = "type", .changed_since = is_due});
       return std::nullopt;
     }
-    context.originals.unlink(parent.directory(), name, *directory, found, [&] { return removeFile(parent, name, found); });
+    context.originals.unlink(parent.directory(), name, *directory, found,
+                             [&] { return removeFile(parent, name, found); });
   }
   throw TargetError{EBUSY};
 }

@@ -44,7 +44,7 @@ OpenRestore OpenRestore::of(const RestoreParameters& parameters) {
           .came_later = parameters.record.came_later,
           .filesystem = parameters.filesystem,
           .host = parameters.host,
- .top = parameters.wishes.top};
+          .top = parameters.wishes.top};
 }
 
 namespace {

@@ -45,7 +45,8 @@ std::optional<Bytes> digestOf(TargetObject& file, const Attributes& status) try 
   const uint64_t size = status.type == FileType::kRegular ? status.size : 0;
   if (size > kMostBytesRead) return std::nullopt;
   for (uint64_t at = 0; at < size; at += 256 * kKiB) {
-    const Bytes bytes = file.read({at, std::min<uint64_t>(256 * kKiB, size - at)}) + encode(hash.high64) + encode(hash.low64);
+    const Bytes bytes =
+        file.read({at, std::min<uint64_t>(256 * kKiB, size - at)}) + encode(hash.high64) + encode(hash.low64);
     hash = XXH3_128bits(bytes.data(), bytes.size());
   }
   return encode(hash.high64) + encode(hash.low64);
@@ -137,7 +138,8 @@ void Originals::addNote(Bytes note) {
 }
 
 bool Originals::isAsAtFirst(const TargetDirectory& in, TargetObject& directory, const Attributes& status) {
-  return isUnchanged(in, directory, status) && census_.find(CensusEntry::ofDirectory(directory, status)) <= Census::kSame;
+  return isUnchanged(in, directory, status) &&
+         census_.find(CensusEntry::ofDirectory(directory, status)) <= Census::kSame;
 }
 
 bool Originals::hasDirectory(const TargetDirectory& in, TargetObject& directory, const Attributes& status) {
@@ -179,7 +181,8 @@ bool Originals::hasAnyToken(TargetObject& directory) {
   return hasToken(directory, staging_, parameters_.began.value_or(Time{})) || std::ranges::any_of(others_, is_of);
 }
 
-bool Originals::isUnmoved(const TargetDirectory& judged, TargetObject& parent, TargetObject& directory, const Attributes& status) {
+bool Originals::isUnmoved(const TargetDirectory& judged, TargetObject& parent, TargetObject& directory,
+                          const Attributes& status) {
   return isUnchanged(judged, directory, status) || isQuiet(judged, parent);
 }
 
@@ -191,7 +194,8 @@ bool Originals::mayHaveCome(const TargetDirectory& judged, TargetObject& parent,
   // Some such mounts have no ctime that a move would change.
   if (!directory.hasLastingId() && hasNote(place)) return !hasAnyToken(directory);
   if (isUnmoved(judged, parent, directory, status) || hasNote(place) ||
- census_.find(CensusEntry::ofPlace(parent.handle().id, name, directory)) == Census::kSame) return false;
+      census_.find(CensusEntry::ofPlace(parent.handle().id, name, directory)) == Census::kSame)
+    return false;
   const auto is_its_target = [&](const auto& other) {
     return other->began == judged.shared_beginning && directory.statusOf(other->staging.topName());
   };
@@ -273,7 +277,8 @@ int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& fi
     addNote(digest ? noteOnContents(looks) : looks);
   }
   if (const int error = call()) return error;
-  if (!file.hasLastingId() || (before.size <= kMostBytesReadAgain / before.links && hasNote(noteOnContents(looks)))) return 0;
+  if (!file.hasLastingId() || (before.size <= kMostBytesReadAgain / before.links && hasNote(noteOnContents(looks))))
+    return 0;
   // Another walker may have taken its last name.
   unlessGone([&] {
     const Attributes after = file.status();

@@ -2,12 +2,13 @@
 
 // --overwrite covers only the originals: what was there when the restore began, and has not changed since.
 //
-// An original is as the census has seen it (census.h). For the time before that look, its ctime must be no later than the
-// beginning.
+// An original is as the census has seen it (census.h). For the time before that look, its ctime must be no later than
+// the beginning.
 //
 // The restore itself moves the ctime of a directory which it works in, and of a file of which it
-// replaces one name. So it first leaves a note with the object's id and attributes, and a file's digest, and while these stay as noted the
-// object is still an original. Notes lie in the target, where they outlast a task that runs twice and a lost scratch.
+// replaces one name. So it first leaves a note with the object's id and attributes, and a file's digest, and while
+// these stay as noted the object is still an original. Notes lie in the target, where they outlast a task that runs
+// twice and a lost scratch.
 //
 // Moving a directory leaves the ctimes below it alone. It moves its own, and its new parent's. So a directory was in
 // its place at the beginning if it is unchanged, if its parent is *quiet*, which is to say changed by nobody but the
@@ -38,7 +39,8 @@ class Originals {
   bool mayHaveCome(const TargetDirectory& judged, TargetObject& parent, ByteView name, TargetObject& directory,
                    const Attributes& status);
   // Whether the stamps alone show that it has not.
-  bool isUnmoved(const TargetDirectory& judged, TargetObject& parent, TargetObject& directory, const Attributes& status);
+  bool isUnmoved(const TargetDirectory& judged, TargetObject& parent, TargetObject& directory,
+                 const Attributes& status);
   // Whether what the handle has opened is the directory that was entered.
   bool isStill(const TargetDirectory& entered, TargetObject& opened);
   bool isQuiet(const TargetDirectory& in, TargetObject& directory);
@@ -58,7 +60,8 @@ class Originals {
   // For an original.
   void note(const TargetObject& object, const Attributes& attributes);
   // Around the removal of one of its names. Returns what `call` does.
-  int unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status, absl::FunctionRef<int()> call);
+  int unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
+             absl::FunctionRef<int()> call);
 
   // The mode of a directory that is about to be opened to its owner; and that again, from the mode that it has got.
   void noteClosedMode(const TargetObject& directory, uint32_t mode);

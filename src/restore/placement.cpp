@@ -519,7 +519,8 @@ int Placement::moveOver(TargetObject& file, TargetObject& staging, const Bytes& 
   if (!holder) return moveIn(file, staging, temporary);
   const Attributes found = holder->status();
   const auto replace = [&] {
-    return addName(file, [&] { return replaceUnlessWritten(context_, directory_, name(), *holder, found, staging, temporary); });
+    return addName(
+        file, [&] { return replaceUnlessWritten(context_, directory_, name(), *holder, found, staging, temporary); });
   };
   if (!mayReplace(ruleFor(*holder, found), saved_, found)) return Sighting::of(found) == judged ? replace() : EEXIST;
   if (context_.isVeiled(work_.directory)) return replace();

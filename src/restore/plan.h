@@ -35,7 +35,7 @@ enum ScratchTable : TableId {
   kVeiled,                          // id                    -> MadeDirectory that lies right in the veil
   kAwaited,                         // stamp, bundle         -> Store::Entry of one that is offline
   kWaiting,                         // as that, and a rank    -> Task
-  kCensus,  // CensusEntry
+  kCensus,                          // CensusEntry
 };
 
 enum class TaskKind : uint8_t {
@@ -65,12 +65,12 @@ enum class TaskKind : uint8_t {
   kUnveil,  // RangeTask
   kTakeUp,  // KeyRange of kWaiting
   kNothing,
-  kSurvey,  // ListTask
-  kCountRoot,  // DirectoryTask
-  kCount,  // as kMakeDirectories
-  kCountRest,  // CountTask
-  kCountLevel,  // RangeTask
-  kCountNames,  // ListTask
+  kSurvey,       // ListTask
+  kCountRoot,    // DirectoryTask
+  kCount,        // as kMakeDirectories
+  kCountRest,    // CountTask
+  kCountLevel,   // RangeTask
+  kCountNames,   // ListTask
   kWriteCensus,  // PagesTask
 };
 

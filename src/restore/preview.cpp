@@ -226,7 +226,8 @@ class Preview {
     finding.action.cause = differences.empty() && evidence.contents ? "contents" : listOf(differences);
   }
 
-  void judgeDirectory(ByteView name, TargetObject& occupant, const Attributes& saved, Origin parent, bool whole, Finding& finding) {
+  void judgeDirectory(ByteView name, TargetObject& occupant, const Attributes& saved, Origin parent, bool whole,
+                      Finding& finding) {
     const Attributes found = occupant.attributes();
     const Overwrite rule = ruleFor(finding.below->judged, name, occupant, found);
     PlannedAction& action = finding.action;

@@ -7,7 +7,8 @@ namespace {
 void putBack(Context& context, OpenDirectory& directory, ByteView name, TargetObject& replaced) {
   const Attributes attributes = replaced.attributes();
   const Staging::Slot slot = directory.stage(name, Staging::Tenure::kLasting);
-  const std::unique_ptr<TargetObject> copy = slot.directory().create(slot.name(), attributes, directory.destination(name));
+  const std::unique_ptr<TargetObject> copy =
+      slot.directory().create(slot.name(), attributes, directory.destination(name));
   requireSuccess(copy ? 0 : EEXIST);
   for (uint64_t at = replaced.nextData(0); at < attributes.size; at = replaced.nextData(at + kMiB)) {
     const Span span{at, std::min<uint64_t>(kMiB, attributes.size - at)};

@@ -28,8 +28,8 @@ struct TargetDirectory {
   uint32_t closed_mode = 0;  // what one that is reopened gets back
   std::optional<Time> shared_beginning;  // of another restore that was at work here first
   std::optional<int64_t> clock_lag =
-      0;               // the seconds that its mount's clock is behind the target's, once that is known
-  restoring::Way way;  // through it; of a root that has yet to be entered, the way to it
+      0;                   // the seconds that its mount's clock is behind the target's, once that is known
+  restoring::Way way;      // through it; of a root that has yet to be entered, the way to it
   bool has_ctime = false;  // for the census: its mount has been seen to keep one
 };
 

@@ -80,10 +80,7 @@ bool unlessGone(const std::function<void()>& call) {
 }
 
 Staging::Staging(Target& target, const StagingNames& names, RootTime root_time)
-    : target_(target),
-      top_name_(topNameOf(names.restore)),
-      attempt_(names.attempt),
-      root_time_(root_time) {}
+    : target_(target), top_name_(topNameOf(names.restore)), attempt_(names.attempt), root_time_(root_time) {}
 
 Bytes Staging::nameOf(Area area) const {
   return fmt::format("{}-{}-{}", attempt_, area.pass, area.use == Area::kFiles ? "files" : "links");

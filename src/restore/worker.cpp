@@ -187,7 +187,8 @@ bool Context::waitsOut(const RestoreRemark& trouble, const Step& step) {
   return true;
 }
 
-Overwrite Context::ruleFor(const TargetDirectory& directory, ByteView name, TargetObject& holder, const Attributes& found) {
+Overwrite Context::ruleFor(const TargetDirectory& directory, ByteView name, TargetObject& holder,
+                           const Attributes& found) {
   if (isVeiled(directory)) return Overwrite::kIfChanged;
   return originals.ruleFor(directory, name, holder, found);
 }

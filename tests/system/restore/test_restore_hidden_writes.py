@@ -86,7 +86,8 @@ def test_new_work_is_kept_though_no_stamp_shows_it(repo, home, owned, simfs_up, 
     (mine / "moved").rename(top / "cy/moved")
     (mine / "new").rename(top / "cy/was missing")
     swap(top / "dee", mine / "dee")
-    theirs = {path: (top / path).read_bytes() for path in ("bob/notes", "cy/key", "cy/moved", "cy/was missing", "dee/notes")}
+    theirs = {path: (top / path).read_bytes()
+              for path in ("bob/notes", "cy/key", "cy/moved", "cy/was missing", "dee/notes")}
     if then == "lost scratch":
         shutil.rmtree(tmp_path / "scratch")
     paths = [f"--path={name}" for name in ("ann", "bob", "cy", "dee") if then == "other paths"]
