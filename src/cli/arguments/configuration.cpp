@@ -82,11 +82,17 @@ std::string asText(const toml::node& node, const Setting& setting) {
 // These name what is to be destroyed, or waive a guard against that. In a file they would do so every time.
 void refuseConfirmation(const Setting& setting) {
   static const std::set<std::pair<std::string_view, std::string_view>> kConfirmations{
-      {"forget", "all"},       {"forget", "force"},
-      {"forget", "snapshots"}, {"hold", "release"},
-      {"set", "value"},        {"erase", "source"},
-      {"erase", "path"},       {"erase", "owner"},
-      {"erase", "everywhere"}, {"backup", "accept-new-filesystem"}};
+      {"forget", "all"},
+      {"forget", "force"},
+      {"forget", "snapshots"},
+      {"hold", "release"},
+      {"set", "value"},
+      {"erase", "source"},
+      {"erase", "path"},
+      {"erase", "owner"},
+      {"erase", "everywhere"},
+      {"lock", "forgotten"},
+      {"backup", "accept-new-filesystem"}};
   if (!kConfirmations.contains({setting.command, setting.key})) return;
   if (setting.values.empty() || setting.values == std::vector<std::string>{"false"}) return;
   fail(Fault::kUsage, "{}: '{}' can cost snapshots, so it counts only on the command line", setting.where, setting.key);

@@ -42,6 +42,7 @@ def test_the_configuration_never_names_the_source_that_all_removes(repo, tmp_pat
 
 @pytest.mark.parametrize("text", [
     "[forget]\nall = true", "[forget]\nforce = true", "[forget]\nsnapshots = ['3fa9']", "[hold]\nrelease = true",
+    "[lock]\nforgotten = ['home']", "[erase]\npath = 'ann'",
     "[backup]\naccept-new-filesystem = true",
 ])
 def test_a_file_cannot_confirm_a_loss(repo, tmp_path, text):
