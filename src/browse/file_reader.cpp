@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/fiber.h"
 #include "repository/content_digest.h"
+#include "store/unserved.h"
 
 namespace sheaf {
 namespace {
@@ -97,7 +98,7 @@ bool matchesDigest(Sealer& sealer, const Chunk& chunk, ByteView bytes) {
   return chunk.digest.empty() || isDigestOf(sealer, chunk.digest, chunk.spans, bytes);
 }
 
-Contents readPiece(ContentReader& reader, const FilePiece& piece) {
+Contents readPieceUnnoted(ContentReader& reader, const FilePiece& piece) {
   const Chunk& chunk = piece.chunk;
   if (chunk.content.size == 0) return {};
   Contents contents{chunk.spans, reader.read(chunk.content)};
@@ -109,6 +110,13 @@ Contents readPiece(ContentReader& reader, const FilePiece& piece) {
     fail(Fault::kDamaged, "its stored bytes at offset {} do not match their digest", piece.offset);
   }
   return contents;
+}
+
+Contents readPiece(ContentReader& reader, const FilePiece& piece) try {
+  return readPieceUnnoted(reader, piece);
+} catch (const Error& error) {
+  if (error.fault() == Fault::kDamaged && !isUnserved(error)) reader.noteDamaged(piece.chunk.content.pack);
+  throw;
 }
 
 Contents readWhole(ContentReader& reader, const ObjectRecord& record) { return readPiece(reader, wholePiece(record)); }

@@ -31,6 +31,8 @@ uint64_t nextHole(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& rec
 bool matchesDigest(Sealer& sealer, const Chunk& chunk, ByteView bytes);
 
 Contents readPiece(ContentReader& reader, const FilePiece& piece);
+// That notes damage in the repository. This is for those who do so themselves, or read what is noted.
+Contents readPieceUnnoted(ContentReader& reader, const FilePiece& piece);
 // Of a record whose data is not kChunked.
 Contents readWhole(ContentReader& reader, const ObjectRecord& record);
 

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/retry.h"
+#include "browse/damage.h"
 #include "browse/lacking.h"
 #include "browse/lost.h"
 #include "format/lost.h"
@@ -66,19 +67,12 @@ std::vector<Project> readProjects(Repository& repository, const SnapshotInfo& in
 }
 
 std::vector<Project> readProjectsWithDamage(Repository& repository, const SnapshotInfo& info) {
-  // Each costs the lookup of a path. More count against every project, as a damaged catalog does.
-  constexpr size_t kMostTraced = 10'000;
   SegmentCache cache(repository.store(), repository.sealer());
   SnapshotReader snapshot(cache, repository.load(info));
   std::vector<Project> projects = readProjects(snapshot);
-  const Table reports = repository.damagedFiles(info.source);
-  const auto is_newer = [&](const Listed& each) { return each.sequence > info.sequence; };
-  if (reports.empty() || std::ranges::any_of(repository.listing(info.source), is_newer)) return projects;
-  std::vector<ObjectId> ids;
-  TableReader reported(cache, reports);
-  for (Cursor rows = reported.scan({}); rows.row() && ids.size() <= kMostTraced; rows.next())
-    ids.push_back(keyId(rows.row()->key));
-  if (ids.size() > kMostTraced || std::ranges::count(ids, ObjectId{}) > 0) {
+  const ReportedFiles reported = reportedFilesOf(repository, snapshot);
+  const std::vector<ObjectId>& ids = reported.ids;
+  if (reported.may_be_any) {
     for (Project& project : projects) ++project.row.errors;
     return projects;
   }

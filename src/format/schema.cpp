@@ -228,6 +228,10 @@ struct Schema<CheckRecord> {
     visit(optional(3), &CheckRecord::damaged_files);
     visit(optional(4), &CheckRecord::damaged_packs);
     visit(optional(5), &CheckRecord::is_cut);
+    visit(optional(6), &CheckRecord::checked);
+    visit(optional(7), &CheckRecord::stretches);
+    visit(optional(8), &CheckRecord::sequences);
+    visit(optional(9), &CheckRecord::untraced_packs);
   }
 };
 

@@ -96,6 +96,8 @@ void get(Decoder& in, T& value) {
     get(in, value.emplace());
   } else if constexpr (requires { typename T::mapped_type; }) {
     for (uint64_t left = in.varint(); left > 0; --left) get(in, value[in.get<typename T::key_type>()]);
+  } else if constexpr (requires { typename T::key_type; }) {
+    for (uint64_t left = in.varint(); left > 0; --left) value.insert(in.get<typename T::key_type>());
   } else if constexpr (Container<T>) {
     for (uint64_t left = in.varint(); left > 0; --left) get(in, value.emplace_back());
   } else if constexpr (std::is_enum_v<T>) {

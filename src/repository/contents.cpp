@@ -4,7 +4,9 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
+#include "format/upkeep.h"
 #include "repository/pack_finder.h"
+#include "repository/sealed_object.h"
 #include "store/offline.h"
 #include "table/loading_cache.h"
 
@@ -108,6 +110,8 @@ struct ContentReader::State {
   PackFinder packs;
   LoadingCache<ContentBlock> blocks;
   std::set<PackId> lost;  // as holds() has found
+  std::set<PackId> noted;
+  std::string note;  // the key of the last one
 };
 
 ContentReader::ContentReader(Store& store, Sealer& sealer, size_t cache_bytes)
@@ -128,6 +132,21 @@ Buffer ContentReader::read(const ContentRef& ref) {
     if (const auto bytes = block->find(extent)) return Bytes(*bytes);
   }
   return std::move(*load()).take(extent).value();
+}
+
+void ContentReader::noteDamaged(const PackId& pack) {
+  constexpr size_t kMostNoted = 1000;
+  State& state = *state_;
+  if (state.noted.size() == kMostNoted || !state.noted.insert(pack).second) return;
+  const std::string earlier = std::exchange(state.note, stored::kFindings.key(randomName()));
+  try {
+    putSealed(state.store, state.sealer, std::string(state.note),
+              CheckRecord{.damaged_packs = {state.noted.begin(), state.noted.end()}});
+    if (!earlier.empty()) state.store.remove({earlier});
+  } catch (const Error&) {
+    // A reader need not be able to write, and must tell of the damage all the same.
+    return;
+  }
 }
 
 std::optional<Store::Entry> ContentReader::offlineHolderOf(const ContentRef& ref) try {

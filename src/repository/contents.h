@@ -51,6 +51,8 @@ class ContentReader {
   ~ContentReader();
   // Throws Error(kDamaged) if the bytes are missing or do not authenticate, or Offline.
   Buffer read(const ContentRef& ref);
+  // Leaves word for the next check and for `forget`, if it may write. Of many packs it notes only the first.
+  void noteDamaged(const PackId& pack);
   // The bundle under "large/" that must be recalled before that, if any. Damage is left for read() to find.
   std::optional<Store::Entry> offlineHolderOf(const ContentRef& ref);
   // Lets it find the packs of a run that is open, by the rows of its kPackPlacesTable.

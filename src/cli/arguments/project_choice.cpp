@@ -5,10 +5,12 @@
 #include <ranges>
 
 #include "base/retry.h"
+#include "browse/damage.h"
 #include "browse/projects.h"
 #include "catalog/lineage.h"
 #include "cli/arguments/restore_guards.h"
 #include "cli/output/output.h"
+#include "upkeep/check/notes.h"
 
 namespace sheaf {
 namespace {
@@ -93,6 +95,8 @@ void requireOneMeaning(Session& session, const SnapshotInfo& info, const std::ve
 ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const std::vector<Project>& named) {
   const std::vector<SnapshotInfo> all = keptSnapshots(session, latest.source);
   const Snapshot later = session.repository().load(latest);
+  DamageSearch search(session.repository(),
+                      loadCheckRecord(session.repository()).value_or(CheckRecord{}).damaged_packs);
   for (const SnapshotInfo& info : all | std::views::reverse) {
     if (info.sequence > latest.sequence) continue;
     const Snapshot earlier = session.repository().load(info);
@@ -108,6 +112,14 @@ ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const st
       old_path = found.path;
     }
     if (chosen.paths.size() < named.size()) continue;
+    SegmentCache cache(session.repository().store(), session.repository().sealer());
+    SnapshotReader reader(cache, earlier);
+    const auto damaged =
+        std::ranges::find_if(chosen.paths, [&](const Bytes& path) { return search.hasDamageBelow(reader, path); });
+    if (damaged != chosen.paths.end()) {
+      warn(fmt::format("snapshot {} is passed over: a part of {} is damaged in it", info.id, sheaf::quoted(*damaged)));
+      continue;
+    }
     if (!chosen.renamed_to || named.size() == 1) return chosen;
     fail(Fault::kUsage, "{:?} was {:?} in snapshot {}, which last has all of these proved: restore it by itself",
          chosen.renamed_to->path, old_path, info.id);

@@ -8,6 +8,7 @@
 #include "backup/saved_rules.h"
 #include "base/blocking.h"
 #include "base/retry.h"
+#include "browse/damage.h"
 #include "browse/file_reader.h"
 #include "browse/lacking.h"
 #include "cli/arguments/source_roots.h"
@@ -19,6 +20,8 @@
 
 namespace sheaf {
 namespace {
+
+constexpr const char* kWholeDirectory = "is backed up, with all below it that is not excluded";
 
 struct ExplainOptions {
   std::string path;
@@ -94,9 +97,7 @@ Explanation explainDirectoryItself(SnapshotReader& snapshot, const Way& way, con
       return skippedAs("skipped", "is NOT backed up: " + shownPath(above->path), *above);
     return skippedAs("old", "is backed up, and may have changed since: " + shownPath(above->path), *above);
   }
-  return {"saved",
-          "is backed up, with all below it that is not excluded",
-          {{"mtime", formatTime(record.attributes.mtime)}}};
+  return {"saved", kWholeDirectory, {{"mtime", formatTime(record.attributes.mtime)}}};
 }
 
 void addCounts(Explanation& explanation, const Tally& names, const SkippedName& example) {
@@ -158,26 +159,37 @@ Explanation explainPresent(SnapshotReader& snapshot, const Way& way) {
                     : skippedAs("in_part", "is backed up, but it", *note);
 }
 
-// It reads the pieces that lie in packs which a check or a restore has named.
-bool isDamaged(Repository& repository, const SnapshotInfo& info, ObjectId id) {
-  const std::vector<PackId> named = loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs;
-  if (named.empty()) return false;
-  const std::set suspects(named.begin(), named.end());
+// What is known of the damage to an object, as a sentence. Nothing if it is sound.
+std::string damageOf(Repository& repository, const SnapshotInfo& info, ObjectId id) {
+  const CheckRecord noted = loadCheckRecord(repository).value_or(CheckRecord{});
+  if (noted.damaged_packs.empty() && repository.damagedFiles(info.source).empty()) return "";
   OpenSnapshot open(repository, info);
+  DamageSearch search(repository, noted.damaged_packs);
   const ObjectRecord record = open.reader.requireRecord(id);
-  if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
-  ContentReader contents(repository.store(), repository.sealer());
-  return !tolerate(Fault::kDamaged, [&] {
-    forEachPiece(open.reader, id, record, {0, record.attributes.size}, [&](const FilePiece& piece) {
-      if (piece.chunk.content.size > 0 && suspects.contains(piece.chunk.content.pack)) readPiece(contents, piece);
-      return true;
+  if (record.attributes.type != FileType::kDirectory)
+    return search.isDamaged(open.reader, id, record) ? "that copy is DAMAGED" : "";
+  const Bytes path = open.reader.pathOf(id);
+  const ReportedFiles reported = reportedFilesOf(repository, open.reader);
+  bool has = false;
+  for (const ObjectId file : reported.ids) {
+    open.reader.forEachPlace(file, [&](const Place& place) {
+      has = pathWithin(open.reader.pathOf(place), path) &&
+            search.isDamaged(open.reader, file, open.reader.requireRecord(file));
+      return !has;
     });
-  });
+    if (has) break;
+  }
+  // A whole report, or a check that found the snapshot sound, saves listing all of it.
+  const auto isIn = [&](const DamagedStretch& each) { return each.has(info.source, info.sequence); };
+  const bool may_have_more = reported.may_be_any || !noted.untraced_packs.empty() ||
+                             (reported.ids.empty() && std::ranges::any_of(noted.stretches, isIn));
+  return has || (may_have_more && search.hasDamageBelow(open.reader, path)) ? "a part of that copy is DAMAGED" : "";
 }
 
-Explanation withDamage(Explanation explanation, bool damaged) {
-  if (!damaged) return explanation;
-  explanation.text += ". But that copy is DAMAGED";
+Explanation withDamage(Explanation explanation, const std::string& damage) {
+  if (damage.empty()) return explanation;
+  if (explanation.text == kWholeDirectory) explanation = {"in_part", "is backed up", explanation.details};
+  explanation.text += ". But " + damage;
   explanation.details["damaged"] = true;
   return explanation;
 }
@@ -242,7 +254,7 @@ Explanation withLastSeen(Repository& repository, Explanation explanation, const 
     explanation.text += fmt::format(", an extract: give `--source {}` for more", seen->info.source);
     explanation.details["last_source"] = seen->info.source;
   }
-  return withDamage(std::move(explanation), isDamaged(repository, seen->info, seen->id));
+  return withDamage(std::move(explanation), damageOf(repository, seen->info, seen->id));
 }
 
 std::optional<Explanation> explainLost(Repository& repository, const SnapshotInfo& latest, const Bytes& path) {
@@ -293,10 +305,13 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
     if (options.means_directory && saved.type == FileType::kSymlink)
       return {"behind_link", fmt::format("is saved only as a link to {}, without what lies behind it",
                                          sheaf::quoted(saved.link_target))};
-    Explanation present = explainPresent(open.reader, way);
+    Explanation present =
+        withDamage(explainPresent(open.reader, way), damageOf(session.repository(), latest, way.reached));
     if (!is_plain) present.text += ". In the source, it is " + shownPath(joinPath(latest.location, *path));
     present.project = projectAt(open.reader, *path);
-    return withDamage(std::move(present), isDamaged(session.repository(), latest, way.reached));
+    if (present.project && !session.repository().damagedFiles(latest.source).empty())
+      present.project = projectNamed(readProjectsWithDamage(session.repository(), latest), '/' + present.project->path);
+    return present;
   }
   const std::optional<LastSeen> seen = findLast();
   if (std::optional<Explanation> lost = explainLost(session.repository(), latest, *path))

@@ -187,7 +187,15 @@ class Check final : public Program {
     findings.forEachFile([&](const DamagedFile&) { ++record.damaged_files; });
     std::set<PackId> suspects = findings.damagedPacks();
     record.is_cut = suspects.size() == kMostSuspects || leavesSuspects();
-    suspects.merge(unreadSuspects(repository_, parameters_.suspects));
+    if (leavesSuspects()) {
+      CheckRecord last = loadCheckRecord(repository_).value_or(CheckRecord{});
+      record.stretches = std::move(last.stretches);
+      record.sequences = std::move(last.sequences);
+    }
+    findings.describeSnapshots(record);
+    for (const PackId& pack : unreadSuspects(repository_, parameters_.suspects)) {
+      if (suspects.insert(pack).second) record.untraced_packs.insert(pack);
+    }
     record.damaged_packs.assign(suspects.begin(), suspects.end());
     tryWriting("the result", [&] { saveCheckRecord(repository_, record); });
   }

@@ -8,6 +8,7 @@
 
 #include "engine/program.h"
 #include "format/catalog.h"
+#include "format/upkeep.h"
 #include "repository/repository.h"
 
 namespace sheaf {
@@ -98,6 +99,8 @@ class CheckFindings {
   // That it is in doubt, for whoever gives the verdict.
   void visitDoubt(const std::function<void(const Problem&)>& visit);
   void forEachFile(const std::function<void(const DamagedFile&)>& visit);
+  // Adds which snapshots it has seen, and which of them are damaged.
+  void describeSnapshots(CheckRecord& record);
   // Has each source's next backup store its damaged files again, or everything if the catalog is damaged.
   void tellBackups();
 

@@ -193,6 +193,42 @@ void CheckFindings::forEachFile(const std::function<void(const DamagedFile&)>& v
   }
 }
 
+void CheckFindings::describeSnapshots(CheckRecord& record) {
+  State& state = *state_;
+  const std::vector<SnapshotInfo>& snapshots = state.run.snapshots;
+  // Of the stretches that begin or end at one place, the longest tells all that `forget` needs.
+  std::map<size_t, size_t> last_from;
+  std::map<size_t, size_t> first_to;
+  const auto addPlaces = [&](const std::vector<size_t>& places) {
+    for (size_t i = 0; i < places.size();) {
+      const size_t first = places[i];
+      size_t last = first;
+      while (++i < places.size() && places[i] == last + 1 && snapshots[last + 1].source == snapshots[first].source)
+        ++last;
+      last_from[first] = std::max(last_from[first], last);
+      size_t& earliest = first_to.try_emplace(last, first).first->second;
+      earliest = std::min(earliest, first);
+    }
+  };
+  addPlaces({state.run.unsound.begin(), state.run.unsound.end()});
+  for (const auto& [source, newest] : state.newest) {
+    record.checked[source] = snapshots[newest].sequence;
+    for (Cursor rows = state.affectedIn(source); rows.row() != nullptr;) addPlaces(state.takeFile(rows, source).places);
+  }
+  // Backups that have ended meanwhile knew nothing of it.
+  std::map<std::string, uint64_t> published = record.checked;
+  for (const Listed& listed : last_from.empty() ? std::vector<Listed>() : state.repository.listing())
+    published[listed.source] = std::max(published[listed.source], listed.sequence);
+  const auto addStretch = [&](size_t first, size_t last) {
+    const SnapshotInfo& info = snapshots[first];
+    const bool goes_on = last == state.newest.at(info.source);
+    record.stretches.insert({info.source, info.sequence, goes_on ? published[info.source] : snapshots[last].sequence});
+    for (; first <= last; ++first) record.sequences[snapshots[first].id] = snapshots[first].sequence;
+  };
+  for (const auto& [first, last] : last_from) addStretch(first, last);
+  for (const auto& [last, first] : first_to) addStretch(first, last);
+}
+
 void CheckFindings::tellBackups() {
   State& state = *state_;
   for (const auto& [source, newest] : state.newest) {

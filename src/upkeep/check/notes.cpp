@@ -51,18 +51,25 @@ void saveCheckPlace(Repository& repository, uint64_t place) {
 }
 
 std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
-  std::optional<CheckRecord> latest;
+  std::vector<CheckRecord> records = loadNotes<CheckRecord>(repository, stored::kFindings.folder());
+  if (records.empty()) return std::nullopt;
+  CheckRecord all = std::ranges::max(records, {}, &CheckRecord::started);
   std::set<PackId> packs;
-  bool is_cut = false;
-  for (const CheckRecord& record : loadNotes<CheckRecord>(repository, stored::kFindings.folder())) {
-    packs.insert(record.damaged_packs.begin(), record.damaged_packs.end());
+  std::set<PackId> traced;
+  for (CheckRecord& record : records) {
+    for (const PackId& pack : record.damaged_packs) {
+      packs.insert(pack);
+      if (!record.checked.empty() && !record.untraced_packs.contains(pack)) traced.insert(pack);
+    }
     // Release 0.5.0 did not note that.
-    is_cut |= record.is_cut || record.damaged_packs.size() >= kMostSuspects;
-    if (!latest || record.started > latest->started) latest = record;
+    all.is_cut |= record.is_cut || record.damaged_packs.size() >= kMostSuspects;
+    all.stretches.merge(record.stretches);
+    all.sequences.merge(record.sequences);
   }
-  if (latest) latest->damaged_packs.assign(packs.begin(), packs.end());
-  if (latest) latest->is_cut = is_cut;
-  return latest;
+  all.damaged_packs.assign(packs.begin(), packs.end());
+  std::erase_if(packs, [&](const PackId& pack) { return traced.contains(pack); });
+  all.untraced_packs = std::move(packs);
+  return all;
 }
 
 void saveCheckRecord(Repository& repository, const CheckRecord& record) {

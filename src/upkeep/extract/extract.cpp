@@ -105,16 +105,22 @@ std::vector<SnapshotInfo> ExtractSeries::laterOf(std::vector<SnapshotInfo> snaps
 }
 
 std::vector<SnapshotInfo> dueForExtract(const RetentionPolicy& policy, const std::vector<SnapshotInfo>& extracts,
-                                        const std::vector<SnapshotInfo>& later) {
+                                        const std::vector<SnapshotInfo>& later, const KnownDamage& damage) {
   std::vector<SnapshotInfo> all = extracts;
   for (const SnapshotInfo& info : later) {
     all.emplace_back(info).extract_of = info.source;
     all.back().supersedes = true;
   }
   const auto reasons = applyPolicy(policy, all, wallClock());
+  std::set<size_t> stays;
+  // The newest does not stand for its period yet.
+  for (size_t i = 0; i + 1 < all.size(); ++i) {
+    if (!reasons[i].empty()) stays.insert(i);
+  }
+  stays.merge(damage.neighbours(all, stays));
   std::vector<SnapshotInfo> due;
   for (size_t i = 0; i + 1 < later.size(); ++i) {
-    if (!reasons[extracts.size() + i].empty()) due.push_back(later[i]);
+    if (stays.contains(extracts.size() + i)) due.push_back(later[i]);
   }
   return due;
 }

@@ -6,6 +6,7 @@
 #include "engine/program.h"
 #include "repository/repository.h"
 #include "upkeep/extract/classes.h"
+#include "upkeep/forget/by_damage.h"
 
 namespace sheaf {
 
@@ -34,7 +35,7 @@ struct ExtractSeries {
 // Those of the `later` snapshots that a class's policy keeps. Extracts are made in order, and the source's newest is
 // never forgotten, so that one waits until another shows whether it was the last of its period.
 std::vector<SnapshotInfo> dueForExtract(const RetentionPolicy& policy, const std::vector<SnapshotInfo>& extracts,
-                                        const std::vector<SnapshotInfo>& later);
+                                        const std::vector<SnapshotInfo>& later, const KnownDamage& damage = {});
 
 // The run's result.
 struct ExtractResult {

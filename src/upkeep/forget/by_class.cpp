@@ -58,7 +58,7 @@ class ClassPlan {
         extracts_(list.of(into_)),
         later_(series_.laterOf(list.of(source))),
         newest_(list.by_source.at(source).back()),
-        due_(dueForExtract(of.policy, extracts_, later_)) {}
+        due_(dueForExtract(of.policy, extracts_, later_, list.damage)) {}
 
   // Unless there is a question first, or a snapshot is damaged.
   void makeDue(bool force, std::vector<Question>& questions, ForgetReport& report, bool can_extract) {
@@ -125,6 +125,7 @@ class ClassPlan {
       noteClasses({class_}, runs.emplace_back(source_, into_, patterns).noted);
     runs.back().snapshots.push_back(info.id);
     info.extract_of = std::exchange(info.source, into_);
+    info.extracted_from = info.id;
     info.sequence = ++series_.head.sequence;
     info.supersedes = true;
     info.manifest.clear();

@@ -95,15 +95,16 @@ bool mayLoseSoundCopy(Repository& repository, const std::vector<Decision>& decis
   return may || is_unknown;
 }
 
-void askAboutDamage(Repository& repository, const std::vector<Decision>& decisions, std::vector<Question>& questions) {
+// Returns whether it does.
+bool askAboutDamage(Repository& repository, const std::vector<Decision>& decisions, std::vector<Question>& questions) {
   const SnapshotInfo& newest = decisions.back().info;
-  if (std::ranges::none_of(decisions, goes) || !mayLoseSoundCopy(repository, decisions)) return;
+  if (std::ranges::none_of(decisions, goes) || !mayLoseSoundCopy(repository, decisions)) return false;
   // No backup ends the reports of extracts or of a copy.
   const bool is_backed_up = newest.extract_of.empty() && !newest.arrival;
   if (const auto check = is_backed_up ? std::nullopt : loadCheckRecord(repository)) {
-    if (check->problems + check->damaged_files == 0) return;
+    if (check->problems + check->damaged_files == 0) return false;
     // A pull publishes nothing that needs what the last check has found damaged.
-    if (newest.arrival && newest.arrival->pulled > check->started) return;
+    if (newest.arrival && newest.arrival->pulled > check->started) return false;
   }
   questions.push_back(
       {Question::kStops, newest.source, "may have a last sound copy",
@@ -112,6 +113,23 @@ void askAboutDamage(Repository& repository, const std::vector<Decision>& decisio
            "{}, or {}",
            newest.source, is_backed_up ? "Back it up again" : "Mend it until `sheaf check` passes", howToForce(newest)),
        fmt::format("snapshots of {} are given up, although it is damaged", newest.source)});
+  return true;
+}
+
+// `series` has the snapshots of the decisions, and then the extracts that are yet to be made.
+void heedDamage(Repository& repository, const KnownDamage& damage, const std::vector<SnapshotInfo>& series,
+                std::vector<Decision>& decisions, std::vector<Question>& questions) {
+  std::set<size_t> stays;
+  for (size_t i = 0; i < series.size(); ++i) {
+    if (i >= decisions.size() || !goes(decisions[i])) stays.insert(i);
+  }
+  // The answer decides what stays for the newest. But an extract may be that for a year, and no backup mends it.
+  const size_t newest = decisions.size() - 1;
+  const bool is_covered = !series.back().extract_of.empty() && !damage.neighbours(series, {newest}).empty();
+  if (!is_covered && askAboutDamage(repository, decisions, questions)) stays.erase(newest);
+  for (const size_t i : damage.neighbours(series, stays)) {
+    if (i < decisions.size() && goes(decisions[i])) decisions[i].reasons.emplace_back("next to a damaged one");
+  }
 }
 
 // When a source's filesystem is replaced, as after a disaster, no later snapshot stands in for the old one's last.
@@ -253,13 +271,13 @@ bool planSource(Repository& repository, const SnapshotList& list, const ForgetOp
   std::vector<Decision> decisions = applyRules(repository, list, options.policy, infos, report);
   const std::vector<PlannedExtracts> classes = planClasses(repository, list, options, decisions, questions, report);
   keepWhatIsInDoubt(repository, decisions, options.force, questions);
+  heedDamage(repository, list.damage, infos, decisions, questions);
   askAboutFall(repository.store(), decisions, infos.back(), questions);
-  askAboutDamage(repository, decisions, questions);
   for (const auto& [policy, snapshots] : classes) {
-    const std::vector<Decision> extracts = applyRules(repository, list, policy, snapshots, report);
+    std::vector<Decision> extracts = applyRules(repository, list, policy, snapshots, report);
     if (extracts.empty()) continue;
+    heedDamage(repository, list.damage, snapshots, extracts, questions);
     askAboutFall(repository.store(), extracts, snapshots.back(), questions);
-    askAboutDamage(repository, extracts, questions);
     decisions.insert(decisions.end(), extracts.begin(), extracts.end());
   }
   settle(questions, options.force, decisions, report);

@@ -10,6 +10,7 @@
 #include "repository/listing.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
+#include "upkeep/check/notes.h"
 #include "upkeep/extract/members.h"
 #include "upkeep/forget/by_policy.h"
 #include "upkeep/scratch.h"
@@ -168,6 +169,7 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
   });
   if (by_policy) {
     SnapshotList list{heads, listing, isSet(repository.store(), kVaultSetting)};
+    list.damage = {loadCheckRecord(repository).value_or(CheckRecord{}), listing};
     for (const SnapshotInfo& info : snapshots) list.by_source[info.source].push_back(info);
     decideByPolicy(repository, list, options, report);
     const Superseded superseded(repository, options.source);

@@ -12,6 +12,7 @@ struct SnapshotList {
   std::vector<SnapshotInfo> heads;
   std::vector<Listed> listing;
   bool is_vault = false;
+  KnownDamage damage;
   std::map<std::string, std::vector<SnapshotInfo>> by_source;  // those that can be read, oldest first
 
   // Empty if there is none, or the source has been removed.

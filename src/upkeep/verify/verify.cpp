@@ -151,7 +151,7 @@ class VerifyWorker final : public Worker {
 
   Contents readStored(const FilePiece& stored, Step& step) {
     try {
-      return readPiece(contents_, stored);
+      return readPieceUnnoted(contents_, stored);
     } catch (const Error& error) {
       if (error.fault() == Fault::kDamaged) step.put(kFailedPacks, encode(stored.chunk.content.pack), {});
       throw;

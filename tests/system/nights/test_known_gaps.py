@@ -5,16 +5,6 @@ import pytest
 from trees import settle, write
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: explain of a directory does not read the reports of damage")
-def test_a_directory_is_not_called_backed_up_once_a_check_has_found_it_damaged(repo, tmp_path):
-    write(tmp_path / "site/ann/thesis", b"years of work")
-    repo.backup(tmp_path / "site")
-    for pack in repo.path.glob("packs/*/*"):
-        pack.unlink()
-    repo("check", code=1)
-    assert "with all below it" not in repo("explain", tmp_path / "site/ann", code=None).stdout
-
-
 @pytest.mark.xfail(strict=True, reason="known issue: a list whose paths have a wrong prefix is passed over")
 def test_a_list_whose_paths_start_elsewhere_proves_nothing(repo, tmp_path):
     for night in (1, 2):

@@ -168,10 +168,12 @@ def test_a_damaged_newest_extract_can_be_given_up(site):
     assert site.days() == ["01-31", "03-30"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only damage to the newest is heeded")
 def test_a_snapshot_that_is_known_to_be_damaged_does_not_stand_for_its_month(site):
-    site.nights("01-31", "02-27", "02-28", "03-01")
-    shutil.rmtree(site.repo.path / "packs" / site.repo.json("snapshots")[2]["id"])
-    site.repo("check", *SMALL, code=None)
-    site.forget(code=None)
-    assert "02-27" in site.days() + site.days(source="site")
+    site.nights("01-31", "02-26", "02-27", "02-28", "03-01")
+    shutil.rmtree(site.repo.path / "packs" / site.repo.json("snapshots")[3]["id"])
+    site.repo("check", *SMALL, code=1)
+    for _ in range(2):
+        site.forget()
+        site.forget()
+        site.repo("check", *SMALL, code=1)
+        assert site.days() == ["01-31", "02-27"]
