@@ -100,7 +100,7 @@ struct Capture {
   bool lost_mount = false;
   // A mount has come here since `known_mounts`, and may cover files. This is also set if the outcome is kHidden.
   bool newly_covers = false;
-  // With kMountPoint: the directory that the mount covers, if the source can look beneath it.
+  // With kMountPoint: the covered directory, if known. Unless ids open, its last four bytes are not.
   ObjectId covered;
   // Likewise: it is no mount but a part of the source, with entries, that the view lacks.
   bool not_in_view = false;

@@ -9,6 +9,7 @@ namespace sheaf {
 namespace {
 
 constexpr int64_t kMonthSeconds = 31 * (24h / 1s);
+constexpr int64_t kLeastSecondsHeld = 30 * (24h / 1s);
 
 bool excludesFile(const ExcludeRules& rules, ByteView path) {
   Bytes state = rules.rootState();
@@ -42,7 +43,7 @@ std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
       const SnapshotRows::LostFile& was = last_->lost.at(id);
       if (file.night != was.night || file.contents != was.contents || !std::ranges::includes(was.paths, file.paths))
         return fmt::format("lost object {} has changed", id.low);
-      if (nights_.back().started.seconds - nights_[lost_in_.at(id)].started.seconds > 2 * kMonthSeconds)
+      if (secondsSince(lost_in_.at(id)) > 2 * kMonthSeconds)
         return fmt::format("lost object {} stays after two months", id.low);
       continue;
     }
@@ -59,17 +60,20 @@ std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
 }
 
 std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& night, const ExcludeRules& new_rules,
-                                    bool last_stays) const {
+                                    bool last_stays) {
   for (const auto& [id, contents] : last_ ? last_->copies() : std::map<ObjectId, Contents>{}) {
     if (rows.contents.contains(id) || rows.lost.contains(id) || !night.stayedInside(id) || excused_.contains(id))
       continue;
     const bool was_lost = last_->lost.contains(id);
-    if (was_lost && last_stays) continue;
     // The old path of a lost file tells nothing, unless the night has seen the whole tree.
     const std::set<Bytes> paths = was_lost ? last_->lost.at(id).paths : last_->pathsOf(id);
-    if (!paths.empty() && (!was_lost || nights_.back().pending + nights_.back().unproved == 0) &&
-        std::ranges::all_of(paths, [&](const Bytes& path) { return excludesFile(new_rules, path); }))
+    const bool is_excluded =
+        !paths.empty() && std::ranges::all_of(paths, [&](const Bytes& path) { return excludesFile(new_rules, path); });
+    if (is_excluded && (!was_lost || nights_.back().pending + nights_.back().unproved == 0)) continue;
+    if (was_lost && last_stays && (is_excluded || secondsSince(lost_in_.at(id)) > kLeastSecondsHeld)) {
+      let_go_[id] = nights_.end()[-2].id;
       continue;
+    }
     const auto stands_in = [&](const auto& file) { return isStandIn(file.first) && file.second.contents == contents; };
     if (rows.records.contains(id) && std::ranges::any_of(rows.lost, stands_in)) continue;
     // It is of an earlier evening, and then the file lay outside. The oracle of that time sees to that.
@@ -80,14 +84,29 @@ std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& nigh
   return {};
 }
 
+std::string LostOracle::checkLetGo(const SnapshotRows& rows, const Oracle& night, const std::vector<Doubt>& doubts) {
+  std::erase_if(let_go_,
+                [&](const auto& file) { return rows.contents.contains(file.first) || !night.stayedInside(file.first); });
+  // A night that has seen all has found it, unless it is really excluded. The night's own oracle sees to that.
+  if (nights_.back().verdict == Verdict::kComplete) let_go_.clear();
+  for (const auto& [id, snapshot] : let_go_) {
+    const auto keeps = [&](const Doubt& each) { return each.snapshot == snapshot && (each.is_unproved || each.hasPlaces()); };
+    if (std::ranges::none_of(doubts, keeps))
+      return fmt::format("object {} lives, and nothing keeps the last snapshot that has it", id.low);
+  }
+  return {};
+}
+
 std::string LostOracle::check(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows,
                               const Oracle& night, const ExcludeRules& new_rules) {
   const auto keepsLast = [&](const Doubt& doubt) { return doubt.is_unproved && doubt.snapshot == nights_.back().id; };
-  const bool last_stays = last_ && std::ranges::any_of(repository.load(info).facts.doubts, keepsLast);
+  const std::vector<Doubt> doubts = repository.load(info).facts.doubts;
+  const bool last_stays = last_ && std::ranges::any_of(doubts, keepsLast);
   nights_.push_back(info);
   // Origins come first: they note when each file was lost.
   std::string flaw = checkOrigins(rows);
   if (flaw.empty()) flaw = checkCopies(rows, night, new_rules, last_stays);
+  if (flaw.empty()) flaw = checkLetGo(rows, night, doubts);
   last_ = rows;
   return flaw;
 }

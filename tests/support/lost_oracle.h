@@ -21,13 +21,16 @@ class LostOracle {
   std::set<ObjectId> directoriesOf(const SnapshotRows::LostFile& file);
   std::string checkOrigins(const SnapshotRows& rows);
   std::string checkCopies(const SnapshotRows& rows, const Oracle& night, const ExcludeRules& new_rules,
-                          bool last_stays) const;
+                          bool last_stays);
+  std::string checkLetGo(const SnapshotRows& rows, const Oracle& night, const std::vector<Doubt>& doubts);
+  int64_t secondsSince(size_t night) const { return nights_.back().nightTime().seconds - nights_[night].nightTime().seconds; }
 
   std::vector<SnapshotInfo> nights_;
   std::optional<SnapshotRows> last_;
   std::map<ObjectId, size_t> lost_in_;                                    // the night
   std::map<std::pair<Bytes, std::vector<Bytes>>, ObjectId> directories_;  // by night and path
   std::set<ObjectId> excused_;
+  std::map<ObjectId, std::string> let_go_;  // from `~lost`, though they live: the last snapshot that has each
 };
 
 }  // namespace sheaf

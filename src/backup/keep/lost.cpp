@@ -7,6 +7,7 @@
 #include "backup/run/orphans.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/scans.h"
+#include "catalog/lineage.h"
 #include "engine/merge.h"
 
 namespace sheaf {
@@ -53,6 +54,25 @@ void copyChunks(CatalogView& from, LostChunks task, Step& step) {
   }
 }
 
+bool allIdsLast(const Snapshot& base) {
+  return isLasting(base, base.root) && base.facts.lineage.by_path.empty() && base.facts.lineage.images.empty();
+}
+
+// Where an id stands for a path, or for a number in an image, its object may have moved and left it to another.
+bool mayBeAnother(Walk& walk, ObjectId id, const ObjectRecord& was, const ObjectRecord& now) {
+  if (isStandIn(id) || isLasting(walk.baseSnapshot(), id)) return false;
+  const auto looks = [](const ObjectRecord& record) {
+    const Attributes& its = record.attributes;
+    return std::tie(its.type, its.size, its.mtime, its.link_target, record.data, record.digest);
+  };
+  if (looks(was) != looks(now)) return true;
+  if (!was.digest.empty() || (was.content == now.content && was.attempt == now.attempt)) return false;
+  // All files of an image may have one time. Others are read again for many reasons.
+  const Snapshot& base = walk.baseSnapshot();
+  const std::optional<uint32_t> mount = mountOfId(id);
+  return mount ? std::ranges::binary_search(base.facts.lineage.images, *mount) : isImage(walk.source.info().identity);
+}
+
 // One task's part of `~lost`. Several may write the rows of a directory, and all write the same.
 class LostWriter {
  public:
@@ -69,14 +89,14 @@ class LostWriter {
     ObjectRecord record = from.record(id).value();
     const FileType type = record.attributes.type;
     if (record.data == ObjectRecord::kMissing || walk_.table(kDeletedTable).get(idKey(id))) return;
-    if (record.old) noteIfHidden(id, type);
+    if (record.old && !walk_.catalog.record(id)) noteIfHidden(id, type);
     if (type == FileType::kDirectory) return;
-    const std::optional<ObjectRecord> met = carried_ ? walk_.catalog.record(id) : std::nullopt;
-    if (met && met->data != ObjectRecord::kMissing) return;
+    const std::optional<ObjectRecord> met = walk_.catalog.record(id);
+    if (met && met->data != ObjectRecord::kMissing && !mayBeAnother(walk_, id, record, *met)) return;
     if (walk_.isDamaged(id) || (!met && isDeleted(id, type)) || !is_stored_(from.objects, id, step_))
       return step_.count(kGivenUpCounter);
-    // What is met and gets no contents, as behind a guard, has its only copy here.
-    const NameRow row{met ? newStandIn(walk_, idKey(id)) : id, type};
+    // What is met and gets no contents, as behind a guard, has its only copy here. So may what was replaced.
+    const NameRow row{met ? newStandIn(walk_, idKey(id).append(kLostName)) : id, type};
     uint32_t names = 0;
     for (const Place& place : from.places(id, SIZE_MAX)) {
       Way& way = wayTo(place.parent);
@@ -111,6 +131,7 @@ class LostWriter {
 
   bool isDeleted(ObjectId id, FileType type) {
     if (!walk_.source.info().trust.opensById() || isStandIn(id) || walk_.source.isMountPoint(id)) return false;
+    if (!isLasting(walk_.baseSnapshot(), id)) return false;
     Capture now;
     return walk_.source.capture({id}, type, {.status_only = true}, now).code == Outcome::kDeleted;
   }
@@ -249,7 +270,11 @@ void keepAll(LostWriter& writer, const std::vector<ObjectId>& ids) {
 
 void keepDropped(Walk& walk, const ContentsCheck& is_stored, const KeyRange& range, Step& step) {
   LostWriter writer(walk, is_stored, /*carried=*/false, step);
-  keepAll(writer, droppedObjects(walk, range, BackupTask::kKeepDropped, /*files_too=*/true, step));
+  const auto is_replaced = [&](ObjectId id, ByteView was, ByteView now) {
+    return mayBeAnother(walk, id, decodeRecord(was), decodeRecord(now));
+  };
+  keepAll(writer, droppedObjects(walk, range, BackupTask::kKeepDropped, /*files_too=*/true, step,
+                                 allIdsLast(walk.baseSnapshot()) ? IsReplaced() : is_replaced));
 }
 
 void carryLost(Walk& walk, const ContentsCheck& is_stored, const KeyRange& range, Step& step) {
@@ -272,7 +297,7 @@ void runChunks(Walk& walk, const LostChunks& task, Step& step) {
 
 void planLostFiles(Planner& run, std::vector<LostNight> nights) {
   run.state.lost = std::move(nights);
-  if (counter(run.stage.counters, kDroppedObjectsCounter) > 0) planOverChangedObjects(run, BackupTask::kKeepDropped);
+  if (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || !allIdsLast(run.context.base(run.state))) planOverChangedObjects(run, BackupTask::kKeepDropped);
   if (run.state.lost.size() == 1) return;
   const Table last = tableOf(run.context.base(run.state).tables, kLostObjectsTable);
   planPartitions(run.cache, last, carrying(run.width), run.stage.tasks);

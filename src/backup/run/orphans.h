@@ -18,6 +18,8 @@ struct OrphanRow {
 
 // Objects that the run has dropped, and does not know to be deleted.
 constexpr std::string_view kDroppedObjectsCounter = "objects_dropped";
+// Crossed mounts that may lie over some of those.
+constexpr std::string_view kNewCoversCounter = "new_covers";
 
 // After this stage, if the object has no backlink, drops it with all that only it leads to.
 void dropIfNameless(Step& step, ObjectId id);

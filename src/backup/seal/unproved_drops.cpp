@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/keep/lost.h"
+#include "backup/run/orphans.h"
 #include "backup/seal/tally.h"
 #include "catalog/lineage.h"
 
@@ -38,6 +39,19 @@ void addGoneMounts(CatalogView& last, CatalogView& tonight, std::set<ObjectId>& 
   }
 }
 
+void addCoveredByNewMounts(CatalogView& last, CatalogView& tonight, std::set<ObjectId>& tops) {
+  const std::map<uint32_t, ObjectId> known = mountsIn(last.objects);
+  for (const auto& [mount, first] : mountsIn(tonight.objects)) {
+    if (known.contains(mount)) continue;
+    for (const Place& place : tonight.wayUp(first).value_or(std::vector<Place>())) {
+      if (mountOfId(place.parent) == mount) continue;
+      const std::optional<NameRow> was = last.name(place);
+      if (was && !was->excluded && !tonight.record(was->id) && hasEntriesOrBytes(last, was->id)) tops.insert(was->id);
+      break;
+    }
+  }
+}
+
 void addDroppedHidden(Planner& run, CatalogView& tonight, std::set<ObjectId>& tops) {
   if (counter(run.stage.counters, kDroppedHiddenCounter) == 0) return;
   TableReader blind(run.cache, tableOf(run.stage.tables, kBlindTable));
@@ -55,7 +69,11 @@ void updateUnprovedDrops(Planner& run, const Snapshot& last, const SnapshotInfo&
   if (run.state.base) {
     CatalogView before(run.cache, last.tables, last.root);
     addGoneMounts(before, catalog, tops);
+    addCoveredByNewMounts(before, catalog, tops);
     addDroppedHidden(run, catalog, tops);
+    // No night ever sees that id.
+    if (counter(run.stage.counters, kNewCoversCounter) > 0 && counter(run.stage.counters, kDroppedObjectsCounter) > 0)
+      tops.insert(kLostId);
   }
   if (tops.size() > kMostAwaited) tops = {kLostId};
   const std::optional<Time> let_go = lostFilesLetGoSince(run);

@@ -4,7 +4,7 @@
 //
 // - It has held them for a month, or the rules now exclude their old paths.
 // - They were hidden, so that even a night which sees the whole tree does not find them.
-// - Their mount has gone from its place.
+// - Their mount has gone from its place, or a crossed one has come that may cover them.
 //
 // The snapshot before is then in doubt, and `forget` keeps it until there is a proof, or a person gives it up.
 

@@ -152,8 +152,13 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
   if (capture.lost_mount) return weighLostMount(walk, directory, parent, request.known_id, outcome, facts);
   if (!capture.covered || (entry.held && hasEntries(walk.catalog, entry.held->id))) return outcome;
   // Nothing was saved under this name, so nothing is hidden there, unless it has been renamed to it.
-  if (!hasEntries(walk.catalog, capture.covered)) return outcome;
-  capture.handle = {capture.covered};
+  const size_t known = kIdBytes - (walk.source.info().trust.opensById() ? 0 : sizeof(uint32_t));
+  const Cursor entries = walk.catalog.names.scan(prefixRange(idKey(capture.covered).substr(0, known)));
+  if (entries.row() == nullptr) return outcome;
+  // A mount that is crossed needs the name itself.
+  facts.newly_covers |= outcome.ok();
+  if (outcome.ok()) return outcome;
+  capture.handle = {keyId(entries.row()->key)};
   return kCovered;
 }
 

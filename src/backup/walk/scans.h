@@ -40,8 +40,10 @@ KeyRange takeSomeBytes(TableReader& table, const KeyRange& range, size_t group_b
 // lie in a segment that is left out.
 inline bool isTonights(const Walk& walk, const Row& row) { return row.stamp > walk.state.base_stamp; }
 
+// By its encoded records: whether an object counts as dropped, though its id is still in use.
+using IsReplaced = std::function<bool(ObjectId, ByteView was, ByteView now)>;
 // The directories of the last snapshot that the run has dropped, unless the range must be divided first.
-std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step);
+std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step, const IsReplaced& is_replaced = {});
 void planOverChangedObjects(Planner& run, AnyKind kind);
 
 }  // namespace sheaf

@@ -194,6 +194,7 @@ void listRestoreStaging(const Walk& walk, const Place& place, Step& step) {
 
 void listNewlyCovered(const Place& place, Step& step) {
   putNote(step, {.reason = Note::kHidden, .place = place, .is_error = true});
+  step.count(kNewCoversCounter);
 }
 
 void listAgainLater(Node directory, Step& step) {

@@ -388,7 +388,14 @@ Node Tree::quietSymlink(const Found& found) const {
 }
 
 // The private copy has none of the mounts below it.
-ObjectId Tree::coveredAt(const Found& directory, const Bytes& name) const {
+ObjectId Tree::coveredAt(const Found& directory, const DirectoryEntry& entry) const {
+  const Bytes& name = entry.name;
+  // A listing shows the number of what a mount covers. That of a subvolume is no inode's.
+  if (!opens_by_id_) {
+    const ObjectId id = makeId(volumeOf(directory.handle.id), entry.number, 0);
+    const bool tells = entry.number != 0 && own_->identity->numberOf(id) == entry.number;
+    return tells && crossings_->points().contains(trailTo(directory, name).path) ? id : ObjectId();
+  }
   if (!quiet_mount_) return {};
   const Node parent = openByHandle(quiet_mount_, own_->volume.handleOf(directory.handle.id), O_PATH);
   const Node covered = parent ? parent.open(name.c_str(), O_PATH | O_DIRECTORY) : Node();

@@ -70,8 +70,8 @@ class Tree {
   // The same symlink, where reading it leaves its atime alone; empty if that can't be had.
   Node quietSymlink(const Found& found) const;
 
-  // The directory that a mount on this name covers; zero if that can't be had.
-  ObjectId coveredAt(const Found& directory, const Bytes& name) const;
+  // Capture::covered for a mount on this entry; zero if that can't be had.
+  ObjectId coveredAt(const Found& directory, const DirectoryEntry& entry) const;
 
   // These refuse unless the root answers: the first asks only for its status, the second also opens it.
   void probe() const;

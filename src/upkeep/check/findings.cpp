@@ -210,7 +210,7 @@ void CheckFindings::describeSnapshots(CheckRecord& record) {
       earliest = std::min(earliest, first);
     }
   };
-  addPlaces({state.run.unsound.begin(), state.run.unsound.end()});
+  addPlaces({state.run.unsound.begin(), state.run.unsound.lower_bound(snapshots.size())});
   for (const auto& [source, newest] : state.newest) {
     record.checked[source] = snapshots[newest].sequence;
     for (Cursor rows = state.affectedIn(source); rows.row() != nullptr;) addPlaces(state.takeFile(rows, source).places);

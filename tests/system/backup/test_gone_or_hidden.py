@@ -132,8 +132,7 @@ def test_a_crossed_mount_over_a_saved_directory_is_listed(repo, owned, tree, str
     assert (files(repo), listed(repo)) == (["data/stray" if stray else "data/f0"], {b"data"})
 
 
-@pytest.mark.parametrize("prefix", [[], pytest.param(BY_PATHS, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="stated limit: only root can look beneath a mount"))])
+@pytest.mark.parametrize("prefix", [[], BY_PATHS])
 def test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version(repo, owned, tree, prefix):
     repo.prefix = prefix
     fill(tree / "data", 1)
