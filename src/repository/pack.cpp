@@ -157,6 +157,10 @@ PackBuilder::PackBuilder(Sealer& sealer, const PackId& pack, Buffer room)
 void PackBuilder::add(ByteView contents) { seal(contents, contents.size(), false); }
 
 void PackBuilder::addExtents(const ContentBlock& block, std::span<const Extent> extents) {
+  addExtents([&](Extent extent) { return block.find(extent).value(); }, extents);
+}
+
+void PackBuilder::addExtents(const std::function<ByteView(Extent)>& bytes_of, std::span<const Extent> extents) {
   Bytes table;
   uint32_t end = 0;
   uint32_t content_size = 0;
@@ -169,7 +173,7 @@ void PackBuilder::addExtents(const ContentBlock& block, std::span<const Extent> 
   }
   Bytes plain;
   Encoder(plain).sized(table);
-  for (const Extent& extent : extents) plain += block.find(extent).value();
+  for (const Extent& extent : extents) plain += bytes_of(extent);
   seal(plain, content_size, true);
 }
 

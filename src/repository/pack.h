@@ -85,6 +85,7 @@ class PackBuilder {
   void add(ByteView contents);
   // The part of `block` in `extents`, which ascend, do not overlap, and are all there.
   void addExtents(const ContentBlock& block, std::span<const Extent> extents);
+  void addExtents(const std::function<ByteView(Extent)>& bytes_of, std::span<const Extent> extents);
   // A block of another copy of this pack, as it is. An empty slot leaves the number unused.
   void addSealed(const BlockSlot& slot, ByteView sealed);
   Buffer finish();

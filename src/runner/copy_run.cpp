@@ -104,6 +104,7 @@ class Pull {
         continue;
       }
       if (report().exit != Exit::kComplete) return std::nullopt;
+      for (const DamagedSnapshot& each : damagedSnapshotsIn(report().run.result)) outcome_.damaged[each.info.id] = each;
       const bool too_much = counter(own, kTooMuchNew) > 0;
       if (!too_much && allowed != UINT64_MAX) allowed -= std::min(allowed, counter(own, kNewBytes));
       if (opened.outdated) continue;
@@ -134,6 +135,13 @@ class Pull {
     bringTrails();
     DueSnapshots left = admitSnapshots(origin_, copy_, request_.source);
     for (const SnapshotInfo& info : left.snapshots) {
+      if (outcome_.damaged.contains(info.id)) {
+        outcome_.is_behind = true;
+        const auto first = std::ranges::find(due, info.source, &SnapshotInfo::source);
+        if (first != due.end() && first->id == info.id)
+          left.refusals.try_emplace(info.source, "all of its new snapshots are damaged");
+        continue;
+      }
       if (std::ranges::count(due, info) == 0 || outcome_.refusals.contains(pulledWith(info))) continue;
       fail(Fault::kFailed,
            "snapshot {} was not published, since a backup of {} into the copy has begun, or the copy has just lost "

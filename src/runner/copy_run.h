@@ -22,6 +22,8 @@ struct CopyOutcome {
   std::vector<Hold> alarms;         // of a vault: all that stand, of whichever pull
   size_t holds = 0;                 // that the copy has taken over
   std::vector<Listed> passed_over;  // the copy never had them, and has a later one
+  std::map<std::string, DamagedSnapshot> damaged;  // by id: those that this pull has left out
+  bool is_behind = false;  // it has no later one than some of those
 };
 
 // `origin` does without its ledger.

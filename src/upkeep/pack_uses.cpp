@@ -23,12 +23,6 @@ void extend(std::vector<Extent>& extents, Extent next) {
   extents.back().size = std::max(extents.back().size, next.offset + next.size - extents.back().offset);
 }
 
-void coalesce(std::vector<Extent>& extents) {
-  std::vector<Extent> all = std::exchange(extents, {});
-  std::ranges::sort(all);
-  for (const Extent& extent : all) extend(extents, extent);
-}
-
 Bytes copyKey(const PackId& pack, KnownCopy::Source source, const std::string& object) {
   return packRowKey(pack) + static_cast<char>(kCopyRow) + static_cast<char>(source) + object;
 }
@@ -68,6 +62,12 @@ PackUse takePack(Cursor& cursor) {
 }
 
 }  // namespace
+
+void coalesce(std::vector<Extent>& extents) {
+  std::vector<Extent> all = std::exchange(extents, {});
+  std::ranges::sort(all);
+  for (const Extent& extent : all) extend(extents, extent);
+}
 
 uint64_t sizeOf(const std::vector<Extent>& extents) {
   uint64_t size = 0;

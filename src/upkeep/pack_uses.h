@@ -25,6 +25,8 @@ struct PackUse {
   std::map<uint32_t, std::vector<Extent>> extents;
 };
 
+// Brings them into that form.
+void coalesce(std::vector<Extent>& extents);
 uint64_t sizeOf(const std::vector<Extent>& extents);
 
 Bytes blockKey(const PackId& pack, uint32_t block);

@@ -39,6 +39,23 @@ TEST(HostileOrigin, CannotAddToAPack) {
   });
 }
 
+TEST(HostileOrigin, ChangesNoByteWhereItMayAddToAPack) {
+  simulate(1, [] {
+    Origin origin;
+    Copy copy;
+    origin.amend = [](Snapshot& snapshot) { snapshot.info.extract_of = "other"; };
+    origin.rewriteAll();
+    copy.pull(origin);
+    copy.expectUnchanged();
+    origin.reseal();
+    origin.replay(0, 1);
+    EXPECT_GT(counter(copy.pull(origin), kPacksCopied), 0);
+    copy.expectUnchanged();
+    copy.prune(0);
+    copy.expectUnchanged();
+  });
+}
+
 TEST(HostileOrigin, CannotFillInWhatTheCopyHasLost) {
   playWithTwoNights([](Origin& origin, Copy& copy, const std::string&) {
     copy.store.remove(copy.joinedBundles());

@@ -18,6 +18,10 @@ struct Options {
   CopyRequest request;
 };
 
+bool isComplete(const CopyOutcome& outcome) {
+  return outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty() && outcome.damaged.empty();
+}
+
 void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcome& outcome) {
   const RunReport& report = outcome.report;
   const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
@@ -26,8 +30,7 @@ void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcom
                formatBytes(counted("bytes_stored")), sheaf::quoted(to.location));
     return;
   }
-  const bool complete = outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty();
-  Json line = {{"type", "summary"}, {"verdict", complete ? "complete" : "partial"}, {"holds", outcome.holds}};
+  Json line = {{"type", "summary"}, {"verdict", isComplete(outcome) ? "complete" : "partial"}, {"holds", outcome.holds}};
   for (const std::string_view name :
        {kSnapshotsCopied, kPacksCopied, kSegmentsCopied, std::string_view("bytes_stored")}) {
     line[std::string(name)] = counted(name);
@@ -66,15 +69,20 @@ Exit run(Session& session, Options options) {
   for (const auto& [name, why] : outcome.refusals)
     warn(fmt::format("nothing of {} is copied: {}", sheaf::quoted(name), why));
   if (outcome.report.exit != Exit::kComplete) return reportUnfinished(session, outcome.report);
+  for (const auto& [id, each] : outcome.damaged) {
+    warn(fmt::format("snapshot {} of {} is damaged, and is not copied: {}. Run `sheaf check --read-data`", id,
+                     sheaf::quoted(each.info.source), each.why));
+  }
   for (const Listed& listed : outcome.passed_over) {
+    if (outcome.damaged.contains(listed.id)) continue;
     warn(fmt::format(
         "snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
         listed.id, listed.source));
   }
   for (const Hold& alarm : outcome.alarms) tellOfAlarm(session, to.access(), alarm);
   printSummary(session, to.access(), outcome);
-  if (!outcome.refusals.empty()) return Exit::kFailed;
-  return outcome.passed_over.empty() && outcome.alarms.empty() ? Exit::kComplete : Exit::kPartial;
+  if (!outcome.refusals.empty() || outcome.is_behind) return Exit::kFailed;
+  return isComplete(outcome) ? Exit::kComplete : Exit::kPartial;
 }
 
 const Command kCommand("copy", "Bring another repository up to date with this one", [](CLI::App& app) -> Action {

@@ -70,7 +70,7 @@ std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source
 
 PackAdmission admitPack(const PackUse& wanted, const PackUse& present, bool all_read) {
   if (present.extents.empty()) return all_read ? PackAdmission::kFetch : PackAdmission::kOwnFirst;
-  return !all_read || covers(present, wanted) ? PackAdmission::kPresent : PackAdmission::kRefuse;
+  return !all_read || covers(present, wanted) ? PackAdmission::kPresent : PackAdmission::kWiden;
 }
 
 DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::string& source) {

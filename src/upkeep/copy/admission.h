@@ -3,8 +3,8 @@
 // What a copy takes from its origin. Whoever controls the origin has the master key, so that something authenticates
 // does not make it true. The rule is that nothing which arrives changes what an earlier snapshot of the copy reads:
 //
-// 1. Contents are known by their pack, wherever that lies. A pull stores no pack that a snapshot of the copy uses, even
-//    if the copy has lost it.
+// 1. Contents are known by their pack, wherever that lies. A pull takes no byte of a pack that a snapshot of the copy
+//    uses, even if the copy has lost it.
 // 2. Snapshots are known by their ids. A pull takes none whose id the copy has ever listed.
 // 3. All else is written anew, under keys that the copy draws: segments, manifests, entries, holds, twins, bundles
 //    and their rows. No pack table, tombstone or note is taken. What a pull stores of a pack is later than all that
@@ -24,9 +24,9 @@ enum class PackAdmission : uint8_t {
   kPresent,   // the copy's own serves
   kFetch,     // from the origin
   kOwnFirst,  // from the origin only if the copy has no object of it
-  // Unless the copy's own has all that: no backup refers to more of a pack than its predecessor did (rule 2 of
-  // upkeep/prune/prune.h).
-  kRefuse,
+  // The parts that the copy's snapshots do not use, from the origin. An extract and a later snapshot each use parts of
+  // a pack that the other does not, and one may have arrived alone.
+  kWiden,
 };
 
 // Rule 1. `present` is what the copy's snapshots use of the pack, and `all_read` says that every catalog could be read.

@@ -18,6 +18,7 @@
 #include "upkeep/copy/alarm.h"
 #include "upkeep/copy/audit.h"
 #include "upkeep/copy/catalogs.h"
+#include "upkeep/copy/losses.h"
 #include "upkeep/joining.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -51,6 +52,20 @@ void copyHolds(Repository& origin, Repository& destination) {
   }
 }
 
+// By an erasure in the origin, so what has been fetched may hold more than it should.
+bool hasNewEditions(const State& state, const DueSnapshots& due) {
+  return std::ranges::any_of(state.snapshots, [&](const SnapshotInfo& info) {
+    const auto same = std::ranges::find(due.snapshots, info.id, &SnapshotInfo::id);
+    return same != due.snapshots.end() && *same != info;
+  });
+}
+
+// While it fetches contents, which may take days, the run plans again by itself.
+bool canDoWithoutForgotten(const State& state, const DueSnapshots& due) {
+  return (state.phase == Phase::kPacks || state.phase == Phase::kBlame) && due.heads == state.bases &&
+         due.refusals.empty() && !hasNewEditions(state, due);
+}
+
 class CopyProgram final : public Program {
  public:
   CopyProgram(std::unique_ptr<Repository> own_origin, Repository& origin, Repository& destination, ByteView parameters,
@@ -68,19 +83,27 @@ class CopyProgram final : public Program {
     if (encode(other) != encode(parameters_)) return {Resumption::kReplace};
     const bool same = source == parameters_.source && encode(guards) == encode(parameters_.guards);
     if (stage.state.empty()) return {same ? Resumption::kResume : Resumption::kFinishFirst};
-    const std::vector<SnapshotInfo> due = admitSnapshots(origin_, destination_, source).snapshots;
-    const std::vector<SnapshotInfo> planned = decode<State>(stage.state).snapshots;
-    const auto isDue = [&](const SnapshotInfo& info) { return std::ranges::count(due, info) > 0; };
-    if (!std::ranges::all_of(planned, isDue)) return {Resumption::kReplace};
+    const DueSnapshots due = admitSnapshots(origin_, destination_, source);
+    const auto state = decode<State>(stage.state);
+    const auto isDue = [&](const SnapshotInfo& info) { return std::ranges::count(due.snapshots, info) > 0; };
+    const size_t still_due = std::ranges::count_if(state.snapshots, isDue);
+    if (still_due < state.snapshots.size() && (still_due == 0 || !canDoWithoutForgotten(state, due)))
+      return {Resumption::kReplace};
     // conclude() may yet find that it must publish nothing.
-    return {!same || stage.last || due.size() > planned.size() ? Resumption::kFinishFirst : Resumption::kResume};
+    return {!same || stage.last || due.snapshots.size() > still_due ? Resumption::kFinishFirst : Resumption::kResume};
   }
 
   void advance(Stage& stage) override {
     if (stage.state.empty()) stage.is_cold = isSet(destination_.store(), kColdSetting);
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops}, kMostScratchDepth)) return;
+    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops, kLosses, kBlamed}, kMostScratchDepth)) return;
     storePlaces(destination_, services_.cache, stage, kPlaces);
+    if (state.phase != Phase::kBlame && hasRows(stage.tables, kLosses)) {
+      beginBlame(origin_, stage, state);
+      state.blamer = self_;
+      stage.state = encode(state);
+      return;
+    }
     switch (state.phase) {
       case Phase::kStart:
         begin(stage, state);
@@ -114,6 +137,9 @@ class CopyProgram final : public Program {
         state.phase = Phase::kSeal;
         scanWanted(stage, kSealPacks);
         break;
+      case Phase::kBlame:
+        planAgain(stage, state);
+        break;
       case Phase::kSeal:
         endSeal(stage, state);
     }
@@ -121,7 +147,9 @@ class CopyProgram final : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
-    if (decode<State>(stage.state).phase == Phase::kAudit) return makeAuditWorker(services_.cache, stage);
+    const Phase phase = decode<State>(stage.state).phase;
+    if (phase == Phase::kAudit) return makeAuditWorker(services_.cache, stage);
+    if (phase == Phase::kBlame) return makeBlameWorker(origin_, services_.cache, stage);
     return copy::makeWorker(origin_, destination_, stage, services_, sink);
   }
 
@@ -182,7 +210,27 @@ class CopyProgram final : public Program {
     takePrecedence(workspace, "");
     DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
     state.bases = std::move(due.heads);
-    state.snapshots = std::move(due.snapshots);
+    state.snapshots = withoutDamaged(origin_, std::move(due.snapshots), state);
+    plan(stage, state);
+  }
+
+  void planAgain(Stage& stage, State& state) {
+    const std::string loss = endBlame(services_.cache, stage, state);
+    const DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
+    if (hasNewEditions(state, due)) stage.tables.erase(kFetched);
+    // If the run has stopped here, the origin may have been mended since.
+    const bool is_fresh = state.blamer == self_;
+    if (!is_fresh) state.damaged.clear();
+    std::vector<SnapshotInfo> sound = withoutDamaged(origin_, due.snapshots, state);
+    if (is_fresh && sound == state.snapshots) failForDamage(loss);
+    state = {.snapshots = std::move(sound), .bases = due.heads, .damaged = std::move(state.damaged)};
+    for (const std::string_view name : {kNewBytes, kCatalogsUnread}) stage.counters[std::string(name)] = 0;
+    plan(stage, state);
+  }
+
+  void plan(Stage& stage, State& state) {
+    // It stays open, with what it has fetched.
+    if (state.snapshots.empty() && !state.damaged.empty()) failForDamage(state.damaged.back().why);
     stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
     parameters_.guards.most_new_bytes == UINT64_MAX ? beginCopying(stage, state) : measureCatalogs(stage, state);
   }
@@ -375,6 +423,9 @@ class CopyProgram final : public Program {
 };
 
 }  // namespace
+
+std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result) {
+ return result.empty() ? std::vector<DamagedSnapshot>() : decode<State>(result).damaged; }
 
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key) {
   if (!parameters.inventory.empty()) approachTo(parameters.location).inventory = parameters.inventory;

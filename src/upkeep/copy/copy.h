@@ -6,7 +6,7 @@
 // 1. It copies only the snapshots after the destination's head, and relies only on what its snapshots use.
 // 2. All that it writes has a key of its own, so a prune that has listed an earlier attempt deletes none of it.
 // 3. While it is open, the destination's prune keeps everything.
-// 4. It authenticates what it copies, so the origin's prune can stop it, but not spoil it.
+// 4. It authenticates what it copies, so the origin's prune or damage can cost it snapshots (losses.h), but spoil none.
 // 5. Before it is decided, a seal finds every segment and pack of the new snapshots in the destination. It reads the
 //    packs that the destination's last check found damaged, and brings again what this run has lost.
 //    A run that is stopped after that looks for its bundles again before it publishes.
@@ -42,6 +42,13 @@ constexpr std::string_view kSegmentsCopied = "segments";
 // With CopyGuards::most_new_bytes: those that it has found, and 1 if they were too many.
 constexpr std::string_view kNewBytes = "bytes_new";
 constexpr std::string_view kTooMuchNew = "too_much_new";
+
+struct DamagedSnapshot {
+  SnapshotInfo info;  // the origin's
+  std::string why;
+};
+// Those that a finished run has left out.
+std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result);
 
 // Without its ledger.
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key);

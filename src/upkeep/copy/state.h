@@ -16,6 +16,10 @@ enum : TableId {
   kPlaces,                       // rows for the destination's next layer
   kDrops,                        // a source, '/', a random name -> Drops
   kPresentAside,                 // during the audit
+  kLosses,  // blockKey() -> check::Loss, in the origin (losses.h)
+  kBlamed,  // a random name -> a SnapshotSet that needs one of those, and its message
+  kFetched,  // kWanted of the run's last plan that has fetched packs
+  kUnfetched,  // kLosses of that
 };
 
 enum TaskKind : uint8_t {
@@ -33,7 +37,9 @@ enum TaskKind : uint8_t {
   kMendPacks,
   kMeasurePacks,
   kCountDrops,
-  kMeasureListed
+  kMeasureListed,
+  kBlameSegments,
+  kBlamePieces
 };
 
 // Counts the packs that a seal has copied again.
@@ -41,7 +47,7 @@ constexpr std::string_view kPacksMended = "packs_mended";
 // Counts the parts of the destination's catalogs that are damaged, and so are missing from kPresent.
 constexpr std::string_view kCatalogsUnread = "catalogs_unread";
 
-enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal, kMeasure, kAudit };
+enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal, kMeasure, kAudit, kBlame };
 
 struct State {
   Phase phase = Phase::kStart;
@@ -53,6 +59,9 @@ struct State {
   bool catalogs_anew = false;                 // the destination has lost a segment, so none of its own is relied on
   std::map<uint32_t, ObjectId> audited;       // their roots, by their places in `snapshots`
   std::set<std::string> unsound;              // the ids of those that have failed
+  std::vector<DamagedSnapshot> damaged;  // due, but left out
+  uint64_t blamer = 0;  // the program that last began to look for such
+  bool has_fetched = false;  // the packs of the plan before that
 };
 
 // A head that a vault compares with what comes after it.

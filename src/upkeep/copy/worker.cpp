@@ -10,6 +10,8 @@
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
 #include "upkeep/copy/catalogs.h"
+#include "upkeep/copy/losses.h"
+#include "upkeep/copy/widening.h"
 #include "upkeep/erase/records.h"
 #include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
@@ -44,13 +46,21 @@ class CopyWorker final : public Worker {
         copies_(destination_.store(), destination_.sealer()),
         wanted_(services.cache, tableOf(stage.tables, kWanted)),
         present_(services.cache, tableOf(stage.tables, kPresent)),
+        fetched_(services.cache, tableOf(stage.tables, kFetched)),
+        unfetched_(services.cache, tableOf(stage.tables, kUnfetched)),
         catalogs_(origin_, origin_cache_, destination, stage, services),
         listed_(services.cache, tableOf(stage.tables, kListed)),
         shelves_(shelvesOf(decode<State>(stage.state).snapshots)),
         comparisons_(comparisonsOf(decode<State>(stage.state))),
         all_read_(counter(stage.counters, kCatalogsUnread) == 0),
         is_cold_(stage.is_cold) {
-    if (decode<State>(stage.state).phase != Phase::kSeal) return;
+    const auto state = decode<State>(stage.state);
+    for (const SnapshotInfo& info : state.snapshots) {
+      sources_.insert(info.extract_of.empty() ? info.source : info.extract_of);
+      has_extracts_ |= !info.extract_of.empty();
+    }
+    for (const auto& [source, head] : state.bases) has_extracts_ |= sources_.contains(head.extract_of);
+    if (state.phase != Phase::kSeal) return;
     const CheckRecord last_check = loadCheckRecord(destination_).value_or(CheckRecord{});
     suspects_.insert(last_check.damaged_packs.begin(), last_check.damaged_packs.end());
   }
@@ -65,20 +75,15 @@ class CopyWorker final : public Worker {
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged) throw;
       if (isUnserved(error)) fail(Fault::kUnreadable, "cannot copy: {}", error.what());
-      fail(Fault::kDamaged,
-           "cannot copy: {}. If `sheaf check --read-data` finds a snapshot damaged, mend or forget it, and copy again",
-           error.what());
+      failForDamage(error.what());
     }
   }
 
  private:
-  void dispatch(const Task& task, Step& step) {
+  void readCatalog(const Task& task, Step& step) {
     switch (task.kind) {
       case kMarkWanted:
         return markUses(origin_cache_, task, step, kWanted, {}, {}, shelves_);
-      case kMarkPresent:
-        if (damageIn([&] { markUses(services_.cache, task, step, kPresent); })) step.count(kCatalogsUnread);
-        return;
       case kCopySegment:
         return catalogs_.copySegment(decode<Segment>(task.state), step);
       case kKeepSegment: {
@@ -91,6 +96,18 @@ class CopyWorker final : public Worker {
         return catalogs_.planListed(decode<ListCopy>(task.state), step);
       case kCopyList:
         return catalogs_.copyList(decode<ListCopy>(task.state), step);
+      case kTranslate:
+        return catalogs_.translate(decode<SnapshotInfo>(task.state), step);
+      default:
+        Decoder::malformed();
+    }
+  }
+
+  void dispatch(const Task& task, Step& step) {
+    switch (task.kind) {
+      case kMarkPresent:
+        if (damageIn([&] { markUses(services_.cache, task, step, kPresent); })) step.count(kCatalogsUnread);
+        return;
       case kMeasurePacks:
         return visitPacks(wanted_, task, step, [&](const PackUse& use) {
           if (!isLacking(use)) return;
@@ -99,19 +116,17 @@ class CopyWorker final : public Worker {
       case kCountDrops:
         return noteDrops(task, step);
       case kPlanPacks:
-        return spawnBundles(task, kCopyPacks, step, [&](const PackUse& use) { return isLacking(use); });
+        return spawnBundles(task, kCopyPacks, step, [&](const PackUse& use) { return isLacking(use) && !isFetched(use); });
       case kCopyPacks:
       case kMendPacks:
         return copyPacks(task, step);
-      case kTranslate:
-        return catalogs_.translate(decode<SnapshotInfo>(task.state), step);
       case kListPacks:
         return listIntoTables(destination_.store(), task, rowOfBundle, services_.sealer, sink_, step);
       case kSealPacks:
         return spawnBundles(task, kMendPacks, step,
                             [&](const PackUse& use) { return suspects_.contains(use.pack) || !isWhole(use); });
       default:
-        Decoder::malformed();
+        noteCatalogLoss(step, [&] { readCatalog(task, step); });
     }
   }
 
@@ -140,14 +155,23 @@ class CopyWorker final : public Worker {
     }
   }
 
-  // A pull that has published only some of its snapshots has left that. What was erased must not be used again.
-  bool hasUnusedRest(const PackUse& use) {
-    return listErasures(destination_, "").empty() && !damageIn([&] { readCompacted(destination_, copies_, use); });
+  // For an earlier plan of this run.
+  bool isFetched(const PackUse& use) {
+    return admitPack(use, readPackUse(fetched_, use.pack), /*all_read=*/true) == PackAdmission::kPresent &&
+           unfetched_.scan(prefixRange(packRowKey(use.pack))).row() == nullptr;
+  }
+
+  // Only a pull that has published some of its snapshots leaves a need for that. What was erased must not come back.
+  bool mayWiden(const PackUse& use) {
+    const auto isPulled = [&](const Erasure& erasure) { return sources_.contains(erasure.source); };
+    const std::vector<Erasure> erasures = listErasures(destination_);
+    if (has_extracts_) return std::ranges::none_of(erasures, isPulled);
+    return erasures.empty() && !damageIn([&] { readCompacted(destination_, copies_, use); });
   }
 
   bool isLacking(const PackUse& use) {
     const PackAdmission admission = admit(use);
-    if (admission == PackAdmission::kRefuse && !hasUnusedRest(use)) {
+    if (admission == PackAdmission::kWiden && !mayWiden(use)) {
       fail(
           Fault::kFailed,
           "a new snapshot would add to {}, which the copy's snapshots read. No backup does that, so the origin has "
@@ -192,6 +216,19 @@ class CopyWorker final : public Worker {
     return damage.has_value();
   }
 
+  // Nothing if the origin has lost some of it.
+  std::optional<Bytes> fetch(const PackUse& use, Step& step) {
+    const PackAdmission admission = admit(use);
+    std::optional<Bytes> copy = admission == PackAdmission::kOwnFirst ? readOwnPack(use) : std::nullopt;
+    if (!copy) copy = readOrNoteLosses(origin_, finder_, use, step);
+    if (!copy || admission != PackAdmission::kWiden) return copy;
+    const PackUse present = readPackUse(present_, use.pack);
+    Bytes own;
+    if (const auto damage = damageIn([&] { own = readCompacted(destination_, copies_, present); }))
+      failForOwnDamage(*damage);
+    return widenedPack(destination_.sealer(), present, own, use, *copy);
+  }
+
   // An object that is there already may be an earlier attempt's, which a prune is about to delete.
   void copyPacks(const Task& task, Step& step) {
     const auto [shelf, packs] = decode<std::pair<uint32_t, std::vector<PackId>>>(task.state);
@@ -201,11 +238,8 @@ class CopyWorker final : public Worker {
       step.noteProgress();
       const PackUse use = readPackUse(wanted_, pack);
       if (task.kind == kMendPacks && !needsMending(use)) continue;
-      const PackAdmission admission = admit(use);
-      const bool is_own = admission == PackAdmission::kRefuse;
-      std::optional<Bytes> copy = is_own || admission == PackAdmission::kOwnFirst ? readOwnPack(use) : std::nullopt;
-      if (!copy && is_own) failForOwnDamage(packKey(pack) + " is missing");
-      if (!copy) copy = readCompacted(origin_, finder_, use);
+      const std::optional<Bytes> copy = fetch(use, step);
+      if (!copy) continue;
       bundle.add(pack, *copy, std::max(generation, copies_.nextGeneration(pack)));
       if (task.kind == kMendPacks) step.count(kPacksMended);
       step.count(kPacksCopied);
@@ -236,12 +270,16 @@ class CopyWorker final : public Worker {
   PackFinder copies_;  // in the destination
   TableReader wanted_;
   TableReader present_;
+  TableReader fetched_;
+  TableReader unfetched_;
   CatalogCopier catalogs_;
   TableReader listed_;
   std::vector<uint32_t> shelves_;
   std::map<size_t, Comparison> comparisons_;
   bool all_read_;
   bool is_cold_;
+  std::set<std::string> sources_;  // that it pulls
+  bool has_extracts_ = false;  // of those
   std::set<PackId> suspects_;
 };
 

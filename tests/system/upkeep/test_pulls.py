@@ -99,11 +99,6 @@ def test_a_vaults_pull_passes_over_what_its_origin_prunes_meanwhile(repo, tmp_pa
     assert repo.json(*vault, "snapshots")[-1]["id"] == newest
 
 
-class Refused(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="known issue: prune thins the packs that the rest needs")
 def test_a_first_pull_that_has_published_only_its_extracts_goes_on_after_a_prune(repo, tmp_path):
     night(repo, tmp_path / "first", "text")
     vault = ("-r", tmp_path / "vault")
@@ -121,8 +116,10 @@ def test_a_first_pull_that_has_published_only_its_extracts_goes_on_after_a_prune
     shutil.rmtree(vault[1] / "ledger")
     repo(*vault, "rebuild-ledger")
     repo(*vault, "prune", "--max-unused", 0, *SMALL)
-    if "would add to" in repo("copy", "--to", vault[1], *SMALL, code=None).stderr:
-        raise Refused
+    repo("copy", "--to", vault[1], *SMALL)
+    repo(*vault, "prune", "--max-unused", 0, *SMALL)
+    repo(*vault, "check", "--read-data", *SMALL)
+    assert repo(*vault, "dump", newest, "file").stdout == "the same" * 999
 
 
 def test_empty_files_do_not_hide_scrambled_small_ones_from_the_alarm(repo, tmp_path):
