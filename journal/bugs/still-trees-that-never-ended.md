@@ -10,6 +10,8 @@ The first version kept any such rescan open. `Turns.ADropAndTheOthersEditsBothGa
 
 That did not make the scene pass. By then more files were compared with the view's origin before they were read, and under the cap that comparison filled each night: 0 MiB in 20 nights. The first guess was the machine's load. A large file that was left pending now goes without the comparison, and is listed as `written_in_view`. Only the tester's scene shows this part.
 
+**Fresh views gained half as much.** Comparing the files of the last ten minutes with the origin read each twice, so a capped first backup took 14 nights and not 8. btrfs never writes into an extent that a snapshot shares. So two files with equal maps of extents, after the dirty pages are written out, are now equal unread. That scene takes 7 nights.
+
 **What remains.** A view is known again only by a time with nanoseconds, so one of unknown age is not. Nor is any with `--cross-mounts`, which reads some files live. A listing that takes longer than a night still begins anew.
 
-**Tests.** `NightsThatGain`, and `test_same_view.py`.
+**Tests.** `NightsThatGain`, `test_same_view.py` and `test_slow_views.py`.

@@ -2,11 +2,14 @@
 
 #include <linux/btrfs.h>
 #include <linux/btrfs_tree.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <span>
 
 #include "source/versions/versions.h"
 
@@ -68,6 +71,30 @@ Bytes numberOfUuid(const Node& any, ByteView uuid) {
   return {search.buf + sizeof(btrfs_ioctl_search_header), sizeof(uint64_t)};
 }
 
+// Where a file's bytes lie on the disk, once its dirty pages are there too. Nothing if that is not known of them all.
+std::optional<std::vector<uint64_t>> extentsOf(const Node& file) {
+  constexpr size_t kMostExtents = 1024;
+  constexpr uint32_t kPlaced = FIEMAP_EXTENT_LAST | FIEMAP_EXTENT_SHARED | FIEMAP_EXTENT_ENCODED;
+  std::vector<uint64_t> buffer((sizeof(fiemap) + kMostExtents * sizeof(fiemap_extent)) / sizeof(uint64_t));
+  auto* map = reinterpret_cast<fiemap*>(buffer.data());
+  map->fm_length = FIEMAP_MAX_OFFSET;
+  map->fm_flags = FIEMAP_FLAG_SYNC;
+  map->fm_extent_count = kMostExtents;
+  if (::ioctl(file.fd(), FS_IOC_FIEMAP, map) != 0 || map->fm_mapped_extents == kMostExtents) return std::nullopt;
+  std::vector<uint64_t> places;
+  for (const fiemap_extent& extent : std::span(&map->fm_extents[0], map->fm_mapped_extents)) {
+    if ((extent.fe_flags & ~kPlaced) != 0) return std::nullopt;
+    places.insert(places.end(), {extent.fe_logical, extent.fe_physical, extent.fe_length});
+  }
+  return places;
+}
+
+// btrfs never writes into an extent that a snapshot shares.
+bool sharesAllExtents(const Node& file, const Node& live) {
+  const std::optional<std::vector<uint64_t>> extents = extentsOf(file);
+  return extents && extents == extentsOf(live);
+}
+
 }  // namespace
 
 std::optional<bool> isAsInOrigin(const Volume& volume, const Node& file, const Status& status, ByteView read) {
@@ -82,6 +109,7 @@ std::optional<bool> isAsInOrigin(const Volume& volume, const Node& file, const S
   const Node live = openByHandle(file, handle, O_RDONLY | O_NOATIME);
   const auto is_unchanged = [&] { return timeOf(live.status().stx_ctime) == timeOf(status.stx_ctime); };
   if (!live || !is_unchanged()) return std::nullopt;
+  if (sharesAllExtents(file, live)) return is_unchanged() ? std::optional(true) : std::nullopt;
   const auto readPart = [&](const Node& from, uint64_t at, Bytes& part) {
     part.resize(std::min<uint64_t>(kMiB, status.stx_size - at));
     bytesOfProofs() += part.size();

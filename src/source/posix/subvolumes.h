@@ -23,8 +23,8 @@ std::optional<Subvolume> subvolumeOf(const Node& directory);
 std::vector<Subvolume> subvolumesBelow(const Node& directory, std::vector<Bytes>* closed = nullptr);
 
 // For a file in a snapshot: whether the subvolume that it was taken of still has it, with the same ctime and bytes.
-// Only root can ask, and a huge file is not compared. If `read` has all of its bytes, they are not read again.
-// Nothing if that cannot be told.
+// Only root can ask, and a huge file is not compared. Nothing is read if the two share all their extents.
+// If `read` has all of its bytes, they are not read again. Nothing if that cannot be told.
 std::optional<bool> isAsInOrigin(const Volume& volume, const Node& file, const Status& status, ByteView read);
 
 // Where the directory at `live` shows in the snapshot that `source` lies in, if that is one of its subvolume.

@@ -36,3 +36,15 @@ def test_a_file_that_differs_from_its_unchanged_original_is_listed_and_no_other(
     repo.backup(disk.path / "view", *FEW)
     lines = [line for line in repo.json("skipped", "latest") if "reason" in line]
     assert [(line["path"], line["reason"]) for line in lines] == [("torn", "written_in_view")]
+
+
+def test_a_file_that_shares_its_blocks_with_its_original_is_read_once(repo, owned):
+    live = owned(Local, "btrfs", size="128M").path / "live"
+    run("btrfs", "subvolume", "create", live)
+    original = write(live / "young", os.urandom(2 << 20))
+    run("btrfs", "subvolume", "snapshot", "-r", live, live.parent / "view")
+    with open(original, "rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    assert repo.backup(live.parent / "view", *FEW)["skipped"] == 0
+    assert int(run("fincore", "--noheadings", "--bytes", "--output", "RES", original).stdout) < 1 << 20
