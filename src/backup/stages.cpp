@@ -16,11 +16,13 @@
 #include "backup/list/lost_links.h"
 #include "backup/list/spellings.h"
 #include "backup/list/unsaved_links.h"
+#include "backup/list/wrong_root.h"
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
 #include "backup/night/turns.h"
+#include "backup/night/unconfirmed.h"
 #include "backup/open.h"
 #include "backup/projects/rows.h"
 #include "backup/relist/passes.h"
@@ -141,9 +143,13 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying, .finish = endWalking,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {goesOnDisturbed, "relist/unproved"},
-                                          {isFrozen, "reread"}, {goesOn, "reread"},
-                                          {lacksLog, "relist/owed files"}}},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}}},
+  {.id = "confirm/rank",        .shown = "list again", .due = confirmsTonight, .reads = {kCatalog, kUnconfirmedTable},
+                                .plan = planRankingUnconfirmed},
+  {.id = "confirm/level",       .shown = "list again", .due = confirmsTonight, .reads = {kWaysTable, kUnconfirmedTable},
+                                .plan = planConfirming, .repeats = true, .finish = endConfirming,
+                                .jumps = {{goesOnDisturbed, "relist/unproved"}, {isFrozen, "reread"},
+                                          {goesOn, "reread"}, {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
   {.id = "catch-up/new rules",  .shown = "excluding", .due = followsLogWithNewRules, .plan = planNewRules},
@@ -213,6 +219,8 @@ const Row kStages[] = {
                                 .plan = planHintedNames, .chores = kReading},
   {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
                                 .plan = planHintedDirectories, .chores = kReading},
+  {.id = "list/root",           .shown = "walk", .due = owesCheckOfRoot, .reads = {kCatalog}, .plan = planCheckingRoot,
+                                .finish = endCheckingRoot},
   {.id = "list/spellings",      .shown = "walk", .due = has<kUnknownNamesTable>, .reads = {kCatalog},
                                 .drains = {kUnknownNamesTable}, .plan = planFindingSpellings},
   {.id = "list/doubt",          .shown = "walk", .due = mayHaveFailedHints, .plan = planDoubtingHints},

@@ -47,6 +47,44 @@ TEST(UnresolvedHints, AFileThatIsNamedByALinkBehindAnErrorIsSaved) {
   }
 }
 
+TEST(UnresolvedHints, AListWhosePathsStartElsewhereIsMadeUpFor) {
+  for (const char* lines : {"look site/lab/ann/0\n", "look .\nlook ann/0\n", "look lab\nlook lab/lab/ann/0\n"}) {
+    onSite(1, kListed, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mountViews(site);
+      const ObjectId ann = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "lab"}, 0), "ann"}, 1);
+      follow(site, "");
+      filesystem.write(filesystem.at({ann, "0"}));
+      EXPECT_EQ(storedTree(site, follow(site, lines)), liveTree(filesystem));
+    });
+  }
+}
+
+TEST(UnresolvedHints, WhatAListDoesNotLeadToInALongRescanIsMadeUpForAfterIt) {
+  for (const char* line : {"look closed/link\n", "look site/lab/0\n"}) {
+    onSite(1, kListed, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Trust::Ids::kStable);
+      makeFiles(filesystem, {kRoot, "large"}, 200);
+      const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "lab"}, 1), "0"});
+      const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+      const auto night = [&](const char* lines, uint64_t calls) {
+        sleepFor(24h);
+        listNext(site, lines);
+        return Night(site, {calls, calls}).run([] { sleepFor(1s); });
+      };
+      site.parameters.first = {"lab"};
+      follow(site, "");
+      site.parameters.rescan = true;
+      ASSERT_EQ(night("", 80).verdict, Verdict::kIncomplete);
+      site.parameters.rescan = false;
+      filesystem.link(file, {closed, "link"});
+      filesystem.write(file);
+      filesystem.failing = [&](ObjectId id) { return id == closed; };
+      ASSERT_TRUE(night(line, 10'000).newest_time);
+      EXPECT_EQ(storedTree(site, night("", 10'000)).at("./lab/0"), liveTree(filesystem).at("./lab/0"));
+    });
+  }
+}
+
 TEST(UnresolvedHints, ANightThatIsCutInItsListAdvancesNoProjectWithOldBytes) {
   for (uint64_t calls = 1; calls < 12; ++calls) {
     onSite(calls, kListed, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -6,6 +6,7 @@
 #include "backup/list/lost_links.h"
 #include "backup/list/spellings.h"
 #include "backup/list/unsaved_links.h"
+#include "backup/list/wrong_root.h"
 #include "backup/night/closing.h"
 #include "backup/relist/tasks.h"
 #include "backup/walk/observe.h"
@@ -204,7 +205,7 @@ void runDirectories(Walk& walk, const KeyRange& range, Step& step) {
 // Whether it takes a rescan to catch up with the lists so far. That keeps its place, however short the nights are.
 bool isBehindLists(const Planner& run, const SnapshotInfo& info) {
   const BackupState& state = run.state;
-  if (state.closing.goes_on) return !state.list.followed;
+  if (state.closing.goes_on) return !state.list.followed || (state.closing.look.doubts_list && info.pending == 0);
   if (state.mode != BackupMode::kList || info.pending == 0) return false;
   const auto owed = [](const SnapshotInfo& each) { return std::pair(each.pending_bytes, each.pending); };
   const bool stalled = state.base->pending > 0 && owed(info) >= owed(*state.base);
@@ -274,6 +275,15 @@ void handOnOlderHints(Planner& run) {
     addTables(run.stage.tables, {{kLateHintsTable, run.handover().tables.late_hints}});
 }
 
+void hintEverything(const Walk& walk, Step& step) {
+  if (!walk.state.list.in_look) step.put(kHintsTable, hintKey({}, Hint::kBelow), {});
+}
+
+void distrustList(Planner& run, std::string reason) {
+  run.state.closing.look.doubts_list |= run.state.list.in_look;
+  run.state.rescan_reason = std::move(reason);
+}
+
 void handOnList(const Planner& run, const SnapshotInfo& info, Handover& next) {
   const BackupParameters& parameters = run.context.parameters;
   const bool behind = isBehindLists(run, info);
@@ -335,6 +345,7 @@ void addListTasks(TaskKinds& kinds, Walk& walk) {
   addLostLinkTasks(kinds, walk);
   addSpellingTasks(kinds, walk);
   addUnsavedLinkTasks(kinds, walk);
+  addWrongRootTasks(kinds, walk);
 }
 
 }  // namespace sheaf

@@ -23,6 +23,9 @@ Table adoptHints(Planner& run);
 void keepLateHints(Planner& run);
 // Once the view is dated. Those of earlier lists stay too, until a view is newer than the end of the last run.
 void handOnOlderHints(Planner& run);
+// For a list that may stand for any file: a task's part, and then the lead's. A look leaves it to another rescan.
+void hintEverything(const Walk& walk, Step& step);
+void distrustList(Planner& run, std::string reason);
 // Once the snapshot says what is pending.
 void handOnList(const Planner& run, const SnapshotInfo& info, Handover& next);
 

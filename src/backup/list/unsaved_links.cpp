@@ -71,7 +71,7 @@ void runAsk(Walk& walk, const KeyRange& range, Step& step) {
                              walk.table(kFailedListingsTable).get(idKey(way.node.handle.id));
     if (hides_below || ((way.left_out || !listed.empty()) && way.outcome.code == Outcome::kFailed)) {
       step.count(kUnknownCounter);
-      step.put(kHintsTable, hintKey({}, Hint::kBelow), {});
+      hintEverything(walk, step);
     }
     if (way.outcome.ok() && way.type != FileType::kDirectory && walk.catalog.record(way.node.handle.id))
       deferFile({{std::move(way.node.handle), kAddUnknown}, way.type}, step);
@@ -94,7 +94,7 @@ void runDoubt(Walk& walk, const KeyRange& range, Step& step) {
 
 bool mayHaveFailedHints(Planner& run) {
   const ListState& list = run.state.list;
-  if (list.in_look || list.doubted || run.context.source.info().trust.ids == Trust::Ids::kByPath) return false;
+  if (list.doubted || run.context.source.info().trust.ids == Trust::Ids::kByPath) return false;
   return run.has(kFailedListingsTable) || counter(run.stage.counters, kFailedNamesCounter) > 0;
 }
 
@@ -117,7 +117,7 @@ void planUnsavedPaths(Planner& run) { run.partition(inputOf(kUnsavedPathsTable),
 
 void endUnsavedPaths(Planner& run) {
   if (run.added(kUnknownCounter) > 0)
-    run.state.rescan_reason = "the list of changes names a path that cannot be looked up, and may be a link";
+    distrustList(run, "the list of changes names a path that cannot be looked up, and may be a link");
 }
 
 bool mayHaveLostUnsavedLinks(Planner& run) {

@@ -4,6 +4,7 @@
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
 #include "backup/night/turns.h"
+#include "backup/night/unconfirmed.h"
 
 namespace sheaf {
 namespace {
@@ -84,7 +85,7 @@ void Closer::windDown(WindDown level) {
   // and a move among the old names of an unfinished rescan could close a cycle.
   const bool names =
       (state_.in("catch-up") && !takesPostponedWork(state_) && !keeps_old_names_) || state_.in("seal/keep lost");
-  const bool passes = state_.in("relist") && !lacks_listings_;
+  const bool passes = (state_.in("relist") && !lacks_listings_) || state_.in("confirm");
   if (level == WindDown::kAtOnce || (!names && !passes)) return source_.allow(Calls::kNone);
   source_.allow(passes ? Calls::kListings : Calls::kNames);
 }
@@ -117,7 +118,7 @@ bool droppedTasks(const Planner& run) { return counter(run.stage.counters, kDrop
 
 bool leftTreeUnproved(Planner& run) {
   return run.state.missesRecords() || droppedTasks(run) || leftFullUnfinished(run) || run.state.closing.look.put_off ||
-         (goesOn(run) && leftWork(run));
+         (goesOn(run) && (leftWork(run) || awaitsConfirmation(run)));
 }
 
 void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTask::kMarkTree, true)); }
@@ -126,6 +127,7 @@ void addClosingTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kMarkTree, walk, markTree);
   addTurnTasks(kinds, walk);
   addLookTasks(kinds, walk);
+  addConfirmingTasks(kinds, walk);
   kinds.add(BackupTask::kFirst, walk, runFirst);
   kinds.add(BackupTask::kPostponed, walk, runPostponed);
   kinds.add(BackupTask::kQueue, walk, runQueueing);

@@ -5,6 +5,7 @@
 #include "backup/night/closing.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
+#include "backup/night/unconfirmed.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/predecessors.h"
@@ -39,7 +40,6 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   Capture capture;
   const Outcome outcome =
       found ? walk.source.capture(node.handle, FileType::kDirectory, {}, capture) : Outcome{Outcome::kAbsent};
-  if (found) std::ignore = checkWayTo(walk, task.id, capture, step);
   if (!walk.source.allows(ClosingSource::Calls::kAll)) {
     putUnlisted(step, task.id, kPostponed.error);
     return leaveListing(walk, node, step);
@@ -149,9 +149,15 @@ bool hasFollowedChanges(const Planner& run) {
   return false;
 }
 
+// The root's note is then the only one that is pending.
+bool lacksOnlyConfirmation(const Planner& run, const SnapshotInfo& info) {
+  return info.pending == 1 && awaitsConfirmation(run);
+}
+
 // A whole night for what is owed has gained nothing, as when its paths are out of date. Another would do the same.
 bool wasInVain(const Planner& run, const SnapshotInfo& info) {
   if (!run.state.closing.goes_on || goesOnWithTurns(run) || run.has(kUnlookedTable)) return false;
+  if (lacksOnlyConfirmation(run, info) && hasConfirmedAny(run)) return false;
   const SnapshotInfo& base = *run.state.base;
   return counter(run.stage.counters, "bytes_read") == 0 && info.pending == base.pending && info.files == base.files &&
          info.directories == base.directories;
@@ -287,7 +293,8 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   const bool lacks_only_passes =
       !closing.goes_on && !run.state.logged && droppedTasks(run) && !leftWork(run) && !look.disturbed;
   look.open = isClosing(run) && !wasInVain(run, info) &&
-              (!looked_at_all || explores || is_in_debt || has_stalled || owes_rereads || lacks_only_passes);
+              (!looked_at_all || explores || is_in_debt || has_stalled || owes_rereads || lacks_only_passes ||
+               lacksOnlyConfirmation(run, info));
   next.first_round &= look.open;
   next.rescan_cut_short |= closing.goes_on || !looked_at_all;
 }

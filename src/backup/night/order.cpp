@@ -97,6 +97,7 @@ void beginOrder(Planner& run) {
   ClosingState& closing = run.state.closing;
   run.stage.tables[kLastUnlookedTable] = closing.goes_on ? run.handover().tables.unlooked : Table{};
   if (closing.goes_on) run.stage.tables[kFailedListingsTable] = run.handover().tables.failed;
+  run.stage.tables[kUnconfirmedTable] = closing.goes_on ? run.handover().tables.unconfirmed : Table{};
   closing.first = run.context.parameters.first;
   closing.first_taken = closing.first.empty();
   closing.turns = 0;

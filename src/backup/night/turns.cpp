@@ -2,6 +2,7 @@
 
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
+#include "backup/night/unconfirmed.h"
 #include "backup/walk/postpone.h"
 #include "backup/walk/waiting.h"
 #include "engine/partition.h"
@@ -69,6 +70,8 @@ void writeOrder(Walk& walk, const OrderTask& task, Step& step) {
 bool mayRepeatTurns(const Planner& run) {
   const ClosingState& closing = run.state.closing;
   if (!closing.goes_on || closing.look.undated || run.state.list.in_look || run.handover().first_round) return false;
+  // They would bring new directories to ask as fast as it asks them.
+  if (run.state.base->pending == 1 && awaitsConfirmation(run)) return false;
   // One step of what is owed may need a whole night.
   return goesOnWithTurns(run) || !run.state.base->newest_time || !owesNoLess(closing.look, *run.state.base);
 }

@@ -2,6 +2,7 @@
 
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
+#include "backup/night/unconfirmed.h"
 #include "backup/relist/proof.h"
 #include "backup/run/stirs.h"
 #include "backup/walk/look_entries.h"
@@ -119,7 +120,8 @@ NightClaim claimOf(Planner& run, Time tonight) {
   const bool is_one_view = run.context.source.info().trust.frozen() && !state.closing.goes_on;
   claim.by_instant = is_one_view || state.relist.proved || provesByPass(run);
   claim.by_pin = state.relist.project_tries > 0 && !droppedTasks(run);
-  claim.by_stillness = keepsPlace(state) && !look.followed_log && !(goesByPath(run) && isDisturbed(run));
+  claim.by_stillness =
+      keepsPlace(state) && !look.followed_log && !(goesByPath(run) && isDisturbed(run)) && !awaitsConfirmation(run);
   return claim;
 }
 

@@ -50,7 +50,8 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
   noteCaught(walk, id, step);
   step.count(kFoundStillCounter);
   step.put(kStillTable, idKey(id), {});
-  if (!visits.back().node.policy.replace_names) step.erase(kNotesTable, noteKey(still_changing));
+  const bool is_listed = keepsPlace(walk.state) && walk.table(kNotesTable).get(noteKey(still_changing));
+  if (is_listed || !visits.back().node.policy.replace_names) step.erase(kNotesTable, noteKey(still_changing));
   if (walk.source.info().trust.opensById()) return;
   node.listed_before = true;
   if (visits.back().node.handle.hint != node.handle.hint) {

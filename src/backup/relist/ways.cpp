@@ -3,6 +3,8 @@
 // are asked level by level, from the deepest up. An answer from a cache may be older than those for the level below, so
 // the cache is outlasted before each level.
 
+#include "backup/run/ways.h"
+
 #include "backup/night/closing.h"
 #include "backup/relist/proof_tasks.h"
 #include "backup/run/mount_kinds.h"
@@ -10,16 +12,6 @@
 
 namespace sheaf {
 namespace {
-
-// Through a cache, a deeper tree stays unproved. Else one user could make every night wait for hours.
-constexpr uint64_t kMostCachedLevels = 32;
-
-// A key of kWaysTable starts with this, and ends with a directory's id.
-Bytes levelKey(uint64_t depth) {
-  Bytes key;
-  Encoder(key).fixed64(UINT64_MAX - depth);
-  return key;
-}
 
 // By the last listings. Zero if they do not have it.
 ObjectId parentOf(Walk& walk, ObjectId id) {
@@ -42,7 +34,7 @@ bool isTooDeep(Walk& walk, ByteView key) {
 }
 
 void checkWay(Walk& walk, ByteView key, Step& step) {
-  const ObjectId id = keyId(key.substr(levelKey(0).size()));
+  const ObjectId id = keyId(key.substr(kLevelBytes));
   const std::vector<DirectoryVisit> visits = visitsOf(walk, id);
   if (visits.empty() || !goesByPath(walk, visits.back())) return;
   if (isTooDeep(walk, key)) return spoil(visits.back().node, Unrest::kChanged, {}, step);
@@ -69,13 +61,9 @@ void planFindingWays(Planner& run) {
 }
 
 void planCheckingWays(Planner& run) {
-  TableReader ways(run.cache, tableOf(run.stage.tables, kWaysTable));
-  const Cursor rows = ways.scan({run.state.relist.next_level, {}});
-  if (rows.row() == nullptr || run.added(kSpoiledCounter) > 0) return;
-  const Bytes level(rows.row()->key.substr(0, levelKey(0).size()));
-  // No id is all ones.
-  run.state.relist.next_level = level + Bytes(kIdBytes, '\xff');
-  run.stage.tasks.push_back(makeTask(BackupTask::kCheckLevel, KeyRange{level, run.state.relist.next_level}));
+  if (run.added(kSpoiledCounter) > 0) return;
+  if (const std::optional<KeyRange> level = takeNextLevel(run))
+    run.stage.tasks.push_back(makeTask(BackupTask::kCheckLevel, *level));
 }
 
 void endCheckingWays(Planner& run) {

@@ -31,6 +31,7 @@ struct Look {
   bool put_off = false;        // it was asked for, and what is owed has had the night first
   uint64_t view_stamp = 0;     // if it began on a view, rows up to this are of that view or older
   uint64_t owed_before = 0;    // what was pending when it began
+  bool doubts_list = false;    // one of its nights has had a list that may stand for any file
   bool operator==(const Look&) const = default;
 };
 

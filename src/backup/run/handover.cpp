@@ -74,6 +74,7 @@ constexpr CarriedTable kCarriedTables[] = {
     {kNeededTable, &Handover::Carried::needed, CarriedTable::kAll},
     {kSumsTable, &Handover::Carried::sums, CarriedTable::kAll},
     {kFailedListingsTable, &Handover::Carried::failed, CarriedTable::kLook},
+    {kUnconfirmedTable, &Handover::Carried::unconfirmed, CarriedTable::kLook},
 };
 
 // Any id may have had the oldest look. Release 0.2.0 kept none.

@@ -66,6 +66,7 @@ struct Handover {
     Table needed;
     Table sums;
     Table failed;
+    Table unconfirmed;
   };
   Carried tables;
 

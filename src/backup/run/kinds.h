@@ -119,6 +119,7 @@ enum class BackupTask : uint8_t {
   kStirProjects,
   kDoubtHints,
   kFindSpellings,
+  kCheckRootOfList,
 
   // seal/damage
   kListDamaged = 118,
@@ -150,6 +151,9 @@ enum class BackupTask : uint8_t {
   kOweDamaged,
   kFindSlipped,
   kLoseOwed,
+  kRankUnconfirmed,
+  kConfirmLevel,
+  kConfirm,
 
   // relist/proof
   kRest = 220,

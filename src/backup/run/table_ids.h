@@ -33,8 +33,9 @@ enum : TableId {
   kTakenByProjects,
   // id -> encode(errno): directories whose entries an error has hidden from the run, or from its look (walk/debts.h).
   kFailedListingsTable,
-  // Up to release 0.4.0, this one and kRetiredTable14 told what was kept at its old name.
-  kRetiredTable12,
+  // id, or wayToKey() -> (empty): what a look must ask again (night/unconfirmed.h). The zero id has the seconds that a
+  // cache lasts. Up to release 0.4.0, this one and kRetiredTable14 told what was kept at its old name.
+  kUnconfirmedTable,
   // What a look without a lasting log has left (night/look.h): the id of a directory, for all below it, or the
   // nameKey() of any other
   // entry. The values are empty.
@@ -105,7 +106,7 @@ enum : TableId {
   // encode(ContentRef) -> (empty): all that the files of kDamagedTable have referred to (seal/damage.h).
   kSuspectContentsTable,
   kFormerObjectsTable,
-  // The ways to the directories that the search for an instant has asked (relist/ways.cpp).
+  // The ways to the directories that the search for an instant has asked (run/ways.h).
   kWaysTable,
   // The last snapshot's, in a run that goes on with its look. So is kLastUnlookedTable.
   kLastNotesTable,

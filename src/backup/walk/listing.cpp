@@ -50,9 +50,10 @@ class Listing {
 
   void run() {
     if (task_.part == ListTask::kNothing) return deliver();
+    const Time began = wallClock();
     Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
     if (outcome.ok()) outcome = read();
-    if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, step_);
+    if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, began, step_);
     if (left_alone_ || isCutReview(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.

@@ -167,14 +167,26 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
 
 namespace {
 
-// Leaves `how` unset if it is still.
-Outcome askStillness(Walk& walk, const Handle& directory, std::optional<Stir>& how) {
-  if (!keepsPlace(walk.state) || !(walk.state.in("walk") || walk.state.in("list"))) return {};
+// One view needs no proof.
+bool provesByStillness(const Walk& walk) {
+  const BackupState& state = walk.state;
+  return keepsPlace(state) && (state.in("walk") || state.in("list")) &&
+         (state.closing.goes_on || !walk.source.info().trust.frozen());
+}
+
+struct Stillness {
+  Outcome outcome;
+  Capture status;
+  bool changed_lately = false;  // since the time that was given, perhaps
+};
+
+// Stirs the directory unless it is as when the look began.
+Stillness askStillness(Walk& walk, const Handle& directory, Time lately, Step& step) {
   const bool frozen = walk.source.info().trust.frozen();
-  if (frozen && !walk.state.closing.goes_on) return {};
   Capture now;
   const Outcome outcome = walk.source.capture(directory, FileType::kDirectory, {.status_only = true}, now);
-  if (isPostponed(outcome)) return outcome;
+  if (isPostponed(outcome)) return {outcome};
+  if (frozen) now.stale_for = {};
   const Look& look = walk.state.closing.look;
   const Attributes& attributes = now.attributes;
   const auto is_old = [&](int64_t lag_ms) { return !look.undated && isBefore(attributes.ctime, look.began, lag_ms); };
@@ -192,49 +204,49 @@ Outcome askStillness(Walk& walk, const Handle& directory, std::optional<Stir>& h
     const bool is_older = rows.row()->stamp <= look.stamp || (rows.row()->stamp <= look.view_stamp && is_old(0));
     still = is_older ? still || (same && (last.settled || frozen)) : still && same;
   }
-  if (still) return {};
-  const SourceInfo& source = walk.state.closing.source;
-  const bool is_earlier =
-      outcome.ok() && !look.undated && walk.state.closing.goes_on &&
-      isBefore(attributes.ctime, walk.state.closing.tonight, std::max(source.clock_lag_ms, shown_lag_ms));
-  how = is_earlier ? Stir::kEarlier : Stir::kSinceLook;
-  return {};
+  if (still) return {{}, std::move(now)};
+  const auto predates = [&](Time time) {
+    return outcome.ok() &&
+           isBefore(attributes.ctime, time, std::max(walk.state.closing.source.clock_lag_ms, shown_lag_ms));
+  };
+  const bool is_earlier = !look.undated && walk.state.closing.goes_on && predates(walk.state.closing.tonight);
+  step.count(kDisturbedLookCounter);
+  stir(step, directory.id, is_earlier ? Stir::kEarlier : Stir::kSinceLook);
+  const bool changed_lately = !frozen && !predates(lately);
+  return {{}, std::move(now), changed_lately};
 }
 
-void noteIfStirred(ObjectId directory, std::optional<Stir> how, Step& step) {
-  if (!how) return;
-  step.count(kDisturbedLookCounter);
-  stir(step, directory, *how);
+// Its one listing may lack a name that was being saved over. A log would bring that name, and a pass takes this back.
+void listAsChanging(const Walk& walk, ObjectId directory, Step& step) {
+  if (!walk.state.logged) putNote(step, {.reason = Note::kStillChanging, .id = directory});
 }
 
 }  // namespace
 
-Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
-  std::optional<Stir> how;
-  const Outcome outcome = askStillness(walk, directory, how);
-  noteIfStirred(directory.id, how, step);
+Outcome checkStillness(Walk& walk, const Handle& directory, Time began, Step& step) {
+  if (!provesByStillness(walk)) return {};
+  const auto [outcome, status, changed_lately] = askStillness(walk, directory, began, step);
+  if (!outcome.ok()) return outcome;
+  if (changed_lately) listAsChanging(walk, directory.id, step);
+  if (status.stale_for > 0s) {
+    step.put(kUnconfirmedTable, idKey({}), encode<uint64_t>(status.stale_for / 1s));
+    step.put(kUnconfirmedTable, idKey(directory.id), {});
+  } else {
+    oweWayTo(walk, directory.id, status, step);
+  }
+  return {};
+}
+
+Outcome confirmStillness(Walk& walk, const Handle& directory, Step& step) {
+  const auto [outcome, status, changed] = askStillness(walk, directory, walk.state.closing.look.began, step);
+  if (changed && status.stale_for > 0s) listAsChanging(walk, directory.id, step);
   return outcome;
 }
 
-Outcome checkWayTo(Walk& walk, ObjectId id, const Capture& capture, Step& step) {
-  constexpr size_t kMostRemembered = 65536;
-  if (!capture.by_path && walk.source.info().trust.ids != Trust::Ids::kByPath) return {};
+void oweWayTo(const Walk& walk, ObjectId id, const Capture& capture, Step& step) {
+  if (!capture.by_path && walk.source.info().trust.ids != Trust::Ids::kByPath) return;
   step.count(kByPathCounter);
-  const std::optional<Place> place = walk.catalog.placeOf(id);
-  const std::optional<Bytes> above = place ? walk.catalog.path(place->parent) : std::nullopt;
-  if (!above) return {};
-  PathFinder finder(walk, PathFinder::kRemembering);
-  finder.goTo(*above);
-  for (const Handle& directory : finder.way()) {
-    if (walk.still_ways.contains(directory.id)) continue;
-    std::optional<Stir> how;
-    if (const Outcome outcome = askStillness(walk, directory, how); !outcome.ok()) return outcome;
-    noteIfStirred(directory.id, how, step);
-    if (how) break;
-    if (walk.still_ways.size() >= kMostRemembered) walk.still_ways.clear();
-    walk.still_ways.insert(directory.id);
-  }
-  return {};
+  if (id != walk.catalog.root) step.put(kUnconfirmedTable, wayToKey(id), {});
 }
 
 void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) {

@@ -25,10 +25,12 @@ void copyUnlooked(Walk& walk, const KeyRange& range, Step& step);
 
 // Takes the entries out of a listing that are not this task's: see Node::Takes.
 void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step);
-// After a listing. Fails only if the run is closing.
-Outcome checkStillness(Walk& walk, const Handle& directory, Step& step);
-// The same for the directories above what a later night has found, if its id only stands for its path.
-Outcome checkWayTo(Walk& walk, ObjectId id, const Capture& capture, Step& step);
+// After a listing that began at `began`. Fails only if the run is closing.
+Outcome checkStillness(Walk& walk, const Handle& directory, Time began, Step& step);
+// See backup/night/unconfirmed.h for these three.
+Outcome confirmStillness(Walk& walk, const Handle& directory, Step& step);
+void oweWayTo(const Walk& walk, ObjectId id, const Capture& capture, Step& step);
+inline Bytes wayToKey(ObjectId id) { return idKey(id) + '/'; }
 void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step);
 // `id` is the directory or the file that has shown it.
 void noteDisturbed(const Walk& walk, ObjectId id, Step& step);

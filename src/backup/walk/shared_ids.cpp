@@ -74,7 +74,26 @@ bool mayShareIds(const Walk& walk) {
   return source.listings_may_be_short && (source.trust.ids == Trust::Ids::kStable || walk.crosses_mounts);
 }
 
+void noteDisplaced(Walk& walk, const std::set<ObjectId>& directories) {
+  constexpr size_t kMostRemembered = 1 << 18;
+  if (walk.displaced.size() > kMostRemembered) walk.displaced.clear();
+  walk.displaced.insert(directories.begin(), directories.end());
+}
+
+// It spares each level of a deep tree the whole way up.
+bool liesInDisplaced(Walk& walk, ObjectId directory) {
+  std::set<ObjectId> passed;
+  while (!walk.displaced.contains(directory)) {
+    const std::vector<Place> places = walk.displaced.empty() ? std::vector<Place>{} : walk.catalog.places(directory, 2);
+    if (places.size() != 1 || !passed.insert(directory).second) return false;
+    directory = places[0].parent;
+  }
+  noteDisplaced(walk, passed);
+  return true;
+}
+
 std::optional<LiveName> liveNameOf(Walk& walk, const Place& place) {
+  if (liesInDisplaced(walk, place.parent)) return std::nullopt;
   const std::optional<std::vector<Place>> way = walk.catalog.wayUp(place.parent);
   if (!way) return std::nullopt;
   PathFinder finder(walk, PathFinder::kRemembering);
@@ -84,7 +103,11 @@ std::optional<LiveName> liveNameOf(Walk& walk, const Place& place) {
     above += (depth > 1 ? "/" : "") + (*way)[left].name;
     if (left > 0 && !std::has_single_bit(depth)) continue;
     const ObjectId saved = left > 0 ? (*way)[left - 1].parent : place.parent;
-    if (!finder.goTo(above).name.empty() || finder.directory().handle.id != saved) return std::nullopt;
+    if (finder.goTo(above).name.empty() && finder.directory().handle.id == saved) continue;
+    std::set<ObjectId> below{place.parent};
+    for (const Place& each : std::span(*way).first(left)) below.insert(each.parent);
+    if (finder.failure().ok()) noteDisplaced(walk, below);
+    return std::nullopt;
   }
   return LiveName{finder.directory().handle, place.name};
 }
