@@ -60,6 +60,7 @@ bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.inf
 bool isRepairing(Planner& run) { return run.state.repairs > 0; }
 bool hasDamagedBase(Planner& run) { return run.state.base && foundBaseDamaged(run); }
 bool hasTimeToFold(Planner& run) { return run.state.base && !isClosing(run); }
+bool hasLog(Planner& run) { return run.state.logged; }
 bool lacksLog(Planner& run) { return !run.state.logged; }
 // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
 bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk() && run.has(kOrphanTable); }
@@ -143,7 +144,7 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying, .finish = endWalking,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}}},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {hasLog, "catch-up/new rules"}}},
   {.id = "confirm/rank",        .shown = "list again", .due = confirmsTonight, .reads = {kCatalog, kUnconfirmedTable},
                                 .plan = planRankingUnconfirmed},
   {.id = "confirm/level",       .shown = "list again", .due = confirmsTonight, .reads = {kWaysTable, kUnconfirmedTable},

@@ -1,5 +1,7 @@
 #include "browse/source_diff.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <system_error>
 
@@ -57,6 +59,14 @@ Partitioning linksPartitioning() {
       }};
 }
 
+// A table's indexes are held in memory, and have whole keys. Longer paths come in no order among themselves.
+Bytes keyOf(const Bytes& path) {
+  constexpr size_t kLongestInOrder = 4 * kKiB;
+  if (path.size() <= kLongestInOrder) return path;
+  const XXH128_hash_t hash = XXH3_128bits(path.data(), path.size());
+  return path.substr(0, kLongestInOrder) + idKey({hash.high64, hash.low64});
+}
+
 bool isChange(const Difference& difference) {
   return difference.kind == Difference::kModified || difference.kind == Difference::kAttributes;
 }
@@ -100,7 +110,7 @@ class SourceDiffWorker final : public Worker {
   size_t lanes() const { return std::max<size_t>(1, source_.info().width / 8); }
 
   static void report(const Difference& difference, Step& step) {
-    Bytes key = difference.path;
+    Bytes key = keyOf(difference.path);
     // One line for a file whose attributes and contents both differ: the greater value wins.
     key.append(
         {'\0', static_cast<char>(isChange(difference) ? Difference::kKinds : Difference::kKinds - difference.kind)});
@@ -202,7 +212,7 @@ class SourceDiffWorker final : public Worker {
         const Bytes path = joinPath(snapshot_.pathOf(place.parent), place.name);
         const Difference link{Difference::kAttributes, decode<FileType>(cursor.row()->value), path, {}, {"link"}};
         // A row of this stage would replace the one that the path may have already.
-        step.put(kFound, link.path + Bytes{'\0', Difference::kKinds + 1}, encode(std::pair(false, link)));
+        step.put(kFound, keyOf(link.path) + Bytes{'\0', Difference::kKinds + 1}, encode(std::pair(false, link)));
       }
     }
   }

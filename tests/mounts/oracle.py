@@ -22,8 +22,8 @@ file that the last snapshot had. With no ids it may lack whatever moved at all, 
 A snapshot is judged from the night on in which its stated time lies. That may be an earlier one only if it goes on with
 the rescan that the last snapshot left incomplete. It must keep all that that one had gained. It has no passes, so if it
 is unproved one move can hide something; but a directory that it stores is whole, unless it or what it lacks is listed.
-It may repeat an error that the last one listed for a true failure, since the rescan may not come there again.
-Where a listing can miss a name that is saved over, it may lack such a name if no snapshot had it.
+It may repeat an error that one of its own nights truly met, since the rescan may not come there again.
+Where a listing can miss a name that is saved over, it may lack one that no snapshot had, in a directory that it lists.
 
 A line of `sheaf skipped` excuses its own object, or what lies below it, and only what its reason says. What is kept
 from before must be the last snapshot's copy. A saved file that lives and is not found waits in ~lost.
@@ -140,7 +140,7 @@ class Judgement:
 
     def carry_failures(self, last: "Judgement | None") -> None:
         listed = failures(self.snapshot.skipped)
-        repeated = listed & last.true_failures if last else set()
+        repeated = listed & last.true_failures if last and self.earlier else set()
         self.true_failures = listed if self.conditions.errors else repeated
         self.only_repeats = bool(self.earlier and listed) and listed == repeated
         if last and self.only_repeats and last.conditions.errors:  # they may have hidden something from this rescan
@@ -491,7 +491,7 @@ class Judgement:
                 if len(nodes) == 1 and node in self.last_rows.get(place, ()) and not self.moments(node):
                     yield Fault("deleted", f"the last snapshot had {self.describe(node)}")
             elif not (self.unproved and self.conditions.listings_miss_saves and len(nodes) > 1
-                      and place not in self.last_rows and (self.earlier or self.is_listed(place.directory))):
+                      and place not in self.last_rows and self.is_listed(place.directory)):
                 yield Fault("dropped", f"{place.name} in {place.directory} always held a file: {nodes[:6]}")
 
     def check_gains(self) -> Iterator[Fault]:

@@ -419,10 +419,10 @@ def test_a_rescan_that_goes_on_may_miss_a_save_only_over_an_unsaved_name(scene, 
     scene.begin_tuesday()
     scene.tree.make(Place(scene.a, "tmp"), size=32)
     scene.tree.rename(Place(scene.a, "tmp"), Place(scene.a, "changed"))
-    assert scene.kinds(without(scene.look(), "a/changed"), listings_miss_saves=misses, **GOES_ON) == kinds
+    tuesday = GOES_ON | {"listed": GOES_ON["listed"] | {"a": "still_changing"}}
+    assert scene.kinds(without(scene.look(), "a/changed"), listings_miss_saves=misses, **tuesday) == kinds
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a long rescan lists no directory for a name that was saved over")
 def test_a_rescan_that_goes_on_lists_the_directory_in_which_it_has_missed_a_save(scene):
     scene.end_monday("a/changed")
     scene.begin_tuesday()
@@ -454,7 +454,7 @@ def test_a_rescan_that_goes_on_may_repeat_only_its_true_errors(scene, failed, li
 
 
 @pytest.mark.parametrize("failed", [True, False])
-def test_an_error_from_before_a_rescan_may_stay_listed_and_excuses_nothing(scene, failed):
+def test_an_error_from_before_a_rescan_does_not_outlast_it_and_excuses_nothing(scene, failed):
     listed = {"a/inner": "unlisted"}
     scene.last = scene.judge(scene.look(), verdict="partial", listed=listed, time=SUNDAY, errors=failed)
     scene.tree.begin_night().began_ns = 4 * DAY_NS
@@ -462,7 +462,7 @@ def test_an_error_from_before_a_rescan_may_stay_listed_and_excuses_nothing(scene
     scene.begin_tuesday()
     scene.tree.make(Place(scene.b, "new"), size=32)
     tuesday = GOES_ON | {"listed": GOES_ON["listed"] | listed}
-    assert scene.kinds(scene.look(), **tuesday) == (set() if failed else {"verdict"})
+    assert scene.kinds(scene.look(), **tuesday) == {"verdict"}
     assert "lost" in scene.kinds(without(scene.look(), "a/inner/"), **tuesday)
 
 

@@ -8,8 +8,7 @@ std::optional<Time> nameOfView(const BackupContext& context, const BackupState& 
   const SourceInfo& source = state.closing.source;
   const bool is_exact =
       source.made && source.made->nanoseconds != 0 && !isOfUnknownAge(context.parameters.view, source);
-  // What is crossed is read live.
-  return is_exact && source.trust.frozen() && !context.parameters.cross_mounts ? source.made : std::nullopt;
+  return is_exact && source.trust.frozen() ? source.made : std::nullopt;
 }
 
 }  // namespace

@@ -146,7 +146,9 @@ bool Walk::owesReading(ObjectId id, const ObjectRecord& record) {
 }
 
 bool Walk::isOfThisView(ObjectId id, const ObjectRecord& record) {
-  const std::optional<uint64_t> since = record.old ? std::nullopt : sameViewSince(context_, state);
+  // What is crossed is read live.
+  const std::optional<uint64_t> since =
+      record.old || isOnCrossedMount(id) ? std::nullopt : sameViewSince(context_, state);
   if (!since) return false;
   const Cursor rows = base().objects.scan(partRange(id, ObjectPart::kRecord));
   return rows.row() != nullptr && rows.row()->stamp > *since && decodeRecord(rows.row()->value) == record;
