@@ -40,6 +40,7 @@
 #include "backup/walk/rounds.h"
 #include "backup/walk/shared_ids.h"
 #include "backup/walk/unseen.h"
+#include "backup/walk/unsure_rules.h"
 
 namespace sheaf {
 namespace {
@@ -108,6 +109,16 @@ const Row kPostponedWork[] = {
 
 const Row kSummingWriters[] = {
   {.id = "sum", .due = has<kDirtyObjects>, .drains = {kKnownWriters, kDirtyObjects}, .plan = planSummingWriters},
+};
+
+const Row kPlacingHanging[] = {
+  {.id = "hanging", .due = has<kHangingTable>, .reads = {kCatalog}, .drains = {kHangingTable},
+                    .plan = planPlacingHanging},
+};
+
+const Row kListingUnexcluded[] = {
+  {.id = "unexcluded", .due = has<kUnsureRulesTable>, .reads = {kCatalog}, .drains = {kUnsureRulesTable},
+                       .plan = planListingUnexcluded},
 };
 
 const Row kStages[] = {
@@ -199,7 +210,8 @@ const Row kStages[] = {
   {.id = "catch-up/read again", .shown = "reading logs", .plan = readMovesSinceRanking,
                                 .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/first places", .shown = "settling", .due = hasManyContestedDirectories, .reads = {kCatalog},
-                                .drains = {kContestedDirectories}, .plan = planGivingFirstPlaces, .repeats = true},
+                                .drains = {kContestedDirectories}, .plan = planGivingFirstPlaces,
+                                .chores = kPlacingHanging, .repeats = true},
   {.id = "catch-up/places",     .shown = "settling", .due = has<kContestedDirectories>, .reads = {kCatalog},
                                 .drains = {kContestedDirectories}, .plan = planJoin<BackupTask::kCheckPlaces>},
   {.id = "catch-up/directories", .shown = "settling", .due = has<kCheckedDirectories>,
@@ -315,7 +327,8 @@ const Row kStages[] = {
   {.id = "seal/date view",      .shown = "seal", .due = readsViewOfUnknownAge, .reads = {kCatalog},
                                 .plan = planDatingView, .finish = endDatingView},
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
-  {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook},
+  {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook,
+                                .chores = kListingUnexcluded},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
                                 .plan = planLastCopies},
   {.id = "seal/new damage",     .shown = "seal", .due = hasBase, .plan = planListingNewDamage},

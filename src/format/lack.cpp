@@ -128,6 +128,9 @@ void applyTag(const Note& note, Lack& lack) {
   } else if (is(Note::kHidden, ENOMSG)) {
     lack.meaning = "had saved files, which a cache tag or a marker now leaves out";
     lack.extent = Lack::kItself;
+  } else if (is(Note::kStillChanging, ENOMSG)) {
+    lack.word = "not_excluded";
+    lack.meaning = "holds entries that the exclude rules leave out, which the run could not tell in time";
   } else if (is(Note::kHidden, ENOENT)) {
     lack.is_lost = true;
   } else if (is(Note::kUnproved, Note::kLateRescanErrno)) {

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "backup/catchup/worker.h"
+#include "backup/walk/scans.h"
+#include "backup/walk/unsure_rules.h"
 
 namespace sheaf {
 namespace {
@@ -20,6 +22,7 @@ bool taken(CatalogView& catalog, const Place& place) {
 void giveName(CatchUpTools& tools, Step& step, const Place& place, const NameRow& row) {
   putName(step, place, row);
   markNamed(step, row.id);
+  if (row.type == FileType::kDirectory) doubtPath(tools.walk, row.id, step);
   // It has turned up too late to be read.
   if (tools.walk.hasUnseenEntries(row.id) && !tools.walk.hasUnseenEntries(place.parent))
     hideEntries(row.id, {Outcome::kHidden}, step);
@@ -121,9 +124,38 @@ void giveFirstPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     const auto [place, id] = parsePlaceKey(rows[i].key);
     const bool first =
         tools.table(inputOf(kContestedDirectories)).scan(prefixRange(placeKey(place))).row()->key == rows[i].key;
-    if (first && usable(tools, place) && !taken(tools.catalog, place))
-      return giveName(tools, step, place, {id, FileType::kDirectory});
+    const bool is_its = first && place.parent && !taken(tools.catalog, place);
+    const std::vector<ObjectId> tops = is_its ? tools.ancestry.tops(place.parent) : std::vector<ObjectId>{};
+    if (tops == std::vector{tools.catalog.root}) return giveName(tools, step, place, {id, FileType::kDirectory});
+    if (tops.size() == 1) step.put(kHangingTable, idKey(tops[0]) + rows[i].key, {});
     step.put(kContestedDirectories, rows[i].key, rows[i].value);
+  });
+}
+
+void findHanging(CatchUpTools& tools, const KeyRange& range, Step& step) {
+  TableReader& hanging = tools.table(inputOf(kHangingTable));
+  const Partitioning how = partitioningOf(BackupTask::kFindHanging, tools.context.source.info().width);
+  if (spawnPartitions(hanging, range, how, step)) return;
+  for (Cursor rows = hanging.scan(range); rows.row();) {
+    const ObjectId top = keyId(rows.row()->key);
+    const KeyRange below = prefixRange(idKey(top));
+    if (!tools.catalog.places(top, 1).empty()) step.spawn(makeTask(BackupTask::kPlaceHanging, below));
+    if (below.to.empty()) break;
+    rows.seek(below.to);
+  }
+}
+
+void placeHanging(CatchUpTools& tools, const KeyRange& range, Step& step) {
+  TableReader& hanging = tools.table(inputOf(kHangingTable));
+  const auto state = [](const KeyRange& part) { return encode(part); };
+  takeSomeNames(tools.walk, hanging, range, BackupTask::kPlaceHanging, state, step, [&](const Row& row) {
+    const ByteView choice = row.key.substr(kIdBytes);
+    const auto [place, id] = parsePlaceKey(choice);
+    giveName(tools, step, place, {id, FileType::kDirectory});
+    step.erase(kContestedDirectories, choice);
+    const KeyRange below = prefixRange(idKey(id));
+    if (hanging.scan(below).row()) step.spawn(makeTask(BackupTask::kPlaceHanging, below));
+    return true;
   });
 }
 

@@ -4,6 +4,7 @@
 #include "backup/night/closing.h"
 #include "base/retry.h"
 #include "engine/partition.h"
+#include "backup/walk/scans.h"
 
 namespace sheaf {
 namespace {
@@ -270,13 +271,17 @@ bool lookedUpNoLinks(Planner& run) { return run.added(kLinksCounter) == 0; }
 
 bool hasManyContestedDirectories(Planner& run) {
   const uint64_t rows = rowCount(tableOf(run.stage.tables, kContestedDirectories));
-  // Each round goes one level down, which is too slow for a long chain.
+  // Those whose first choice is not free are left by every round.
   return rows > kMostArbitratedAtOnce && rows + kMostArbitratedAtOnce / 4 < run.state.catch_up.contested;
 }
 
 void planGivingFirstPlaces(Planner& run) {
   run.state.catch_up.contested = rowCount(run.stage.tables[inputOf(kContestedDirectories)]);
   planJoin(run, BackupTask::kGiveFirstPlaces);
+}
+
+void planPlacingHanging(Planner& run) {
+  run.partition(inputOf(kHangingTable), partitioningOf(BackupTask::kFindHanging, run.width));
 }
 
 void planArbitratingDirectories(Planner& run) {

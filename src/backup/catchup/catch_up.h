@@ -51,6 +51,7 @@ bool lookedUpNoLinks(Planner& run);
 // One task arbitrates the directories. While they are too many for it, rounds place those whose first choice is free.
 bool hasManyContestedDirectories(Planner& run);
 void planGivingFirstPlaces(Planner& run);
+void planPlacingHanging(Planner& run);
 void planArbitratingDirectories(Planner& run);
 void planArbitratingFiles(Planner& run);
 // The catalog is a tree, once the orphans have been dropped.

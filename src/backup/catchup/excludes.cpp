@@ -2,7 +2,6 @@
 // catalog, and marks the names that the rules now judge otherwise, to be looked up again.
 
 #include "backup/catchup/worker.h"
-#include "base/retry.h"
 #include "engine/partition.h"
 
 namespace sheaf {
@@ -52,19 +51,6 @@ std::optional<bool> hadTag(CatchUpTools& tools, ObjectId directory, const Bytes&
   return live.handle.id == row->id && record && record->version == live.version;
 }
 
-bool hasStoredTag(CatchUpTools& tools, ObjectId directory, const Bytes& name) {
-  const std::optional<NameRow> row = tools.catalog.name({directory, name});
-  const std::optional<ObjectRecord> tag = row && !row->excluded ? tools.catalog.record(row->id) : std::nullopt;
-  if (!tag || tag->old || tag->attributes.type != FileType::kRegular) return false;
-  const std::optional<ObjectRecord> own = tools.catalog.record(directory);
-  if (!own || (tag->attributes.uid != 0 && tag->attributes.uid != own->attributes.uid)) return false;
-  if (!tools.walk.filter.tags().needsSignature(name)) return true;
-  if (tag->content.size == 0 || tag->attributes.size > kLargestCacheTag) return false;
-  Bytes bytes;
-  tolerate(Fault::kDamaged, [&] { bytes = tools.walk.storedContents().read(tag->content); });
-  return isCacheTag(bytes);
-}
-
 }  // namespace
 
 std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
@@ -75,12 +61,6 @@ std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
     if (!had) answer.reset();
   }
   return answer;
-}
-
-bool hasStoredCacheTag(CatchUpTools& tools, ObjectId directory) {
-  if (directory == tools.catalog.root) return false;
-  return std::ranges::any_of(tools.walk.filter.tags().names(),
-                             [&](const Bytes& name) { return hasStoredTag(tools, directory, name); });
 }
 
 void findMoved(CatchUpTools& tools, Rows rows, Step& step) {

@@ -5,6 +5,7 @@
 
 #include "backup/walk/by_place.h"
 #include "engine/partition.h"
+#include "backup/walk/unsure_rules.h"
 
 namespace sheaf {
 namespace {
@@ -126,6 +127,8 @@ void addCatchUpTasks(TaskKinds& kinds, CatchUpTools& tools) {
   kinds.add(BackupTask::kLookUp, tools, lookUpAgain, takeApart<BackupTask::kLookUp, DirtyPlace>);
   kinds.add(BackupTask::kArbitrateDirectories,
             [&tools](const Task&, Step& step) { arbitrateDirectories(tools, step); });
+  kinds.add(BackupTask::kFindHanging, tools, findHanging);
+  kinds.add(BackupTask::kPlaceHanging, tools, placeHanging);
   kinds.add(BackupTask::kMarkOldEntries, tools, markOldEntries);
   kinds.add(BackupTask::kOfferOldContents, tools, offerOldContents);
   for (const auto& [kind, how] : kSliceKinds) {
@@ -175,21 +178,24 @@ bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type, Step
   std::set<Bytes> states = rules.dependsOnPath(place.name) ? ancestry.states(place.parent) : std::set<Bytes>{};
   if (states.empty()) states.emplace();
   const bool cache = walk.filter.excludesCaches() && wasCache(place.parent, step);
-  return std::ranges::all_of(states, [&](const Bytes& above) {
+  const size_t excluding = std::ranges::count_if(states, [&](const Bytes& above) {
     const auto matches = [&](FileType as) {
       return walk.filter.match({.rules = above, .cache = cache}, place.name, as, id).has_value();
     };
     return matches(type) && (type != FileType::kUnknown || matches(FileType::kDirectory));
   });
+  if (excluding > 0 && excluding < states.size()) doubtEntries(place.parent, step);
+  return excluding == states.size();
 }
 
 bool CatchUpTools::wasCache(ObjectId directory, Step& step) {
   if (const auto found = caches_.find(directory); found != caches_.end()) return found->second;
   const std::optional<bool> cache = hadCacheTag(*this, directory);
   if (caches_.size() >= kMostCachesRemembered) caches_.clear();
+  if (!cache || table(kLateTags).get(idKey(directory))) doubtEntries(directory, step);
   if (cache) return caches_[directory] = *cache;
   oweLookup(step, walk.state, {directory, walk.filter.tags().names().front()});
-  return !context.source.allows(ClosingSource::Calls::kAll) && hasStoredCacheTag(*this, directory);
+  return !context.source.allows(ClosingSource::Calls::kAll) && hasStoredCacheTag(walk, directory);
 }
 
 void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const {

@@ -112,8 +112,6 @@ void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step);
 // excludes.cpp
 // At the instant between the cuts. Nothing if there is no telling, so that the next run must decide.
 std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory);
-// By the catalog alone, for a run that may read nothing more.
-bool hasStoredCacheTag(CatchUpTools& tools, ObjectId directory);
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
 void applyRules(CatchUpTools& tools, Rows rows, Step& step);
 
@@ -131,6 +129,9 @@ void rankPlaces(CatchUpTools& tools, Rows rows, Step& step);
 
 // arbitrate.cpp
 void giveFirstPlaces(CatchUpTools& tools, Rows rows, Step& step);
+// The same for the directories that hang below those, however deep. Both take a range of kHangingTable.
+void findHanging(CatchUpTools& tools, const KeyRange& range, Step& step);
+void placeHanging(CatchUpTools& tools, const KeyRange& range, Step& step);
 void checkPlaces(CatchUpTools& tools, Rows rows, Step& step);
 void arbitrateDirectories(CatchUpTools& tools, Step& step);
 void arbitrateFiles(CatchUpTools& tools, Rows rows, Step& step);

@@ -17,6 +17,7 @@
 #include "backup/run/orphans.h"
 #include "backup/run/stirs.h"
 #include "backup/walk/shared_ids.h"
+#include "backup/walk/unsure_rules.h"
 
 namespace sheaf {
 namespace {
@@ -77,6 +78,7 @@ void giveUp(ObjectId id, const Sighting& sighting, Step& step) {
 }
 
 void arbitrateDirectory(Walk& walk, NameJudge& judge, ObjectId id, std::span<const OwnedRow> marks, Step& step) {
+  doubtPath(walk, id, step);
   std::vector<Sighting> sightings = sightingsOf(walk, id);
   std::map<std::pair<NameJudge::Cost, bool>, Sighting> ranked;
   for (const auto& [cost, place] : judge.rank(id)) {

@@ -28,6 +28,8 @@ enum class BackupTask : uint8_t {
   kMarkAll,
   kTakePassed,
   kDoubts,
+  kFindUnsure,
+  kJudgeNames,
 
   // relist/passes
   kPassRoot = 32,
@@ -73,6 +75,8 @@ enum class BackupTask : uint8_t {
   kGuard,                 // kLateHistory
   kSumWriters,            // kKnownWriters
   kDoubtWays,             // kDirtyObjects
+  kFindHanging = 100,     // a KeyRange
+  kPlaceHanging,          // likewise
   kFindNewlyRuled = 120,  // the base's kNamesTable, within one directory
 
   // seal/

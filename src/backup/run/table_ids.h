@@ -196,6 +196,10 @@ enum : TableId {
   kPinnedProjectsTable,
   // nameKey() -> a Hint: names of a list that neither the source nor the catalog has (list/spellings.h).
   kUnknownNamesTable,
+  // id, and perhaps a slash for all below it -> (empty): where too much may be let in (walk/unsure_rules.h).
+  kUnsureRulesTable,
+  // A nameless directory's id, a key of kContestedDirectories -> (empty): a choice that is free once that has a name.
+  kHangingTable,
   kEndOfTables,
 };
 

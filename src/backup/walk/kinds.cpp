@@ -5,6 +5,7 @@
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/unseen.h"
+#include "backup/walk/unsure_rules.h"
 
 namespace sheaf {
 namespace {
@@ -46,6 +47,7 @@ void addWalkTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kMarkAll, walk, runMarkAll);
   kinds.add(BackupTask::kTakePassed, walk, runTakePassed);
   kinds.add(BackupTask::kRound, walk, runRound);
+  addUnsureRuleTasks(kinds, walk);
 }
 
 }  // namespace sheaf

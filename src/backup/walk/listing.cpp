@@ -11,6 +11,7 @@
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "backup/walk/waiting.h"
+#include "backup/walk/unsure_rules.h"
 
 namespace sheaf {
 namespace {
@@ -88,6 +89,8 @@ class Listing {
     if (isWhole()) {
       const std::optional<bool> cache = walk_.filter.isCache(walk_.source, task_.directory.handle, *directory_);
       if (!cache) oweLookup(step_, walk_.state, {id_, walk_.filter.tags().names().front()});
+      // A pass takes no names away.
+      if (!cache || (*cache && !policy().replace_names)) doubtEntries(id_, step_);
       task_.directory.cache = cache.value_or(false);
       // The catch-up must ask whether the tag was there at its instant.
       if (task_.directory.cache && walk_.state.in("catch-up")) step_.put(kMovedDirectories, idKey(id_), {});
