@@ -299,6 +299,8 @@ def test_a_young_file_is_proved_once_when_it_is_read(repo, home, tmp_path, deadl
     for name, size in sizes.items():
         write(home / name, os.urandom(size))
     view = snapshot(home, home.with_name("view"), "-r")
+    # This gives the originals blocks of their own, and no new ctime.
+    run("btrfs", "filesystem", "defragment", "-f", "-czlib", *(home / name for name in sizes))
     repo.prefix = ["strace", "-ff", "-y", "-s0", "-e", "trace=pread64", "-o", tmp_path / "reads"]
     repo.backup(view, *FEW, *deadline)
     reads = "".join(path.read_text() for path in tmp_path.glob("reads.*"))
