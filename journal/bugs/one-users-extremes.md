@@ -6,11 +6,11 @@
 |---|---|---|
 | Erasing a chain of 8,000 directories took 27 s | Each climbed to its project anew | A climb is remembered: 1.6 s |
 | `verify` took minutes in such a tree | It followed each path from the root | `DrillWays` remembers directories |
-| A chain of 2,000 that was turned round took 60 s to back up | Each old parent was sought along its whole old path, which led on through other directories | The search ends at a directory with another id: 8.6 s on a busy machine |
+| A chain of 2,000 that was turned round took 60 s to back up | Each old parent was sought along its whole old path, which led on through other directories | The search ends at a directory with another id, which gave 8.6 s. Remembering the directories that have left their paths gave 2.1 s, beside 1.4 s for the full backup. |
 | A file of 2^63 - 1 bytes was unreadable on XFS | One byte past its end was asked for | It is not |
 | An ACL on an overlay of XFS never restored cleanly | XFS's own copy of it was dropped only on XFS | It is dropped everywhere |
 | `--map-uid` read a pipe without end | Only a file's size was checked | The bytes are counted |
 
-**Left.** The turned chain still takes quadratic time, presumably in `wayUp`. So does `forget` in the number of configured sources. Reading the ledger once for all of them would let it delete by an older view.
+**Left.** `forget` takes quadratic time in the number of configured sources. Reading the ledger once for all of them would let it delete by an older view.
 
 **Tests.** `test_extremes.py`.

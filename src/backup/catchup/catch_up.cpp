@@ -2,9 +2,9 @@
 
 #include "backup/catchup/writers.h"
 #include "backup/night/closing.h"
+#include "backup/walk/scans.h"
 #include "base/retry.h"
 #include "engine/partition.h"
-#include "backup/walk/scans.h"
 
 namespace sheaf {
 namespace {

@@ -4,8 +4,8 @@
 #include <array>
 
 #include "backup/walk/by_place.h"
-#include "engine/partition.h"
 #include "backup/walk/unsure_rules.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {

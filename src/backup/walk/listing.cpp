@@ -10,8 +10,8 @@
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
-#include "backup/walk/waiting.h"
 #include "backup/walk/unsure_rules.h"
+#include "backup/walk/waiting.h"
 
 namespace sheaf {
 namespace {
