@@ -9,9 +9,11 @@ Each of these held a fixed number of things, and a path or a record may have a m
 | One task took up 512 deferred files, and a walker 4 GiB. Under a limit of 1 GiB, no backup ended. | `takeSomeBytes` ends a task at 2 MiB. So do the tasks for rounds, postponed work and the queue of large files. |
 | `diff` and `find --deleted` held 2.4 and 1.2 GiB of lines for sorting. | They stop sorting at 64 and 32 MiB. |
 | Each open directory of a mount kept a page of 14 MiB. | Beyond 128 MiB in all, idle handles keep only their positions, and go on in small pages. |
+| `diff` with a live tree took 547 MiB for 12,000 deep paths, and 1,010 MiB for 36,000. Its table's indexes held whole paths. | A key is at most 4 KiB of the path, and a hash: 408 MiB for 36,000. |
+| One task held all directories that had moved late inside one another. | Each whose first choice is free is filed under the nameless directory above it, and tasks go down from those that have got names. Only those that lose their first choice, or form a cycle, are left to the one task. |
 
 The rest of a range is spawned before the tasks for its start. The last one spawned runs first, so the other order would have put all tasks into the queue before any had run.
 
-**What remains.** A merge holds one unpacked block of each layer, which takes 2 GiB in a restore of 400 files with 8 MB of xattrs each. `diff` with a live tree keys its rows by whole paths. One task holds all directories that move late.
+**What remains.** A merge holds one unpacked block of each layer, which takes 2 GiB in a restore of 400 files with 8 MB of xattrs each.
 
-**Tests.** `test_large_shapes.py`.
+**Tests.** `test_large_shapes.py`, and `ManyMoves`.
