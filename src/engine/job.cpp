@@ -59,8 +59,6 @@ class Job::State {
     sendStatusSoon();
   }
 
-  bool attended() const { return attended_; }
-
  private:
   Slot& slot(SlotIndex index) { return index == kMainSlot ? main_ : extras_[index - 1]; }
 
@@ -109,7 +107,6 @@ class Job::State {
 
   void speak(Link& link) {
     status_.job = options_.name;
-    status_.drives = options_.drives;
     status_.machine = options_.machine;
     status_.watches = options_.watches;
     status_.walkers = options_.walkers;
@@ -128,7 +125,6 @@ class Job::State {
       status_.time = clock_.read();
       status_.is_true_time = clock_.isTrue();
       status_.sent_ns = now().time_since_epoch() / 1ns;
-      status_.has_end = ended_ && options_.drives;
       status_.outages = reachability_.outages().takeNews();
       status_.silent_ago_ms = reachability_.outages().silentAgoMs();
       const Bytes message = encode(status_);
@@ -136,7 +132,6 @@ class Job::State {
       status_.last_outage.reset();
       status_due_ = false;
       link.send(message);
-      if (status_.has_end) return;
       const Duration pause = std::min(windowTick(jobs_), kHeartbeat);
       changed_.awaitFor(pause, [this] { return status_due_; });
       changed_.awaitFor(kHeartbeat - pause,
@@ -152,7 +147,6 @@ class Job::State {
       credit_.grant(order.credit);
       credit_.shareWindows(std::move(order.windows));
       jobs_ = order.jobs;
-      attended_ = order.attended;
       clock_.hear(order.time, order.is_true_time);
       reachability_.outages().obey(order.outages);
       is_cut_off_ = order.is_cut_off;
@@ -168,9 +162,6 @@ class Job::State {
       if (order.stop && !status_.stopping) stop(/*all=*/false);
       ended_ = std::move(order.ended);
     }
-    if (!options_.drives || attended_) return;
-    sendStatusSoon();
-    sleepFor(kFarewell);
   }
 
   // The job keeps this itself, since a slow one may lose its link, and a slow lead its role.
@@ -218,7 +209,6 @@ class Job::State {
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;
-  bool attended_ = false;
   std::optional<Instant> deadline_;  // unless it had passed when the job heard of it
 };
 
@@ -247,7 +237,6 @@ std::optional<Run> Job::run() {
   }
 }
 
-bool Job::attended() const { return state_->attended(); }
 
 void Job::stop(bool all) {
   stops_all_ = all || stops_all_.value_or(false);

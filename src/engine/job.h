@@ -33,8 +33,6 @@ class Job {
   // Commits what has been done, and ends, within kStopPatience whatever the store does. With `all`, so do the
   // run's other jobs.
   void stop(bool all);
-  // Whether the job of a driving command is known to have heard how the run has ended.
-  bool attended() const;
 
  private:
   // All that belongs to one epoch of the run, walkers included.

@@ -15,7 +15,6 @@ struct LeadTerm {
   RunClock& clock;
   Versioned<LeadRecord> record;  // as this job has just committed it
   Duration checkpoint_interval;
-  bool drives = false;                   // the job's command does
   std::shared_ptr<OutageClock> outages;  // the job's
 };
 

@@ -39,7 +39,6 @@ struct JobStatus {
   bool impaired = false;  // see Reachability
   bool stalled = false;
   bool hung = false;
-  bool drives = false;  // its command does
   uint64_t machine = 0;
   bool backing_off = false;  // it has proved slow
   bool stopping = false;
@@ -55,7 +54,6 @@ struct JobStatus {
   std::optional<uint64_t> silent_ago_ms;
   std::optional<RunOutage> last_outage;  // only in its first message: as the last lead had it
   int64_t sent_ns = 0;                   // by the job's own steady clock
-  bool has_end = false;                  // its last word: it has been told how the run has ended
 };
 
 struct Assignment {
@@ -87,7 +85,6 @@ struct LeadOrder {
   Time time;  // by the run's clock
   bool is_true_time = false;
   std::optional<int64_t> left_ms;  // until the deadline
-  bool attended = false;           // with `ended`: the job of a driving command has that too
   OutageOrder outages;
   bool is_cut_off = false;  // see Membership::isCutOff()
   std::optional<RunOutage> last_outage;

@@ -9,11 +9,12 @@ namespace {
 
 constexpr size_t kMaxConnections = 8192;
 constexpr size_t kMaxUnsentNotices = 4096;
-// A server is down once every healthy machine has lately found the source silent, or so many, and those that drive.
-constexpr size_t kWitnessesOfAnOutage = 4;
+// A server is down once every healthy machine has lately found the source silent. Until then, one that has gives its
+// work to the others. Both spans begin anew with each further witness, so that the work reaches the last machine.
 constexpr Duration kWitnessFor = 2min;
-// Until then, one that has gives its work to the others for this long.
 constexpr Duration kCutOffFor = 45s;
+// After so many, the others need not wait as long to agree.
+constexpr size_t kManyWitnesses = 4;
 constexpr Duration kLongestHandover = 10s;
 
 }  // namespace
@@ -66,10 +67,7 @@ void Membership::serve() {
 void Membership::converse(Link& link) {
   Member member{decode<JobStatus>(link.receive())};
   const auto place = members_.insert(members_.end(), &member);
-  const size_t drives = member.status.drives ? 1 : 0;
-  drivers_ += drives;
   const absl::Cleanup leave = [&] {
-    drivers_ -= drives;
     members_.erase(place);
     left_.notifyAll();
   };
@@ -89,8 +87,7 @@ void Membership::converse(Link& link) {
             order.time = clock_.read();
             order.is_true_time = clock_.isTrue();
             if (deadline_) order.left_ms = (*deadline_ - now()) / 1ms;
-            if (member.status.drives || tells_joiners_) order.ended = ended_;
-            order.attended = driver_has_end_;
+            order.ended = ended_;
             link.send(encode(std::exchange(order, order.lasting())));
             member.wake.awaitFor(kHeartbeat, [&] { return member.order_due; });
           }
@@ -98,10 +95,8 @@ void Membership::converse(Link& link) {
 }
 
 bool Membership::othersMayReach(uint64_t machine) const {
-  const bool are_many = silence_met_at_.size() - silence_met_at_.count(machine) + 1 >= kWitnessesOfAnOutage;
   return std::ranges::any_of(members_, [&](const Member* other) {
     const JobStatus& status = other->status;
-    if (are_many && !status.drives) return false;
     return status.machine != machine && other->healthy() && !status.backing_off &&
            !silence_met_at_.contains(status.machine);
   });
@@ -111,10 +106,11 @@ void Membership::hearOfOutages(Member& member) {
   const JobStatus& status = member.status;
   if (status.silent_ago_ms) {
     const Instant met_at = now() - static_cast<int64_t>(*status.silent_ago_ms) * 1ms;
+    if (!silence_met_at_.contains(status.machine)) newest_witness_at_ = std::max(newest_witness_at_, met_at);
     Instant& latest = silence_met_at_.try_emplace(status.machine, met_at).first->second;
     latest = std::max(latest, met_at);
   }
-  std::erase_if(silence_met_at_, [](const auto& met) { return now() - met.second > kWitnessFor; });
+  std::erase_if(silence_met_at_, [this](const auto& met) { return now() - std::max(met.second, newest_witness_at_) > kWitnessFor; });
   // They may have yet to find this lead.
   const bool others_may_reach = othersMayReach(status.machine) || now() - began_ < kRollCall;
   if (const auto& last = status.last_outage; last && last->ago_ms * 1ms < kLongestHandover) {
@@ -122,7 +118,7 @@ void Membership::hearOfOutages(Member& member) {
     outages_.obey({.others_may_reach = true});
     outages_.note((last->length_ms + last->ago_ms) * 1ms);
   }
-  outages_.obey({.others_may_reach = others_may_reach, .patience_ms = patience_ms_});
+  outages_.obey({.others_may_reach = others_may_reach, .patience_ms = patience_ms_, .has_many_witnesses = silence_met_at_.size() >= kManyWitnesses});
   outages_.hear(status.outages);
   member.order.outages = outages_.summary();
   if (const auto ago_ms = outages_.silentAgoMs())
@@ -133,15 +129,13 @@ void Membership::hearOfOutages(Member& member) {
 // A wait that has counted was one for a server that is down.
 bool Membership::isCutOff(uint64_t machine) const {
   const auto met = silence_met_at_.find(machine);
-  return met != silence_met_at_.end() && now() - met->second < kCutOffFor &&
+  return met != silence_met_at_.end() && now() - std::max(met->second, newest_witness_at_) < kCutOffFor &&
          outages_.present() >= outages_.longest() + kRetryPause && othersMayReach(machine);
 }
 
 void Membership::hear(Member& member) {
   hearOfOutages(member);
   clock_.hear(member.status.time, member.status.is_true_time);
-  driver_has_end_ |= member.status.has_end;
-  if (driver_has_end_) left_.notifyAll();
   if (member.status.hung) hang_heard_at_[member.status.machine] = now();
   const auto hang = hang_heard_at_.find(member.status.machine);
   member.on_hung_machine = hang != hang_heard_at_.end() && now() - hang->second < kLinkSilence;
@@ -202,12 +196,8 @@ void Membership::endPoint() {
     member->order.released_ns = std::exchange(member->before_last_point, member->before_next_point);
 }
 
-void Membership::dismiss(const Run& run, bool lead_drives) {
+void Membership::dismiss(const Run& run) {
   ended_ = run;
-  driver_has_end_ = lead_drives;
-  for (Member* member : members_) member->post();
-  left_.awaitFor(kLinkSilence, [this] { return driver_has_end_ || drivers_ == 0; });
-  tells_joiners_ = true;
   for (Member* member : members_) member->post();
   left_.awaitFor(kLinkSilence, [this] { return members_.empty(); });
 }

@@ -82,9 +82,8 @@ class Membership {
   bool isCutOff(uint64_t machine) const;
   // To the jobs that watch.
   void announce(Notice notice);
-  // Tells every job how the run has ended, and waits a moment for them to leave. Those that only join come last, and
-  // hear whether a driver has it, as it does if `lead_drives`.
-  void dismiss(const Run& run, bool lead_drives);
+  // Tells every job how the run has ended, and waits a moment for them to leave.
+  void dismiss(const Run& run);
   // Before the ledger is read for a resume point, and once that is stored.
   void beginPoint();
   void endPoint();
@@ -107,14 +106,12 @@ class Membership {
   std::list<Member*> members_;
   std::map<uint64_t, Instant> hang_heard_at_;   // by machine
   std::map<uint64_t, Instant> silence_met_at_;  // likewise
+  Instant newest_witness_at_ = Instant::min();  // when the last of those was added
   OutageClock outages_;
   Instant began_ = now();
   std::optional<uint64_t> patience_ms_;
-  size_t drivers_ = 0;  // among the members
   bool stop_all_ = false;
   std::optional<Run> ended_;
-  bool driver_has_end_ = false;
-  bool tells_joiners_ = false;
   Signal left_;
   uint64_t lead_ = randomNumber();
   uint64_t notices_ = 0;

@@ -21,6 +21,7 @@ struct OutageOrder {
   uint64_t longest_ms = 0;
   bool others_may_reach = false;        // another machine has yet to find the source silent, so no wait counts here
   std::optional<uint64_t> patience_ms;  // in the place of that with which the run began
+  bool has_many_witnesses = false;      // of the silence, among the machines
 
   bool operator==(const OutageOrder&) const = default;
 };
@@ -49,7 +50,7 @@ class OutageClock {
   }
   // Away from it. This prolongs no outage, or an echo would keep one going.
   OutageOrder summary() const {
-    return {static_cast<uint64_t>(longest_ / 1ms), order_.others_may_reach, order_.patience_ms};
+    return {static_cast<uint64_t>(longest_ / 1ms), order_.others_may_reach, order_.patience_ms, order_.has_many_witnesses};
   }
   void obey(const OutageOrder& order) {
     order_ = order;

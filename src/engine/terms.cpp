@@ -8,7 +8,7 @@ namespace sheaf {
 bool Terms::read() {
   const Instant asked = now();
   const Time time = clock_.read();
-  const Time own = wallClock();
+  Time own = wallClock();
   const bool is_true_time = clock_.isTrue();
   Deadline deadline;
   Group reading;
@@ -17,6 +17,8 @@ bool Terms::read() {
   reading.wait();
   const auto before = std::exchange(stored_, {{caps, deadline}});
 
+  if (!is_true_time && !ahead_ && deadline.seemsOver(time, own)) ahead_ = aheadOfStore(*deadline.window);
+  own.seconds -= ahead_.value_or(0s) / 1s;
   if (is_true_time) {
     idle_time_ = 0s;
   } else if (idle_time_ == 0s && asked - began_ > kRollCall) {
@@ -33,6 +35,16 @@ bool Terms::read() {
   jobs_.setPatience(deadline.patience_ms);
   govern();
   return before && before != stored_;
+}
+
+// A machine cannot tell a late start from a fast clock. The store's clock decides that, if it shows a time of the night.
+Duration Terms::aheadOfStore(const Deadline::Window& window) {
+  constexpr Duration kUsualSkew = 1min;
+  const std::string key = stored::kLogCopies.folder(run_.id) + "time-" + randomName();
+  workspace_.store.put(key, workspace_.sealer.seal(key, {}));
+  const std::optional<Time> told = workspace_.store.writtenAt(key);
+  if (!told || later(*told, kUsualSkew) < window.begin || *told >= window.end) return 0s;
+  return between(*told, wallClock());
 }
 
 void Terms::watch() {

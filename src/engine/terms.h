@@ -23,6 +23,7 @@ class Terms {
   Duration timeLeft() const;
 
  private:
+  Duration aheadOfStore(const Deadline::Window& window);
   WindDown dueWindDown() const;
   void govern();
 
@@ -40,6 +41,7 @@ class Terms {
   Instant time_at_;
   Instant began_ = now();
   Duration idle_time_{};
+  std::optional<Duration> ahead_;  // this machine's clock, once the store has been asked
   bool awaits_driver_ = false;
   WindDown wind_down_ = WindDown::kNone;
 };

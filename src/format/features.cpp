@@ -22,8 +22,8 @@ void requireKnown(const std::set<std::string>& needed, std::string_view to) {
 }  // namespace
 
 Features ownFeatures() {
-  return {.to_read = {"bundles", "handover", "lists", kGraveyardsFeature, kPackLayersFeature, kEvidenceFeature},
-          .to_write = {"twins"},
+  return {.to_read = {"bundles", "handover", "lists", "graveyards", "pack-layers", "evidence"},
+          .to_write = {"twins", kUpgradedFeature},
           .to_delete = {"holds"}};
 }
 

@@ -22,12 +22,8 @@ struct Features {
   bool operator==(const Features&) const = default;
 };
 
-// Forget and prune do without these where they cannot upgrade the repository.
-constexpr const char* kGraveyardsFeature = "graveyards";
-constexpr const char* kPackLayersFeature = "pack-layers";
-
-// Snapshots and runs record what they rest on, which older releases would pass over.
-constexpr const char* kEvidenceFeature = "evidence";
+// An upgrade adds this one last: older releases' prunes are stopped, and the twins that they owed are written.
+constexpr const char* kUpgradedFeature = "upgraded";
 
 // What `sheaf set` turns on and off. While one is on, it is needed to write.
 constexpr const char* kVaultSetting = "vault";

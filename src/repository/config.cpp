@@ -95,9 +95,9 @@ bool isSet(Store& store, const std::string& setting) {
   return readConfig(store).value_or(Config{}).features.to_write.contains(setting);
 }
 
-bool hasFeature(Store& store, const std::string& name) {
+bool isUpgraded(Store& store) {
   const std::optional<Config> config = readConfig(store);
-  return !config || config->features.to_read.contains(name);
+  return !config || config->features.to_write.contains(kUpgradedFeature);
 }
 
 }  // namespace sheaf

@@ -20,8 +20,8 @@ struct Config {
 Config parseConfig(ByteView text);
 // Likewise. Nothing if there is none.
 std::optional<Config> readConfig(Store& store);
-// Whether it takes that feature to read the repository, so that no release opens it which would misread what uses it.
-bool hasFeature(Store& store, const std::string& name);
+// Whether it is new, or its upgrade has ended. Until then, nothing is written that an older release would misread.
+bool isUpgraded(Store& store);
 // Of a new repository. False, and nothing is written, if there is one.
 bool createConfig(Store& store, const Config& config);
 // One of kSettings.

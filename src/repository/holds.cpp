@@ -7,6 +7,7 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "repository/config.h"
+#include "repository/removals.h"
 #include "repository/sealed_object.h"
 #include "store/approach.h"
 #include "store/listing_lag.h"
@@ -34,10 +35,27 @@ std::vector<std::string> keysOfRestores(Store& store) {
   return keys;
 }
 
-// Twice the twin, since a repair may write it again.
+// It is written after a hold that lasts, and removed before it. Nothing else would tell a loss from a release.
+std::string witnessOf(const std::string& hold) {
+  return stored::kPlacedHolds.key(hold.substr(stored::kSnapshots.prefix.size()));
+}
+
+// Sound or not.
+bool hasEither(Store& store, const std::string& key) {
+  bool found = false;
+  const auto read = [&] { found = tolerate(Fault::kNotFound, [&] { readEither(store, key, [](ByteView) {}); }); };
+  if (tolerate(Fault::kDamaged, read)) return found;
+  return std::ranges::count(listKeys(store, key.substr(0, key.rfind('/') + 1)), key) > 0;
+}
+
+// Twice the twin and the witness, since they may be written meanwhile.
 void removeHolds(Store& store, std::vector<std::string> keys) {
+  std::vector<std::string> witnesses;
+  std::ranges::transform(keys, std::back_inserter(witnesses), witnessOf);
+  store.remove(witnesses);
   removeWithTwins(store, keys);
   for (size_t i = keys.size(); i-- > 0;) keys.push_back(pointerTo(keys[i]));
+  keys.insert(keys.end(), witnesses.begin(), witnesses.end());
   removeWithTwins(store, keys);
 }
 
@@ -95,9 +113,23 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   putSealed(repository.store(), repository.sealer(), key, hold);
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
   const Lateness lateness = withdrawIfLate(repository, key, snapshot);
-  if (lateness == Lateness::kInTime) return;
-  fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,
-       lateness == Lateness::kHeldByOthers ? ", and stays only for as long as its present holds do" : "");
+  if (lateness != Lateness::kInTime) {
+    fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,
+         lateness == Lateness::kHeldByOthers ? ", and stays only for as long as its present holds do" : "");
+  }
+  repository.store().put(witnessOf(key), {});
+  if (!hasEither(repository.store(), key)) repository.store().remove({witnessOf(key)});
+}
+
+bool isKnownAsPlaced(Store& store, const std::string& hold) { return !Removals(store).hasGone(witnessOf(hold)); }
+
+std::vector<Listed> lostHolds(Store& store) {
+  std::vector<std::string> keys = listKeys(store, stored::kPlacedHolds.folder());
+  for (std::string& key : keys) key = stored::kSnapshots.key(key.substr(stored::kPlacedHolds.prefix.size()));
+  std::erase_if(keys, [&](const std::string& key) { return hasEither(store, key) || !isKnownAsPlaced(store, key); });
+  std::vector<Listed> lost = parseKeys(keys);
+  std::erase_if(lost, [](const Listed& listed) { return listed.holds.empty(); });
+  return lost;
 }
 
 void releaseHolds(Repository& repository, const Listed& listed) { removeHolds(repository.store(), listed.holds); }

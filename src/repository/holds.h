@@ -13,6 +13,10 @@ bool hasOnlyTwinsOfHolds(Store& store);
 
 // Throws Error(kNotFound) if the snapshot has been forgotten.
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason, bool is_alarm = false);
+// Whether the hold with that key has been placed in full, and no release of it has begun.
+bool isKnownAsPlaced(Store& store, const std::string& hold);
+// Those of which both copies have gone. Each snapshot has only such `holds`.
+std::vector<Listed> lostHolds(Store& store);
 // Releases all of a snapshot's holds.
 void releaseHolds(Repository& repository, const Listed& listed);
 // One that is damaged has only a reason that says so.

@@ -74,13 +74,18 @@ std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::str
   return ifSound([&] { return Sealer(keyOf(*file, password)).open(contextOf(repository_id), file->sealed_secret); });
 }
 
+// It is there while the key is on its way in or out.
+std::string markerOf(const std::string& id) { return stored::kMarkers.key("key-" + id); }
+
 // Returns its id.
 std::string storeKey(Store& store, const KeyFile& file) {
   std::string id = randomName();
   try {
+    store.put(markerOf(id), {});
     store.put(stored::kKeys.key(id), encode(file));
     // Release 0.2.0 would remove the key and leave its twin.
     if (readConfig(store).value_or(Config{}).format != 1) store.put(twinKey(stored::kKeys.key(id)), encode(file));
+    endKeyChange(store, id);
   } catch (const Error& error) {
     fail(error.fault(), "{}. Key {} may have been stored all the same: see `sheaf key list`", error.what(), id);
   }
@@ -89,6 +94,7 @@ std::string storeKey(Store& store, const KeyFile& file) {
 
 void removeKey(Store& store, const std::string& id) {
   bool gone = true;
+  tolerate(Fault::kNoSpace, [&] { tolerate(Fault::kDenied, [&] { store.put(markerOf(id), {}); }); });
   // The twin twice, since a repair may write it again.
   for (const std::string& key :
        {twinKey(stored::kKeys.key(id)), stored::kKeys.key(id), twinKey(stored::kKeys.key(id))}) {
@@ -96,6 +102,7 @@ void removeKey(Store& store, const std::string& id) {
     store.remove({key});
     gone = false;
   }
+  endKeyChange(store, id);
   if (gone) return;
   warnUser(
       fmt::format("the bucket may keep an old version of {}{} and of its twin, which its password still opens: it is "
@@ -122,6 +129,12 @@ std::optional<std::set<std::string>> idsOfRemovedKeys(Store& store) {
 }
 
 }  // namespace
+
+bool isKeyChanging(Store& store, const std::string& id) { return isWhole(store, markerOf(id), 0); }
+
+void endKeyChange(Store& store, const std::string& id) {
+  tolerate(Fault::kDenied, [&] { store.remove({markerOf(id)}); });
+}
 
 void purgeRemovedKeys(Store& store) {
   if (store.keepsVersions() != true) return;

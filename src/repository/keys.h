@@ -40,4 +40,8 @@ MasterKey openKey(Store& store, const std::string& repository_id, ByteView passw
 // The ids of all that it opens.
 std::vector<std::string> keysOpenedBy(Store& store, const std::string& repository_id, ByteView password);
 
+// Whether a command has begun to add or remove the key, and has not ended. Only then may it lack its twin.
+bool isKeyChanging(Store& store, const std::string& id);
+void endKeyChange(Store& store, const std::string& id);
+
 }  // namespace sheaf

@@ -9,6 +9,7 @@
 #include "format/upkeep.h"
 #include "repository/graveyards.h"
 #include "repository/reserve.h"
+#include "repository/markers.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 
@@ -32,6 +33,7 @@ uint64_t editionOf(std::string_view entry) {
 
 // Nothing for a stray file.
 std::optional<Listed> parseKey(std::string_view key) {
+  if (key == kUpgradeTombstone) return std::nullopt;
   key.remove_prefix(stored::kSnapshots.prefix.size());
   const size_t slash = key.find('/');
   if (slash == std::string_view::npos) return std::nullopt;

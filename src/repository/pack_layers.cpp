@@ -81,12 +81,26 @@ std::optional<PackLayer> storeLayer(Store& store, Sealer& sealer, TableReader& r
   fail(Fault::kUnavailable, "{} took so long that a prune has given it up", layer.key);
 }
 
+bool isLayerKey(const std::string& key) {
+  return key.size() == stored::kPackLayers.key(timeMark(0)).size() + 2 * sizeof(uint64_t);
+}
+
 std::vector<std::string> listLayers(Store& store) {
   std::vector<std::string> keys = listKeys(store, stored::kPackLayers.folder());
-  // Other programs leave such names as "KEY.partial".
-  const size_t size = stored::kPackLayers.key(timeMark(0)).size() + 2 * sizeof(uint64_t);
-  std::erase_if(keys, [&](const std::string& key) { return key.size() != size; });
+  std::erase_if(keys, std::not_fn(isLayerKey));
   return keys;
+}
+
+void completeLayers(Store& store, const std::vector<std::string>& roots) {
+  parallelFor(roots.size(), kSegmentsAtOnce, [&](size_t i) {
+    const auto complete = [&, twin = twinKey(roots[i])] {
+      if (exists(store, twin)) return;
+      store.put(twin, store.get(roots[i]));
+      if (!exists(store, roots[i])) store.remove({twin});
+    };
+    // Check tells of those.
+    tolerate(Fault::kUnreadable, [&] { tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, complete); }); });
+  });
 }
 
 std::optional<PackLayer> loadLayer(Store& store, Sealer& sealer, const std::string& key) {

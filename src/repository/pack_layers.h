@@ -30,7 +30,11 @@ struct PackLayer {
 std::optional<PackLayer> storeLayer(Store& store, Sealer& sealer, TableReader& rows,
                                     const std::function<bool(const Row&)>& keep = {}, std::map<Bytes, Bytes> more = {});
 
+// Other programs leave such names as "KEY.partial".
+bool isLayerKey(const std::string& key);
 std::vector<std::string> listLayers(Store& store);
+// A killed writer may have left a root without its twin. Whoever comes to rely on such a layer writes that first.
+void completeLayers(Store& store, const std::vector<std::string>& roots);
 // Nothing if it has gone. Throws Error(kDamaged).
 std::optional<PackLayer> loadLayer(Store& store, Sealer& sealer, const std::string& key);
 // The root's key, and those of the segments.

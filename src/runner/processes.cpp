@@ -113,10 +113,7 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
     if (launch.run.kind == kBackupKind) site.workspace().store.ignoreDeniedRemovals();
     host.startFirstWalker();
     Job job(site.workspace(), launch.run, launch.options, host, site.factory());
-    race({[&] {
-            last.ended = job.run();
-            last.attended = job.attended();
-          },
+    race({[&] { last.ended = job.run(); },
           [&] {
             while (true) job.stop(decode<JobStop>(parent.receive().record).all);
           }});

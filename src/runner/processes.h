@@ -27,7 +27,6 @@ struct JobMessage {
   std::optional<Notice> notice;
   std::optional<Run> ended;
   std::optional<Failure> failure;
-  bool attended = false;  // see Job::attended()
   bool goes_on = false;   // it is not the last, but only a sign of life
   bool starved = false;   // the failure is that it could start no walker
 

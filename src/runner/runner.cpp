@@ -203,12 +203,13 @@ RunReport Runner::State::work(const Run& run, Role role) {
     const bool closed = report.run.state == Run::kClosed;
     const auto load = [&] { report.run.result = loadResult(site.workspace(), report.run); };
     if (closed && role == Role::kDrives) load();
-    // The driver may have emptied the scratch already.
-    const bool is_told = closed && role == Role::kJoins && !tolerate(Fault::kNotFound, load);
     report.failure = closed ? "" : "the run was aborted";
     report.exit = closed ? Exit::kComplete : Exit::kFailed;
     if (role == Role::kDrives) scratch.discard(run.id);
-    report.attended = last.attended || is_told;
+    if (closed && role == Role::kJoins && !tolerate(Fault::kNotFound, load)) {
+      report.failure = kEndedWithoutTrace;
+      report.exit = Exit::kIncomplete;
+    }
   } else {
     if (last.failure) {
       report.failure = last.failure->message;
@@ -302,7 +303,9 @@ bool Runner::couldResume(const Run& run) {
   return program->mayResume(run.parameters, {}).answer == Resumption::kResume;
 }
 
-RunReport Runner::join(const Run& run) { return state_->work(withParameters(workspace(), run), Role::kJoins); }
+RunReport Runner::join(const Run& run) {
+  state_->scratch.use(run.id);
+ return state_->work(withParameters(workspace(), run), Role::kJoins); }
 
 std::string defaultScratch(Caller& caller) {
   const std::string cache = userCacheFolder();

@@ -18,6 +18,8 @@ inline bool isResumable(Fault fault) {
          fault == Fault::kUnreadable || fault == Fault::kAway;
 }
 
+constexpr const char* kEndedWithoutTrace = "the run has ended, and only the command that began it can tell its verdict";
+
 struct RunReport {
   Run run;            // closed if it finished; then `run.result` is the last stage's state
   Counters counters;  // the part of `run.counters` that this invocation added
@@ -25,7 +27,6 @@ struct RunReport {
   double seconds = 0;
   std::string failure;          // why it did not finish
   Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
-  bool attended = false;        // a command that drives it has heard of its end, and tells its verdict
   Costs costs;                  // of the whole run, if it finished
   bool lacks_room = false;      // that is why it did not
 };
@@ -47,7 +48,7 @@ class Runner {
   RunReport close(const Run& run);
   // Whether this process could take the run up with the parameters that it has.
   bool couldResume(const Run& run);
-  // Like drive(), for a run that another command drives: it shows no progress, and empties no scratch.
+  // Like drive(), for a run that another command drives: it shows no progress, and discards no tables.
   RunReport join(const Run& run);
   // Gives the run up, and its scratch then goes with the Runner. False if it is no longer in the state that `run` has.
   bool abandon(const Run& run);

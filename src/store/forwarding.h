@@ -49,6 +49,7 @@ class ForwardingStore : public Store {
   std::optional<bool> keepsVersions() override { return inner_.keepsVersions(); }
   std::optional<uint64_t> freeBytes() override { return inner_.freeBytes(); }
   std::string birth() override { return inner_.birth(); }
+  std::optional<Time> writtenAt(const std::string& key) override { return inner_.writtenAt(key); }
   size_t requestCostBytes() const override { return inner_.requestCostBytes(); }
 
  protected:

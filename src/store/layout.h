@@ -46,11 +46,12 @@ inline constexpr ObjectKind kAbandonedRuns{.prefix = "abandoned/"};
 inline constexpr ObjectKind kDamageReports{.prefix = "damage/", .twinned = true};
 inline constexpr ObjectKind kDamageRows{.prefix = "damage-rows/", .twinned = true};
 inline constexpr ObjectKind kCheckPlaces{.prefix = "checks/"};
-inline constexpr ObjectKind kFindings{.prefix = "findings/"};
+inline constexpr ObjectKind kFindings{.prefix = "findings/", .twinned = true};
 inline constexpr ObjectKind kDrills{.prefix = "drills/"};
 inline constexpr ObjectKind kAcceptedFalls{.prefix = "accepted/"};
 inline constexpr ObjectKind kReceipts{.prefix = "receipts/", .twinned = true};
 inline constexpr ObjectKind kOpenRestores{.prefix = "restores/", .twinned = true};
+inline constexpr ObjectKind kPlacedHolds{.prefix = "held/"};
 inline constexpr ObjectKind kErasures{.prefix = "erasures/", .twinned = true};
 inline constexpr ObjectKind kUnprunedErasures{.prefix = "unpruned/", .twinned = true};
 inline constexpr ObjectKind kTrails{.prefix = "trails/", .twinned = true};
@@ -66,7 +67,7 @@ inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSna
                                  kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
                                  kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
                                  kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
-                                 kCopies,     kLargeBundles, kInventories,  kTrails};
+                                 kCopies,     kLargeBundles, kInventories,  kTrails, kPlacedHolds};
 
 }  // namespace stored
 

@@ -8,6 +8,7 @@
 #include "engine/survey.h"
 #include "repository/config.h"
 #include "repository/markers.h"
+#include "repository/pack_layers.h"
 #include "repository/places.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
@@ -34,13 +35,24 @@ Config upgraded(Config config) {
 }
 
 // The run of an older release's prune lies in some machine's cache, where no upgrade sees it. One that has yet to read
-// the ledger stops there. One that has read it deletes only for as long as its markers are there.
+// the ledger stops there, or at kUpgradeTombstone if it has another. A later one deletes only while its markers last.
 void stopOldPrunes(Repository& repository) {
   Workspace workspace = workspaceOf(repository);
   shutOutOldReleases(workspace, [&] { tolerate(Fault::kDenied, [&] { removeOldMarkers(repository.store()); }); });
 }
 
-// Returns the run that is in its way, if any. An older release ignores all that is written before the config.
+void completeTwins(Store& store) {
+  for (const ObjectKind& kind : {stored::kKeys, stored::kLedgerNotes, stored::kSnapshots}) {
+    for (const std::string& key : listKeys(store, kind.folder())) {
+      if (stored::kSnapshots.has(key) && !key.ends_with(".held")) continue;
+      tolerate(Fault::kNotFound, [&] { completePair(store, key); });
+    }
+  }
+  completeLayers(store, listLayers(store));
+}
+
+// Returns the run that is in its way, if any. An older release ignores all that is written before the config. One that
+// is cut short lacks kUpgradedFeature, so the next command does it again.
 std::optional<Run> upgrade(Repository& repository, const Config& config) {
   if (upgraded(config) == config) return stopOldPrunes(repository), std::nullopt;
   // Only the right ledger can tell that no run is open.
@@ -50,16 +62,18 @@ std::optional<Run> upgrade(Repository& repository, const Config& config) {
     if (run.live() && (!run.legible() || (run.serial == 0 && isRunning(workspace, run)))) return run;
   }
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
-  writeConfig(repository.store(), upgraded(config));
+  Store& store = repository.store();
+  Config begun = upgraded(config);
+  begun.features.to_write.erase(kUpgradedFeature);
+  if (begun != config) writeConfig(store, begun);
   adoptPlace(repository);
+  putWithTwin(store, kUpgradeTombstone, {});
   stopOldPrunes(repository);
   // Not before, since an older release would remove a key and leave its twin.
-  for (const ObjectKind& kind : {stored::kKeys, stored::kLedgerNotes, stored::kSnapshots}) {
-    for (const std::string& key : listKeys(repository.store(), kind.folder())) {
-      if (stored::kSnapshots.has(key) && !key.ends_with(".held")) continue;
-      tolerate(Fault::kNotFound, [&] { completePair(repository.store(), key); });
-    }
-  }
+  completeTwins(store);
+  writeConfig(store, upgraded(requireConfig(store, Use::kWrite)));
+  // Again, since a place may be known by its config.
+  adoptPlace(repository);
   if (config.format != kRepositoryFormat) {
     warnUser(
         fmt::format("the repository now has format {}, which Sheaf 0.2.0 and older cannot open", kRepositoryFormat));

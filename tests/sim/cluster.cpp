@@ -184,7 +184,7 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         }
         // What a run has left may be cleaned up under a job that has yet to hear of its end.
         if (const Run latest = findRun(drive.servers.records, drive.run.name).value_or(Run{});
-            !has_lost_ledger && latest.id == drive.run.id && latest.live())
+            latest.id == drive.run.id && latest.live())
           throw;
         world.trace("fails after the end of its run: {}", error.what());
       }

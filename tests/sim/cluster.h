@@ -49,7 +49,7 @@ class Cluster : public Servers {
   void interrupt();
 
   World& world;
-  const Node machines;
+  Node machines;
   Servers mirror;  // for a copy. It is behind the same wires.
   // For runs whose times are compared: all jobs start at once, with so many walkers.
   std::optional<uint32_t> walkers_each;

@@ -37,7 +37,7 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"stalling-lead", stallingLeadWorkload},
                                                     {"outage", outageWorkload},
                                                     {"lost-link", lostLinkWorkload},
-                                                    {"tape", tapeWorkload},
+                                                    {"lost-rack", lostRackWorkload}, {"wide-outage", wideOutageWorkload}, {"tape", tapeWorkload},
                                                     {"erasures", erasuresWorkload},
                                                     {"nights", nightsWorkload}};
 

@@ -49,21 +49,24 @@ void outageWorkload(Simulation& simulation) {
     fail(Fault::kFailed, "the night took {:.0f} s, with a patience of {} s", toSeconds(length), kPatience / 1s);
 }
 
-void lostLinkWorkload(Simulation& simulation) {
+namespace {
+
+void loseLinks(Simulation& simulation, Node links) {
   World& world = simulation.world;
   Cluster& cluster = simulation.cluster;
-  if (cluster.machines == 1) return;
   cluster.walkers_each = 1;
   MemoryFilesystem filesystem(world.below(UINT64_MAX), {.width = 1});
   for (uint64_t left = world.between(60, 200); left > 0; --left) filesystem.change(kGrowingMix);
   const auto cut_off = static_cast<Node>(world.below(cluster.machines));
   std::optional<size_t>& down = world.chance(0.5) ? filesystem.data_server_down : filesystem.metadata_server_down;
-  filesystem.before_call = [&, server = world.below(3), from = now() + world.spread(10ms, 20s)](std::string_view) {
+  down = world.below(3);
+  filesystem.is_down_for_caller = [&, from = now() + world.spread(10ms, 20s)] {
+    const Node place = (SimProcess::current()->machine + cluster.machines - cut_off) % cluster.machines;
+    return place < links && now() >= from && ++world.seen["lost link"] > 0;
+  };
+  filesystem.before_call = [&](std::string_view) {
     sleepFor(world.spread(50ms, 400ms));
     visit(world, kSource);
-    const bool is_cut = SimProcess::current()->machine == cut_off && now() >= from;
-    down = is_cut ? std::optional(server) : std::nullopt;
-    if (is_cut) ++world.seen["lost link"];
   };
   BackupParameters parameters{
       .name = "site", .location = "/site", .identity = "memory", .reader = "sheaf", .started = wallClock()};
@@ -80,6 +83,24 @@ void lostLinkWorkload(Simulation& simulation) {
     fail(Fault::kFailed, "the night does not end");
   if (decode<BackupState>(run.result).result.verdict != Verdict::kComplete)
     fail(Fault::kFailed, "the snapshot is not complete, though other machines reach the server");
+}
+
+}  // namespace
+
+void lostLinkWorkload(Simulation& simulation) {
+  if (simulation.cluster.machines > 1) loseLinks(simulation, 1);
+}
+
+void lostRackWorkload(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
+  cluster.machines = static_cast<Node>(simulation.world.between(5, 10));
+  cluster.driven = false;
+  loseLinks(simulation, static_cast<Node>(simulation.world.between(4, cluster.machines - 1)));
+}
+
+void wideOutageWorkload(Simulation& simulation) {
+  simulation.cluster.machines = static_cast<Node>(simulation.world.between(8, 16));
+  outageWorkload(simulation);
 }
 
 }  // namespace sheaf::sim

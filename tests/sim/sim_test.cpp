@@ -55,6 +55,12 @@ TEST(Simulator, OneMachinesLostLinkCostsNoFile) {
   EXPECT_TRUE(sweep(lostLinkWorkload, "lost-link", 20).contains("lost link"));
 }
 
+TEST(Simulator, ALinkThatMostMachinesLoseCostsNoFile) {
+  EXPECT_TRUE(sweep(lostRackWorkload, "lost-rack", 20).contains("lost link"));
+}
+
+TEST(Simulator, ManyMachinesWaitOnceForAServerThatIsDown) { sweep(wideOutageWorkload, "wide-outage", 3); }
+
 TEST(Simulator, NoJobKeepsAStageThatTheLedgerHasLost) {
   EXPECT_TRUE(sweep(lostStageWorkload, "lost-stage", 80).contains("old ledger"));
 }

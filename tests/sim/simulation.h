@@ -42,6 +42,9 @@ void oldLedgerWorkload(Simulation& simulation);
 void outageWorkload(Simulation& simulation);
 // One machine loses its link to one server of the source. The others must save all that lies there.
 void lostLinkWorkload(Simulation& simulation);
+// Those two with many machines, of which most lose the link, or all.
+void lostRackWorkload(Simulation& simulation);
+void wideOutageWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
 // The same with many large files, in a cold repository and a cold copy. It ends in a restore from tape.

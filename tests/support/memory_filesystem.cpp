@@ -209,13 +209,13 @@ void MemoryFilesystem::logOpenFiles(size_t log) {
 }
 
 void MemoryFilesystem::requireServer(size_t server) const {
-  if (metadata_server_down == server) fail(Fault::kUnavailable, "metadata server {} is down", server);
+  if (metadata_server_down == server && is_down_for_caller()) fail(Fault::kUnavailable, "metadata server {} is down", server);
 }
 
 bool MemoryFilesystem::isOutOfReach(ObjectId id) const {
   const Object* object = find(id);
   const bool is_file = object != nullptr && object->attributes.type == FileType::kRegular;
-  return metadata_server_down == serverOf(id) || (is_file && data_server_down == id.low % 4);
+  return (metadata_server_down == serverOf(id) || (is_file && data_server_down == id.low % 4)) && is_down_for_caller();
 }
 
 void MemoryFilesystem::migrate(ObjectId id) {

@@ -134,6 +134,7 @@ class MemoryFilesystem {
   // Servers that sources cannot reach. Each object has a metadata server, and each file one of four data servers.
   std::optional<size_t> metadata_server_down;
   std::optional<size_t> data_server_down;
+  std::function<bool()> is_down_for_caller = [] { return true; };
   void requireServer(size_t server) const;
   bool isOutOfReach(ObjectId id) const;
   std::vector<ObjectId> tags_closed;  // their directories, for each open or close for writing below the root

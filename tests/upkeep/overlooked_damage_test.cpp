@@ -1,7 +1,5 @@
 // What a check or a prune concludes while other commands change the list of snapshots.
 
-#include <gtest/gtest-spi.h>
-
 #include "format/lost.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/site.h"
@@ -49,15 +47,39 @@ TEST(Check, PassesAfterAListThatWasCutOnlyOnceAllIsRead) {
   });
 }
 
-// A known issue: it is expected to fail.
 TEST(Check, FindsANameInLostThatLeadsNowhere) {
   simulate(1, [] {
     Site site;
     site.put(kLostNamesTable, nameKey(Site::kRoot, kLostName), encodeName({kLostId, FileType::kDirectory}));
     site.publish(Verdict::kPartial);
-    const bool is_found = !site.check().empty();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_found), "is_found");
+    EXPECT_FALSE(site.check().empty());
   });
+}
+
+TEST(Check, FindsEachRowThatLostLacks) {
+  constexpr ObjectId kFile{3, 1};
+  const std::vector<std::tuple<TableId, Bytes, Bytes>> rows{
+      {kLostNamesTable, nameKey(Site::kRoot, kLostName), encodeName({kLostId, FileType::kDirectory})},
+      {kLostNamesTable, nameKey(kLostId, "file"), encodeName({kFile, FileType::kRegular})},
+      {kLostObjectsTable, recordKey(kLostId), encodeRecord({{.type = FileType::kDirectory}})},
+      {kLostObjectsTable, backlinkKey(kLostId, Site::kRoot, kLostName), {}},
+      {kLostObjectsTable, listedKey(kLostId, 0, UINT64_MAX), {}},
+      {kLostObjectsTable, recordKey(kFile), encodeRecord({{.type = FileType::kRegular}, ObjectRecord::kWhole})},
+      {kLostObjectsTable, backlinkKey(kFile, kLostId, "file"), {}}};
+  for (size_t left_out = 0; left_out <= rows.size(); ++left_out) {
+    simulate(1, [&] {
+      Site site;
+      site.write(0, 100);
+      site.publish();
+      for (size_t i = 0; i < rows.size(); ++i) {
+        if (const auto& [table, key, value] = rows[i]; i != left_out) site.put(table, key, value);
+      }
+      const std::string id = site.publish(Verdict::kPartial);
+      const std::vector<Problem> problems = site.check();
+      EXPECT_EQ(problems.empty(), left_out == rows.size()) << left_out;
+      for (const Problem& problem : problems) EXPECT_THAT(problem.snapshots, testing::ElementsAre(id));
+    });
+  }
 }
 
 TEST(Prune, BeginsAnewIfAnotherHasTakenASnapshotFromIt) {

@@ -29,6 +29,7 @@ struct Copy {
     const auto check = makeCheck(repository, encode(CheckParameters{0, kRingSize}), services);
     CheckFindings findings(repository, cache, runLocally(*check, {}, services, *scratch).state);
     findings.forEachProblem([](const Problem& problem) { ADD_FAILURE() << problem.message; });
+    checkRecords(repository, findings, [](const Problem& problem) { EXPECT_TRUE(problem.harmless) << problem.message; });
     EXPECT_EQ(findings.snapshots(), snapshots);
   }
 
@@ -80,6 +81,8 @@ TEST_P(Upgrade, SurvivesAKillAtEveryStepAndRewritesNothing) {
       beginWriting(copy.repository, Use::kWrite);
       EXPECT_EQ(readConfig(copy.store)->features, ownFeatures());
       EXPECT_TRUE(listRunsForCertain(copy.workspace));
+      EXPECT_TRUE(isWhole(copy.store, kUpgradeTombstone, 0));
+      for (const std::string& key : listKeys(copy.store, "keys/")) EXPECT_TRUE(isWhole(copy.store, twinKey(key), 1));
       before.erase("config");
       for (const auto& [key, bytes] : before) EXPECT_TRUE(copy.store.get(key) == bytes) << key;
       copy.expectSound(snapshots);

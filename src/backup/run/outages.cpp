@@ -87,7 +87,8 @@ bool Outages::runApart(Wait wait, std::function<void()> body) {
   while (!call->done.awaitFor(kLeastHangAmongOthers / 2, [&] { return call->ended.has_value(); })) {
     noteAnswers();
     // A soft mount ends each call before the patience does, and a walker is replaced long before an hour is over.
-    if (!expects_recalls_ && hangs(hasDeadline() ? kHangBeforeOthersTry : kLeastHangAtLeisure))
+    const bool is_among_first = hasDeadline() && !clock_->summary().has_many_witnesses;
+    if (!expects_recalls_ && hangs(is_among_first ? kHangBeforeOthersTry : kLeastHangAtLeisure))
       clock_->note(call->blocking->present());
     const Duration least = leastHang(wait);
     if (!hangs(least)) continue;

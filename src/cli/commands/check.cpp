@@ -160,7 +160,7 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
 
 Exit tellOfCheck(Session& session, SegmentCache& scratch, const RunReport& report) {
   CheckFindings findings(session.repository(), scratch, report.run.result);
-  const Totals totals = printFindings(session, /*repair=*/false, report, findings);
+  const Totals totals = printFindings(session, decode<CheckParameters>(report.run.parameters).repair, report, findings);
   printSummary(session, report, findings.snapshots(), totals);
   return totals.problems == 0 ? Exit::kComplete : Exit::kFailed;
 }

@@ -22,13 +22,14 @@ constexpr Duration kAfterAStopGap = 10s;
 // `rebuild-ledger` brings the runs back before it makes the ledger fit for use.
 constexpr Duration kRebuildGap = 30s;
 
-// A driver discards the tables of a scratch run only once it has told of them.
-Exit tellUnlessTold(Session& session, Workspace& workspace, const RunReport& report) {
+// The tables of a scratch run stay for all who have joined before its end.
+Exit tellIfInTime(Session& session, Workspace& workspace, const RunReport& report) {
   try {
     return tellOfRun(session, workspace, report);
   } catch (const Error& error) {
     if (!workspace.is_scratch || !isLoss(error)) throw;
-    return report.exit;
+    warn(kEndedWithoutTrace);
+    return Exit::kIncomplete;
   }
 }
 
@@ -94,9 +95,7 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
     const bool outdated = wait && isEnding(workspace, run);
     const RunReport report = lend(session, runner, run, wait);
     exit = report.exit;
-    // The driver may be lost at the last moment. To tell of other runs takes their tables, and much reading.
-    const bool tells = exit == Exit::kComplete && (run.kind == kBackupKind || !report.attended);
-    const Exit told = tells ? tellUnlessTold(session, workspace, report) : Exit::kComplete;
+    const Exit told = exit == Exit::kComplete ? tellIfInTime(session, workspace, report) : Exit::kComplete;
     if (wait && !session.stop_requested) {
       await([&] {
         if (exit == Exit::kFailed) {

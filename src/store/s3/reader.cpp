@@ -82,6 +82,12 @@ uint64_t S3Reader::size(const std::string& key) {
   return contentRange(response).value().object_size;
 }
 
+std::optional<Time> S3Reader::writtenAt(const std::string& key) {
+  std::tm parts{};
+  if (::strptime(head(key).header("last-modified").c_str(), "%a, %d %b %Y %T", &parts) == nullptr) return std::nullopt;
+  return Time{::timegm(&parts)};
+}
+
 bool S3Reader::isOffline(const std::string& key) {
   return !tolerate(Fault::kArchived, [&] { getRange(key, 0, 1); });
 }

@@ -15,6 +15,7 @@ class S3Reader {
   std::optional<Bytes> getUnlessStuck(const std::string& key);
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size);
   uint64_t size(const std::string& key);
+  std::optional<Time> writtenAt(const std::string& key);
   // Servers differ in what their x-amz-restore says, but none serves a byte of what is not there.
   bool isOffline(const std::string& key);
   void allowRecalls() { may_recall_ = true; }

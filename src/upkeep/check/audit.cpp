@@ -73,7 +73,8 @@ Totals& Totals::operator+=(const Totals& more) {
 }
 
 void AuditReport::defect(ObjectId id, std::string_view what, const SnapshotSet& snapshots) {
-  for (const size_t place : snapshots.places()) {
+  for (size_t place : snapshots.places()) {
+    if (state_ != nullptr) place = state_->ownPlace(place);
     if (++defects_[place] <= kMostDefectsShown)
       step_.put(kProblems, problemKey(fmt::format("object {} {}", formatId(id), what), place), {});
   }
@@ -87,7 +88,7 @@ void AuditReport::finish() {
   if (!by_place.empty()) step_.put(kTotals, randomBytes(kIdBytes), encode(by_place));
 }
 
-ObjectsAudit::ObjectsAudit(const State& state, Step& step) : step_(step) {
+ObjectsAudit::ObjectsAudit(const State& state, Step& step) : step_(step), report_(step, &state) {
   for (const auto& [place, root] : state.roots) roots_[root].add(place);
 }
 
@@ -166,13 +167,13 @@ void auditNotes(SegmentCache& cache, const Task& task, Step& step) {
   });
 }
 
-Claims::Claims(SegmentCache& cache, const Tables& tables) : claims_(cache, tableOf(tables, kParentsInput)) {}
+Claims::Claims(SegmentCache& cache, const Tables& tables, const State* state) : state_(state), claims_(cache, tableOf(tables, kParentsInput)) {}
 
 void Claims::run(const Task& task, Step& step) {
   const auto range = decode<KeyRange>(task.state);
   const auto kind = static_cast<AuditTask>(task.kind);
   if (spawnPartitions(claims_, range, reachPartitioning(kind), step)) return;
-  AuditReport report(step);
+  AuditReport report(step, state_);
   for (Cursor rows = claims_.scan(range); rows.row();) {
     Claimed claimed = takeClaims(rows);
     const auto require = [&](Kind need, Kind have, std::string_view defect) {
@@ -233,10 +234,14 @@ std::map<uint32_t, Totals> readTotals(SegmentCache& cache, const Tables& tables)
   return all;
 }
 
-std::string judgeTotals(const Totals& totals, const SnapshotInfo& info) {
+std::string judgeShape(const Totals& totals) {
   if (totals.roots != 1) return "has no root directory";
   if (totals.unmatched_names != 0) return "has names and objects that do not match";
-  if (totals.cut_off != 0) return "has directories that the root does not reach";
+  return totals.cut_off != 0 ? "has directories that the root does not reach" : "";
+}
+
+std::string judgeTotals(const Totals& totals, const SnapshotInfo& info) {
+  if (std::string wrong = judgeShape(totals); !wrong.empty()) return wrong;
   if (totals.files == info.files && totals.directories == info.directories) return {};
   return fmt::format("has {} files and {} directories, not {} and {}", totals.files, totals.directories, info.files,
                      info.directories);

@@ -27,7 +27,8 @@ struct Totals {
 // What one task finds, for kProblems and kTotals.
 class AuditReport {
  public:
-  explicit AuditReport(Step& step) : step_(step) {}
+  // With a `state`, what is wrong with `~lost` is told of its snapshot.
+  explicit AuditReport(Step& step, const State* state = nullptr) : step_(step), state_(state) {}
 
   void defect(ObjectId id, std::string_view what, const SnapshotSet& snapshots);
   Totals& totals(const SnapshotSet& snapshots) { return totals_[snapshots.words()]; }
@@ -35,6 +36,7 @@ class AuditReport {
 
  private:
   Step& step_;
+  const State* state_;
   std::map<size_t, size_t> defects_;
   std::map<std::vector<uint64_t>, Totals> totals_;
 };
@@ -57,7 +59,7 @@ class ObjectsAudit {
   void endObject();
 
   Step& step_;
-  AuditReport report_{step_};
+  AuditReport report_;
   std::map<ObjectId, SnapshotSet> roots_;
   std::vector<Version> versions_;  // of the present id
   SnapshotSet others_;
@@ -70,12 +72,13 @@ void auditNotes(SegmentCache& cache, const Task& task, Step& step);
 // Runs the tasks of planReach().
 class Claims {
  public:
-  Claims(SegmentCache& cache, const Tables& tables);
+  Claims(SegmentCache& cache, const Tables& tables, const State* state = nullptr);
   void run(const Task& task, Step& step);
 
  private:
   void follow(ObjectId from, const SnapshotSet& snapshots, AuditReport& report);
 
+  const State* state_;
   TableReader claims_;
   std::map<ObjectId, SnapshotSet> reached_;  // some directories from which the way up is known to end
 };
@@ -84,5 +87,7 @@ class Claims {
 std::map<uint32_t, Totals> readTotals(SegmentCache& cache, const Tables& tables);
 // What is wrong with the snapshot as a whole, if anything.
 std::string judgeTotals(const Totals& totals, const SnapshotInfo& info);
+// Likewise, of a tree whose counts are not recorded.
+std::string judgeShape(const Totals& totals);
 
 }  // namespace sheaf::check

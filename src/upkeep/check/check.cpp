@@ -117,7 +117,11 @@ class Planner {
     std::map<uint32_t, Totals> totals = readTotals(services_.cache, stage_.tables);
     for (uint32_t place = 0; place < state_.snapshots.size(); ++place) {
       const SnapshotInfo& info = state_.snapshots[place];
-      const std::string wrong = judgeTotals(totals[place], info);
+      std::string wrong = judgeTotals(totals[place], info);
+      if (const uint32_t with_lost = state_.placeWithLost(place); wrong.empty() && state_.roots.contains(with_lost)) {
+        wrong = judgeShape(totals[with_lost]);
+        if (!wrong.empty()) wrong += ", in ~lost";
+      }
       if (!wrong.empty() && state_.unsound.insert(place).second)
         state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", info.id, wrong), place);
     }
@@ -130,6 +134,13 @@ class Planner {
     forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) {
       state_.roots[place] = snapshot.root;
       for (const auto& [kind, table] : tables) planners[kind].add(place, snapshot, table);
+      const auto isUsed = [&](TableId table) { return hasRows(snapshot.tables, table); };
+      if (state_.phase != Phase::kAudit || std::ranges::none_of(kLostTables, isUsed)) return;
+      const Snapshot whole = withLost(snapshot);
+      state_.roots[state_.placeWithLost(place)] = snapshot.root;
+      for (const auto& [kind, table] : tables) {
+        if (kind != kMarkLost) planners[kind].add(state_.placeWithLost(place), whole, table);
+      }
     });
     for (const auto& [kind, planner] : planners) {
       for (const VersionRange& range : planner.finish()) stage_.tasks.push_back(makeTask(kind, range, kScanWeight));

@@ -7,39 +7,57 @@
 #include "repository/listing.h"
 #include "repository/pack.h"
 #include "repository/pack_tables.h"
+#include "repository/removals.h"
 #include "repository/sealed_object.h"
 
 namespace sheaf::check {
 namespace {
 
-// Whether some pack that is in use is found through this table alone. Of rows that cannot be read, their packs tell.
-bool isTableNeeded(Repository& repository, CheckFindings& findings, const std::string& key) {
+bool hasLooseCopy(Store& store, const PackId& pack) {
+  const std::string key = packKey(pack);
+  return isWhole(store, key, 0) ||
+         !listKeys(store, stored::kMovedPacks.folder(key.substr(stored::kPacks.prefix.size()))).empty();
+}
+
+enum class Rival : uint8_t { kAsLate, kAnyThatExists };
+
+// Whether some pack that is in use has no rival row in another table, or that cannot be read.
+bool isTableNeeded(Repository& repository, CheckFindings& findings, const std::string& key, Rival rival) {
   Store& store = repository.store();
   const bool is_layer = stored::kPackLayers.has(key);
   PackTables tables(store, repository.sealer());
-  std::set<std::string> gone;  // a prune may have run since the check began
+  Removals removals(store);  // a prune may have run since the check began
+  std::map<std::string, bool> known;
+  const auto exists = [&](const std::string& bundle) {
+    if (!known.contains(bundle)) known[bundle] = !removals.hasGone(bundle);
+    return known[bundle];
+  };
   const auto isNeeded = [&](const Row& row) {
     const PackId pack = is_layer ? packOfPlaceRow(row.key) : packOfKey(row.key);
     const auto place = decode<PackPlace>(row.value);
-    const auto replaces = [&](const PackRow& other) { return other.table != key && !isLaterCopy(place, other.place); };
-    if (!findings.isInUse(pack) || gone.contains(place.bundle)) return false;
-    if (std::ranges::any_of(tables.inLayers(pack).rows, replaces)) return false;
-    if (!tolerate(Fault::kNotFound, [&] { store.size(place.bundle); })) gone.insert(place.bundle);
-    return !gone.contains(place.bundle);
+    const auto replaces = [&](const PackRow& other) {
+      if (other.table == key) return false;
+      return !isLaterCopy(place, other.place) || (rival == Rival::kAnyThatExists && exists(other.place.bundle));
+    };
+    if (!findings.isInUse(pack) || std::ranges::any_of(tables.inLayers(pack).rows, replaces)) return false;
+    if (is_layer && rival == Rival::kAnyThatExists &&
+        (std::ranges::any_of(tables.inRunsTable(pack).rows, replaces) || hasLooseCopy(store, pack)))
+      return false;
+    return exists(place.bundle);
   };
   std::optional<PackLayer> root;
   tolerate(Fault::kDamaged, [&] { root = loadLayer(store, repository.sealer(), key); });
   SegmentCache cache(store, repository.sealer());
   const auto hasNeededRow = [&](const Segment& segment) {
     bool needed = false;
-    tolerate(Fault::kDamaged, [&] {
+    const bool is_read = tolerate(Fault::kDamaged, [&] {
       TableReader table(cache, {segment});
       for (Cursor rows = table.scan(is_layer ? placeRows() : KeyRange()); rows.row() != nullptr && !needed; rows.next())
         needed = isNeeded(*rows.row());
     });
-    return needed;
+    return needed || (!is_read && (segment.object.empty() || !removals.haveBothGone(segment.object)));
   };
-  return root && std::ranges::any_of(root->segments, hasNeededRow);
+  return root ? std::ranges::any_of(root->segments, hasNeededRow) : !removals.haveBothGone(key);
 }
 
 bool hasFullerGraveyard(Store& store, const std::string& key) {
@@ -59,11 +77,15 @@ bool isOutweighed(Store& store, const std::string& entry) {
 
 bool isLeftover(Repository& repository, CheckFindings& findings, const std::string& key) {
   Store& store = repository.store();
-  if (isPackTableRoot(key) || stored::kPackLayers.has(key)) return !isTableNeeded(repository, findings, key);
+  if (isPackTableRoot(key) || stored::kPackLayers.has(key)) return !isTableNeeded(repository, findings, key, Rival::kAsLate);
   if (isGraveyardKey(key)) return hasFullerGraveyard(store, key);
   if (stored::kSnapshots.has(key)) return isOutweighed(store, key);
   const auto isLater = [&](const std::string& other) { return other > key; };
   return stored::kLedgerNotes.has(key) && std::ranges::any_of(listKeys(store, stored::kLedgerNotes.folder()), isLater);
+}
+
+bool isReliedOn(Repository& repository, CheckFindings& findings, const std::string& root) {
+  return isTableNeeded(repository, findings, root, Rival::kAnyThatExists);
 }
 
 }  // namespace sheaf::check

@@ -10,5 +10,8 @@ namespace sheaf::check {
 // For a note of the ledger, an entry or graveyard of the list, or the root of a pack table; any other key is no
 // leftover. It may read a whole table, so ask only about what is not sound.
 bool isLeftover(Repository& repository, CheckFindings& findings, const std::string& key);
+// For the root of a pack table: whether some pack that is in use can be found through no other. A layer that a killed
+// command has left is not, and gets its twin before it is.
+bool isReliedOn(Repository& repository, CheckFindings& findings, const std::string& root);
 
 }  // namespace sheaf::check

@@ -25,7 +25,7 @@ template <typename Note>
 void replaceNotes(Repository& repository, const std::string& folder, const Note& note) {
   const std::vector<std::string> older = listKeys(repository.store(), folder);
   putSealed(repository.store(), repository.sealer(), folder + randomName(), note);
-  repository.store().remove(older);
+  removeWithTwins(repository.store(), older);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "repository/holds.h"
 #include "repository/keys.h"
 #include "repository/pack_layers.h"
+#include "repository/removals.h"
 #include "repository/sealed_object.h"
 #include "store/approach.h"
 #include "store/listing_lag.h"
@@ -41,18 +42,15 @@ class RecordCheck {
   uint64_t run() {
     store_.readFromDisk(true);
     checkPairs();
+    checkLedgerNotes();
+    checkPackTables();
     checkOtherPairs();
     store_.readFromDisk(false);
     checkKeys();
     checkLedger();
     checkLostTwins();
     checkListing();
-    for (const std::string& key : listKeys(store_, stored::kLedgerNotes.folder())) {
-      const auto read = [&] { getSealed<std::string>(store_, repository_.sealer(), key); };
-      if (const auto damage = damageIn([&] { tolerate(Fault::kNotFound, read); })) {
-        problem(*damage, "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository");
-      }
-    }
+    checkLostHolds();
     for (const ObjectKind& kind : {stored::kRunStates, stored::kLogCopies}) {
       forEachDamaged(kind.folder(), [&](const std::string& damage, const std::string& key) {
         if (!live_.contains(ownerOf(key))) return warning(damage, "its run has ended, and prune removes it");
@@ -65,11 +63,10 @@ class RecordCheck {
     forEachDamaged(stored::kCheckPlaces.folder(), [&](const std::string& damage, const std::string&) {
       warning(damage, "the instalments start again");
     });
-    forEachDamaged(stored::kFindings.folder(), [&](const std::string& damage, const std::string&) {
-      warning(damage, "it listed damaged packs, which `check --read-data` lists anew");
-    });
+    tellUnread();
     checkDamageReports();
-    checkReceipts();
+    checkAside(stored::kReceipts, "`sheaf receipts` fails until it is deleted");
+    checkAside(stored::kFindings, "it listed damaged packs, which `check --read-data` lists anew");
     return without_twin_;
   }
 
@@ -80,17 +77,50 @@ class RecordCheck {
     check::PairState pair;
   };
 
-  void problem(std::string_view what, std::string_view remedy) { visit_({fmt::format("{}; {}", what, remedy)}); }
+  void tell(const Problem& found) {
+    has_problem_ |= !found.harmless;
+    visit_(found);
+  }
+  void problem(std::string_view what, std::string_view remedy) { tell({fmt::format("{}; {}", what, remedy)}); }
   void warning(std::string_view what, std::string_view remedy) {
-    visit_({.message = fmt::format("{}; {}", what, remedy), .harmless = true});
+    tell({.message = fmt::format("{}; {}", what, remedy), .harmless = true});
   }
 
-  // Where both are lost, whatever needs them tells.
+  // Mostly whatever needs such an object has told of it, and in better words.
+  void tellUnread() {
+    if (unread_.empty()) return;
+    findings_.forEachProblem([&](const Problem& found) { has_problem_ |= !found.harmless; });
+    if (has_problem_) return;
+    for (const auto& [key, what] : unread_) {
+      if (key.ends_with('/')) {
+        problem(what, "the store's filesystem needs a repair");
+      } else if (stored::kConfig.has(key) || !removals_.haveBothGone(key)) {
+        problem(what, "no twin of it can be read either");
+      }
+    }
+  }
+
+  // Others make do with one of two twin folders, but an object may show only in the other.
+  std::vector<std::string> listBoth(const ObjectKind& kind) {
+    std::set<std::string> keys;
+    const auto add = [&](const Store::Entry& entry) { keys.emplace(firstKey(entry.key)); };
+    for (const std::string& folder : {kind.folder(), twinKey(kind.folder())}) {
+      if (const auto damage = damageIn([&] { store_.listThoroughly(folder, add); })) unread_[folder] = *damage;
+    }
+    return {keys.begin(), keys.end()};
+  }
+
+  check::PairState checkPair(const std::string& key, const std::function<void(ByteView)>& parse) {
+    check::PairState pair = check::checkObjectPair(store_, key, parse, repair_);
+    if (pair.kind == check::PairState::kLost) unread_[key] = pair.message;
+    return pair;
+  }
+
   void note(const check::PairState& pair) {
     if (pair.kind == check::PairState::kWithoutTwin) ++without_twin_;
-    if (pair.kind == check::PairState::kHalfLost) visit_({pair.message});
+    if (pair.kind == check::PairState::kHalfLost) tell({pair.message});
     if (pair.kind == check::PairState::kMended && !pair.message.empty()) {
-      visit_({.message = pair.message, .harmless = true, .mended = true});
+      tell({.message = pair.message, .harmless = true, .mended = true});
     }
   }
 
@@ -106,6 +136,17 @@ class RecordCheck {
     note(pair);
   }
 
+  // `owes_twin` says that no command which writes or removes the pair is at work, or has been killed at it. One may
+  // come and go between the looks.
+  void noteWithEvidence(const std::string& key, const check::PairState& pair, const std::function<bool()>& owes_twin) {
+    const bool is_loss = lackedTwin(pair) && isUpgraded(store_) && owes_twin() && isAsSeen(key, pair) && owes_twin();
+    is_loss ? noteHadTwin(key, pair) : noteUnlessLeftover(key, {pair});
+  }
+
+  bool isAsSeen(const std::string& key, const check::PairState& pair) {
+    return pair.kind == check::PairState::kMended || (!isWhole(store_, twinKey(key), 0) && !removals_.hasGone(key));
+  }
+
   // Of a record that a later one may replace, or of its segments.
   void noteUnlessLeftover(const std::string& key, const std::vector<check::PairState>& pairs) {
     const auto isHalfLost = [](const check::PairState& pair) { return pair.kind == check::PairState::kHalfLost; };
@@ -114,30 +155,37 @@ class RecordCheck {
   }
 
   void checkPairs() {
-    Sealer& sealer = repository_.sealer();
     // The config has been read, so one that calls itself newer is damaged.
     const auto parse = [](ByteView text) {
       if (!tolerate(Fault::kNewer, [&] { parseConfig(text); })) Decoder::malformed();
     };
-    const check::PairState config = check::checkObjectPair(store_, stored::kConfig.key(), parse, repair_);
+    const check::PairState config = checkPair(stored::kConfig.key(), parse);
     const bool has_twins = readConfig(store_).value_or(Config{}).format > 1;
     has_twins ? noteHadTwin(stored::kConfig.key(), config) : note(config);
-    // An upgrade from format 1 that was cut short leaves them without twins.
-    for (const std::string& key : listKeys(store_, stored::kKeys.folder()))
-      note(check::checkObjectPair(store_, key, requireSoundKey, repair_));
+    for (const std::string& key : listBoth(stored::kKeys)) {
+      const check::PairState pair = checkPair(key, requireSoundKey);
+      noteWithEvidence(key, pair, [&] { return !isKeyChanging(store_, ownerOf(key)); });
+      if (pair.kind == check::PairState::kMended) endKeyChange(store_, ownerOf(key));
+    }
 
-    std::vector<std::string> sealed = listKeys(store_, stored::kLedgerNotes.folder());
+    std::vector<std::string> sealed;
     const auto add = [&](const std::vector<std::string>& more) {
       sealed.insert(sealed.end(), more.begin(), more.end());
     };
-    const std::vector<Listed> listing = readListing(repository_);
+    // readListing() passes over a folder that fails.
+    const std::vector<std::string> keys = listBoth(stored::kSnapshots);
+    std::vector<Listed> listing = readListing(repository_);
+    const auto isShown = [&](const Listed& listed) {
+      return listed.entries.empty() || std::ranges::count(listing, listed.id, &Listed::id) > 0;
+    };
+    if (!std::ranges::all_of(parseKeys(keys), isShown)) listing = readListing(repository_);
     for (const Listed& listed : listing) {
-      if (!listed.holds.empty() && !hasOnlyTwinsOfHolds(store_)) add(listed.holds);
+      for (const std::string& key : has_twins ? listed.holds : std::vector<std::string>()) checkHold(listed, key);
       if (!listed.forgotten() || listed.graveyard.empty()) add(listed.forgotten() ? listed.tombstones : listed.entries);
     }
-    std::ranges::copy_if(listKeys(store_, stored::kSnapshots.folder()), std::back_inserter(sealed), isGraveyardKey);
+    std::ranges::copy_if(listBoth(stored::kSnapshots), std::back_inserter(sealed), isGraveyardKey);
     std::map<std::string, SnapshotInfo> twinned;  // manifests, with their snapshots
-    for (const SnapshotInfo& info : repository_.describe(listing, [](const Error&) {})) {
+    for (const SnapshotInfo& info : repository_.describe(listing, [&](const Error& damage) { unread_[stored::kSnapshots.folder()] = damage.what(); })) {
       sealed.push_back(info.manifest);
       if (check::isMadeWithTwins(info)) twinned[info.manifest] = info;
     }
@@ -150,10 +198,6 @@ class RecordCheck {
     }
     std::set<std::string> made_with_twins;
     for (const auto& [manifest, info] : twinned) made_with_twins.insert(info.id);
-    std::vector<std::string> roots = listKeys(store_, stored::kPackTables.folder());
-    std::erase_if(roots, std::not_fn(isPackTableRoot));
-    for (std::string& key : listLayers(store_)) roots.push_back(std::move(key));
-    add(roots);
     parallelFor(sealed.size(), kReadsAtOnce, [&](size_t i) {
       const check::PairState pair = checkSealedPair(sealed[i]);
       const auto entry = only_entries.find(sealed[i]);
@@ -164,16 +208,65 @@ class RecordCheck {
         problem(pair.message, "put it back from a copy, or the snapshot is lost once its hold is released");
       if (pair.kind == check::PairState::kWithoutTwin && twinned.contains(sealed[i]) &&
           !Superseded(repository_).contains(twinned.at(sealed[i])))
-        visit_({pair.message});
+        tell({pair.message});
     });
-    for (const std::string& key : roots) {
+  }
+
+  void checkHold(const Listed& listed, const std::string& key) {
+    const check::PairState pair = checkSealedPair(key);
+    noteWithEvidence(key, pair, [&] { return isKnownAsPlaced(store_, key); });
+    if (!isDamaged(pair)) return;
+    problem(pair.message, fmt::format("so is its twin. It still holds; `sheaf hold --release {0}` and then `sheaf hold "
+                                      "{0}` replace it", listed.id));
+  }
+
+  void checkLostHolds() {
+    if (isReadThroughInventory(repository_.access().location)) return;
+    for (const Listed& lost : lostHolds(store_)) {
+      const std::string what = fmt::format("a hold of snapshot {} is missing, and was not released", lost.id);
+      if (repair_ == check::Repair::kNo) {
+        problem(what, "`sheaf check --repair` holds the snapshot again");
+        continue;
+      }
+      const auto hold = [&] { placeHold(repository_, repository_.findSnapshot(lost.id), "in the place of a lost hold"); };
+      tolerate(Fault::kNotFound, hold) ? tell({.message = what, .harmless = true, .mended = true})
+                                       : problem(what, "the snapshot has been forgotten since");
+      releaseHolds(repository_, lost);
+    }
+  }
+
+  // The older ones go only once the newest has its twin. A listing that runs meanwhile may show neither.
+  void checkLedgerNotes() {
+    constexpr std::string_view kRemedy = "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository";
+    const std::string& location = repository_.access().location;
+    const std::string folder = stored::kLedgerNotes.folder();
+    const std::vector<std::string> keys = listBoth(stored::kLedgerNotes);
+    if (keys.empty() && !location.empty() && !isReadThroughInventory(location) && awaitKeys(store_, folder).empty())
+      problem(fmt::format("the note of the ledger's place is missing from {}", folder), kRemedy);
+    for (const std::string& key : keys) {
+      const check::PairState pair = checkSealedPair(key);
+      noteWithEvidence(key, pair, [&] { return listKeys(store_, folder) == std::vector{key}; });
+      if (isDamaged(pair)) problem(pair.message, kRemedy);
+    }
+  }
+
+  void checkPackTables() {
+    std::vector<std::string> roots = listBoth(stored::kPackTables);
+    std::erase_if(roots, std::not_fn(isPackTableRoot));
+    std::ranges::copy_if(listBoth(stored::kPackLayers), std::back_inserter(roots), isLayerKey);
+    for (const std::string& root : roots) {
       Table table;
-      damageIn(
-          [&] { tolerate(Fault::kNotFound, [&] { table = getSealed<TableRoot>(store_, sealer, key).segments; }); });
+      damageIn([&] { table = loadLayer(store_, repository_.sealer(), root).value_or(PackLayer{}).segments; });
       std::vector<check::PairState> pairs(table.size());
       parallelFor(table.size(), kReadsAtOnce,
                   [&](size_t i) { pairs[i] = check::checkSegmentPair(repository_, table[i], repair_); });
-      noteUnlessLeftover(key, pairs);
+      pairs.push_back(checkSealedPair(root));
+      const bool owes_twins = std::ranges::any_of(pairs, lackedTwin) && check::isReliedOn(repository_, findings_, root);
+      for (size_t i = 0; i < pairs.size() && owes_twins; ++i) {
+        if (lackedTwin(pairs[i]))
+          noteWithEvidence(i < table.size() ? table[i].object : root, std::exchange(pairs[i], {}), [] { return true; });
+      }
+      noteUnlessLeftover(root, pairs);
     }
   }
 
@@ -186,15 +279,15 @@ class RecordCheck {
   void checkOtherPairs() {
     constexpr std::array kChecked{stored::kConfig,     stored::kKeys,          stored::kLedgerNotes, stored::kSnapshots,
                                   stored::kPackTables, stored::kPackLayers,    stored::kPackRows,    stored::kSegments,
-                                  stored::kManifests,  stored::kDamageReports, stored::kDamageRows,  stored::kReceipts};
+                                  stored::kManifests,  stored::kDamageReports, stored::kDamageRows,  stored::kReceipts, stored::kFindings};
     for (const ObjectKind& kind : stored::kAll) {
       if (!kind.twinned || std::ranges::count(kChecked, kind.prefix, &ObjectKind::prefix) > 0) continue;
-      const std::vector<std::string> keys = listKeys(store_, kind.folder());
+      const std::vector<std::string> keys = listBoth(kind);
       parallelFor(keys.size(), kReadsAtOnce, [&](size_t i) {
         const auto open = [&](ByteView bytes) {
           if (!bytes.empty() || stored::kErasures.has(keys[i])) repository_.sealer().open(keys[i], bytes);
         };
-        const check::PairState pair = check::checkObjectPair(store_, keys[i], open, repair_);
+        const check::PairState pair = checkPair(keys[i], open);
         note(pair);
         if (isDamaged(pair)) problem(pair.message, "so is its twin: put one back from a copy, or delete both");
       });
@@ -208,9 +301,7 @@ class RecordCheck {
     for (const auto& [key, snapshot, pair] : entries_without_twin_) {
       const bool has_ended =
           knows_runs_ && !copy_publishes_ && !live_.contains(snapshot) && !forgotten.contains(snapshot);
-      const bool is_as_seen =
-          pair.kind == check::PairState::kMended || (!isWhole(store_, twinKey(key), 0) && isWhole(store_, key, 0));
-      has_ended&& is_as_seen ? noteHadTwin(key, pair) : note(pair);
+      (has_ended && isAsSeen(key, pair)) ? noteHadTwin(key, pair) : note(pair);
     }
   }
 
@@ -218,7 +309,7 @@ class RecordCheck {
   void noteAside(const check::PairState& pair) {
     if (pair.message.empty() || pair.kind == check::PairState::kLost || pair.kind == check::PairState::kWithoutTwin)
       return;
-    visit_({.message = pair.message, .harmless = true, .mended = pair.kind == check::PairState::kMended});
+    tell({.message = pair.message, .harmless = true, .mended = pair.kind == check::PairState::kMended});
   }
 
   check::PairState checkSealedPair(const std::string& key) {
@@ -226,7 +317,7 @@ class RecordCheck {
       if (isGraveyardKey(key)) return void(parseGraveyard(key, bytes));
       if (!key.ends_with(kTombstoneSuffix)) repository_.sealer().open(key, bytes);
     };
-    return check::checkObjectPair(store_, key, open, repair_);
+    return checkPair(key, open);
   }
 
   void checkDamageReports() {
@@ -240,12 +331,12 @@ class RecordCheck {
     }
   }
 
-  void checkReceipts() {
-    const std::vector<std::string> keys = listKeys(store_, stored::kReceipts.folder());
+  void checkAside(const ObjectKind& kind, std::string_view consequence) {
+    const std::vector<std::string> keys = listKeys(store_, kind.folder());
     parallelFor(keys.size(), kReadsAtOnce, [&](size_t i) {
       const check::PairState pair = checkSealedPair(keys[i]);
       noteAside(pair);
-      if (pair.kind == check::PairState::kLost) warning(pair.message, "`sheaf receipts` fails until it is deleted");
+      if (isDamaged(pair)) warning(pair.message, consequence);
     });
   }
 
@@ -260,6 +351,7 @@ class RecordCheck {
   void checkListing() {
     std::vector<Listed> listing = readListing(repository_);
     for (const Listed& stray : takeStrays(store_, repository_.sealer(), listing, {})) {
+      for (const std::string& key : stray.entries) unread_.erase(key);
       warning(fmt::format("the store lists {} for {}, which is no snapshot", stray.id, stray.source),
               fmt::format("`sheaf forget {}` removes it", stray.id));
     }
@@ -267,8 +359,10 @@ class RecordCheck {
 
   // Snapshots are whole without the ledger, so one that is lost, stale or out of reach is only a warning.
   // One on a bad medium is damage, and so is whatever the store lacks.
-  void checkLedger() {
+  void checkLedger(bool is_repeat = false) {
     if (isReadThroughInventory(repository_.access().location)) return;
+    std::vector<SnapshotInfo> heads;
+    bool is_sound = false;
     try {
       repository_.ledger().list("");
       bool sound = checkLedgerFolder("heads/", "`sheaf rebuild-ledger` mends it");
@@ -276,19 +370,23 @@ class RecordCheck {
       checkLedgerFolder("limits/", "the next backup replaces it");
       for (const char* folder : {"leads/", "shards/"}) checkLedgerFolder(folder, "`sheaf abort` gives the run up");
       if (!sound) return;
+      is_sound = true;
       Workspace workspace = workspaceOf(repository_);
-      const std::vector<SnapshotInfo> heads = repository_.heads();
+      heads = repository_.heads();
       for (const Run& run : listRuns(workspace)) {
         if (run.live()) live_.insert(run.id);
         copy_publishes_ |= run.kind == kCopyKind && run.state == Run::kDecided;
       }
       knows_runs_ = true;
-      checkListed(heads);
     } catch (const Error& error) {
       const auto* of_file = dynamic_cast<const FileError*>(&error);
       if (of_file != nullptr && isBadMedium(*of_file)) return problem(error.what(), "until then backups may fail");
-      warning(error.what(), "until then no backup can run");
+      // The heads are held against a listing, whose failure is not the ledger's.
+      readListing(repository_);
+      if (!is_repeat && is_sound) return checkLedger(/*is_repeat=*/true);
+      return warning(error.what(), "until then no backup can run, and the loss of a newest snapshot would not show");
     }
+    checkListed(heads);
   }
 
   // A run ends only after it has listed its snapshot. Those of a copy have other ids than its run.
@@ -305,7 +403,7 @@ class RecordCheck {
       awaitListed(store_, "every snapshot", look);
     } catch (const Error& error) {
       if (error.fault() != Fault::kFailed) throw;
-      return visit_({error.what()});
+      return tell({error.what()});
     }
     for (const Listed& listed : unlisted) {
       problem(fmt::format("snapshot {} is missing from the store's list, and only the ledger knows it", listed.id),
@@ -349,6 +447,9 @@ class RecordCheck {
   CheckFindings& findings_;
   check::Repair repair_;
   const std::function<void(const Problem&)>& visit_;
+  Removals removals_{store_};
+  bool has_problem_ = false;
+  std::map<std::string, std::string> unread_;  // what is wrong with each
   uint64_t without_twin_ = 0;
   std::set<std::string> live_;
   bool knows_runs_ = false;

@@ -61,6 +61,10 @@ struct State {
   std::map<uint32_t, ObjectId> roots;                   // by place
   Tables findings;                                      // in the result
   std::set<CarriedFinding> carried;                     // likewise
+
+  // A snapshot that has `~lost` is audited a second time, with that as a part of its tree.
+  uint32_t placeWithLost(uint32_t place) const { return place + snapshots.size(); }
+  uint32_t ownPlace(size_t either) const { return snapshots.empty() ? either : either % snapshots.size(); }
 };
 
 std::unique_ptr<Worker> makeWorker(Repository& repository, const CheckParameters& parameters, const Stage& stage,

@@ -50,7 +50,7 @@ class CheckWorker final : public Worker {
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
         digests_(services.cache, tableOf(stage.tables, kDigests)),
-        claims_(services.cache, stage.tables) {
+        claims_(services.cache, stage.tables, &state_) {
     store_.readFromDisk(state_.phase == Phase::kCatalogs || state_.phase == Phase::kPacks);
     if (!parameters_.copy.empty())
       copy_.emplace(RepositoryAccess{.location = parameters_.copy, .key = repository.access().key});
@@ -158,11 +158,11 @@ class CheckWorker final : public Worker {
     auto versions = decode<VersionRange>(task.state);
     const size_t dropped = std::erase_if(versions.shares, [&](const VersionRange::Share& share) {
       return std::ranges::all_of(SnapshotSet(share.snapshots).places(),
-                                 [&](size_t place) { return superseded.contains(state_.snapshots.at(place)); });
+                                 [&](size_t place) { return superseded.contains(state_.snapshots.at(state_.ownPlace(place))); });
     });
     if (dropped > 0) return step.spawn(makeTask(task.kind, versions, task.weight));
     for (const VersionRange::Share& share : versions.shares) {
-      for (const size_t place : SnapshotSet(share.snapshots).places()) report(step, *damage, place);
+      for (const size_t place : SnapshotSet(share.snapshots).places()) report(step, *damage, state_.ownPlace(place));
     }
   }
 

@@ -83,6 +83,7 @@ class CopyProgram final : public Program {
     storePlaces(destination_, services_.cache, stage, kPlaces);
     switch (state.phase) {
       case Phase::kStart:
+        completeLayers(destination_.store(), listLayers(destination_.store()));
         begin(stage, state);
         break;
       case Phase::kMeasure:

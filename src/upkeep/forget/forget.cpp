@@ -111,7 +111,7 @@ void gatherAfter(Store& store, const ForgetReport& report) {
   for (const Decision& decision : report.decisions) {
     if (decision.reasons.empty()) thinned.insert(decision.info.source);
   }
-  if (thinned.empty() || !hasFeature(store, kGraveyardsFeature)) return;
+  if (thinned.empty() || !isUpgraded(store)) return;
   const std::vector sources(thinned.begin(), thinned.end());
   parallelFor(sources.size(), kForgottenAtOnce, [&](size_t i) {
     damageIn([&] { tolerate(Fault::kNoSpace, [&] { gatherTombstones(store, sources[i]); }); });

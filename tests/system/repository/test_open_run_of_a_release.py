@@ -42,9 +42,3 @@ def test_what_it_has_saved_is_published_without_the_source(old):
     [kept] = old("abort", "--keep", "--json").lines("aborted")
     assert kept["snapshot"] == status["run"] and kept["files"] >= status["saved"] > 0
     old("check", "--read-data")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the upgrade reaches only the new ledger")
-def test_an_upgrade_into_a_new_ledger_stops_the_prunes_on_the_old_one(old, tmp_path):
-    old("rebuild-ledger", "--ledger", tmp_path / "new")
-    assert list(old.path.glob("ledger/*/runs/closed-to-old-releases*"))

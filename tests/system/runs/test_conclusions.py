@@ -5,8 +5,10 @@ import signal
 
 import pytest
 
-from programs import BIN
+from faulty_proxy import FaultyProxy
+from programs import BIN, Sheaf, wait_until
 from runs.test_joiners import ONE, fill, stop_early
+from trees import write
 
 ELSEWHERE = {"LD_PRELOAD": str(BIN / "other_machine.so")}
 
@@ -56,6 +58,24 @@ def test_join_records_and_tells_a_drill_that_has_failed(repo, tree, place):
     assert failures > 0
     [metric] = [line for line in repo("metrics").stdout.splitlines() if "drill_failures{" in line]
     assert metric.endswith(f" {failures}")
+
+
+@pytest.mark.parametrize("command, code", [("check", 1), ("verify", 1), ("restore", 3)])
+def test_join_beside_a_command_has_its_verdict(owned, minio, place, tmp_path, command, code):
+    proxy = owned(FaultyProxy, minio.address, lambda *_: None)
+    repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo("init", "--ledger", tmp_path / "ledger")
+    repo.backup(write(tmp_path / "tree/file", os.urandom(50000)).parent, *ONE)
+    arguments = {"check": ["--read-data"], "verify": ["latest"], "restore": ["latest", tmp_path / "out"]}[command]
+    proxy.held.append(".bundle")
+    driver = repo.start(command, *arguments, *place, *ONE)
+    wait_until(lambda: proxy.ever_held, "its reading")
+    helper = repo.start("join", *place, *ONE, env=ELSEWHERE)
+    driver.wait_for("progress", lambda line: line["jobs"] == 2)
+    proxy.spoil_path = lambda _, path: (404, "NoSuchKey") if path.split("?")[0].endswith(".bundle") else None
+    proxy.held.clear()
+    assert helper.wait(code=code).summary["verdict"] == driver.wait(code=code).summary["verdict"]
+    assert not (place[1] / "readers").exists()
 
 
 @pytest.mark.parametrize("machine", [{}, ELSEWHERE], ids=["here", "elsewhere"])

@@ -8,8 +8,9 @@ from conftest import require
 from programs import wait_until
 from runs.test_joiners import ONE, fill, stop_early
 
-ONLY_THE_DATE = {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-TOMORROW = {"prefix": ["faketime", "-f", "+1d"], "env": ONLY_THE_DATE}
+TOMORROW = {"prefix": ["faketime", "-f", "+1d"], "env": {"DONT_FAKE_MONOTONIC": "1"}}
+# The store's files keep their true times.
+FAST_CLOCK = {**TOMORROW, "env": {**TOMORROW["env"], "NO_FAKE_STAT": "1"}}
 
 
 @pytest.mark.parametrize("ledger_lost", [False, True])
@@ -25,6 +26,14 @@ def test_after_its_deadline_a_night_waits_for_the_next_command_and_takes_its_dea
     wait_until(lambda: "deadline has passed" in helper.err.read_text() + helper.out.read_text() or not helper.running(),
                "the machine's first lead")
     assert helper.running() and repo.json("snapshots") == []
-    summary = repo.start(*backup, *ONE, **TOMORROW).wait().summary
+    summary = repo.start(*backup, *ONE, **FAST_CLOCK).wait().summary
     assert summary["verdict"] == "complete"
     assert helper.wait().summary["snapshot"] == summary["snapshot"]
+
+
+def test_a_machine_whose_clock_is_only_fast_finishes_the_night(repo, tmp_path):
+    require("faketime", "it is in Debian's faketime")
+    fill(tmp_path / "tree", 100)
+    stop_early(repo, "backup", tmp_path / "tree", "--stop-at", "8h")
+    summary = repo.start("join", *ONE, **FAST_CLOCK).wait().summary
+    assert (summary["verdict"], summary["files"]) == ("complete", 100)

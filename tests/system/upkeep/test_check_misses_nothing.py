@@ -50,14 +50,11 @@ def test_the_entry_of_a_held_snapshot(repo, tree):
     assert held in repo("check", code=1).stdout
 
 
-ONLY_WARNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: its loss is only a warning")
-
-
-@pytest.mark.parametrize("kind", [
-    "config", "snapshots", pytest.param("keys", marks=ONLY_WARNED), pytest.param("pack-layers", marks=ONLY_WARNED)])
+@pytest.mark.parametrize("kind", ["config", "snapshots", "keys", "ledgers", "pack-layers", "pack-tables"])
 def test_twins_that_were_written_once(repo, tree, kind):
     repo.backup(tree, *ONE)
-    repo("prune")
+    if kind != "pack-tables":
+        repo("prune")
     shutil.move(repo.path / "twin" / kind, repo.folder)
     repo("check", code=1)
     repo("check", "--repair")
@@ -82,9 +79,48 @@ def test_an_archived_bundle_that_a_resumed_check_has_met(owned, minio, tree, tmp
     assert repo(*check, "--json", code=1).summary["problems"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: that is only a warning")
 def test_a_note_of_the_ledger_that_has_gone_with_its_twin(repo, tree):
     repo.backup(tree, *ONE)
     for folder in ("ledgers", "twin/ledgers"):
         shutil.rmtree(repo.path / folder)
     repo("check", code=1)
+    repo("rebuild-ledger")
+    repo("check")
+
+
+def test_a_key_may_lack_its_twin_only_after_a_killed_command(repo):
+    [twin] = repo.path.glob("twin/keys/*")
+    twin.unlink()
+    write(repo.path / f"markers/key-{twin.name}", b"")
+    repo("check")
+    repo("check", "--repair")
+    twin.unlink()
+    repo("check", code=1)
+
+
+@pytest.fixture
+def held(repo, tree):
+    snapshot = repo.backup(tree, *ONE)["snapshot"]
+    repo("hold", snapshot)
+    return snapshot
+
+
+@pytest.mark.parametrize("copies", ["twin", "**"])
+def test_a_hold_that_has_gone_without_a_release(repo, held, copies):
+    for path in list(repo.path.glob(f"{copies}/snapshots/*/*.held")):
+        path.unlink()
+    assert held in repo("check", code=1).stdout
+    repo("check", "--repair")
+    repo("check")
+    repo("hold", "--release", held)
+    repo("check")
+    assert repo.json("hold") == []
+
+
+def test_a_hold_of_which_both_copies_are_damaged(repo, held):
+    for path in list(repo.path.glob("**/snapshots/*/*.held")):
+        flip(path)
+    assert held in repo("check", code=1).stdout
+    repo("hold", "--release", held)
+    repo("hold", held)
+    repo("check")
