@@ -11,7 +11,9 @@
 
 Replacing the run's parameters was considered for the last. Every repeated command would then have restarted all jobs, and one without a deadline would have lifted the patience of another that still drives.
 
-**Cost.** A machine that comes alone cannot tell a fast clock from a late start. A tester of this fix set one 2 h ahead, and it closed a night with an hour left, which 0.5.0 completed. So it no longer publishes, and the run stays open. It still does no work until a command drives the run.
+A machine that comes alone cannot tell a fast clock from a late start. A tester of this fix set one 2 h ahead, and it closed a night with an hour left, which 0.5.0 completed. Leaving the run open was safe, but still lost the night. So it now writes an object, and asks the store when that was. If that time lies in the night, it goes by it. The source's clock was not used, since no source may be written to.
+
+**Cost.** Where the store takes its times from the client, as Lustre does, there is no second clock, and the machine leaves the run open.
 
 The order of the work is still planned by the first command's deadline. That decides what is saved first, and never what counts as saved.
 

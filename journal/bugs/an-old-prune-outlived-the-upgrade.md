@@ -14,7 +14,9 @@
 | Keep new objects where no old prune lists | It would still free what only `~lost` uses. |
 | **A record among the ledger's runs that they cannot read** | Chosen, with the first. Every release lists the runs after the store, and before it takes anything for dead. |
 
-The gate writes that record into each ledger that lacks it. It does not reach a ledger that `rebuild-ledger --ledger NEW` leaves behind as the very first command of the new release. The old prune refuses that one from the next snapshot on.
+The gate writes that record into each ledger that lacks it. That missed a ledger which `rebuild-ledger --ledger NEW` had left behind. Closing the old one too would not do: it is mostly replaced because this machine cannot reach it. So the upgrade also writes a tombstone into the store, of a snapshot that no ledger knows. Every release holds its ledger against the list of snapshots before it deletes, and then calls it stale. This release passes over that one key. The ledger's record stays, since a listing may lag.
+
+An upgrade that was killed after it had written the config was never finished. It now adds the feature `upgraded` last, and until then each command repeats it, and no prune joins bundles.
 
 The upgrade also used to cost an open backup its work. The backups of 0.6.0 only append to the records of 0.5.0, so they keep its revision, and its stopped runs resume. One that is at work holds the upgrade back. The feature `evidence` then shuts 0.5.0 out.
 
@@ -22,4 +24,4 @@ At first every kind of run kept its revision. A tester of these fixes then resum
 
 Open backups of 0.4.0 and older can still be published only by their own release. Giving one up leaves the ledger fit for it.
 
-**Tests.** `Upgrade.StopsThePrunesOfOlderReleases`, and `test_open_run_of_a_release.py` on a run that 0.5.0 has left open.
+**Tests.** `Upgrade.StopsThePrunesOfOlderReleases`, `Upgrade.SurvivesAKillAtEveryStepAndRewritesNothing`, and `test_open_run_of_a_release.py` on a run that 0.5.0 has left open.

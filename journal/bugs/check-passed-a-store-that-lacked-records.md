@@ -7,12 +7,23 @@
 | A store without the newest snapshot that the ledger knows | Every error near the ledger was a warning. | What the store lacks is a problem. |
 | A flipped bit in an erasure's record, which `--repair` left | It had its own list of the kinds with twins. | It goes through every such kind of `layout.h`. |
 | Both copies of a held snapshot's entry | It left a lost pair to whoever needs it, and the hold served in its place. | A problem |
-| Lost twins | It took each for one that was never written. | A problem where the twin is known to have been there: of `config`, of all keys at once, and of an entry whose run has ended |
+| Lost twins | It took each for one that was never written. | A problem where the twin is known to have been there |
+| Broken names in `~lost` | It only marked their contents. | A snapshot with `~lost` is audited a second time, with that in its tree, in the same pass. |
+| A hold or the ledger's note with both copies gone or damaged | Nothing needs them until it is too late. | A problem |
 
-**Not mended.** A lost twin of the pack table is still a warning, since a killed prune leaves the same. The shape of `~lost` is not audited.
+A killed command also leaves an object without its twin, and a release leaves no hold. So each kind needs evidence:
 
-**Tests.** `test_check_misses_nothing.py`.
+| Object | It must be there, with its twin, if |
+|---|---|
+| `config` | the format is 2 |
+| An entry | its run has ended |
+| A key | the upgrade has ended, and no marker says that the key is on its way in or out |
+| The ledger's note | it is the only one |
+| A pack table | some pack in use is found through no other. Prune and copy give a layer its twin before they rely on it. |
+| A hold | an empty object under `held/` says that it was placed and not released |
 
-**Undone for keys.** At first `check` also failed if no key had its twin. Seed 15 of `simulate nights` showed that to be a false alarm: an upgrade from format 1 writes
-the keys' twins after the config, and nothing finishes one that is cut short there. A lost twin of a key is again only a warning, and its test is expected to fail.
-The way on is to have the upgrade finish its twins, and record that it has.
+**Wrong guess.** At first `check` failed if no key had its twin. Seed 15 of `simulate nights` showed that to be a false alarm: nothing finished an upgrade from format 1 that was cut short before the twins. Keeping the evidence of holds in the ledger was dropped, since an older ledger would bring released holds back.
+
+**Cost.** One more small object for each hold, two requests for each change of a key, and one for each layer in a prune or copy. Holds of older releases have no such evidence. Tombstones and records of erasures without a twin stay a warning.
+
+**Tests.** `test_check_misses_nothing.py`, `Check.FindsEachRowThatLostLacks`.

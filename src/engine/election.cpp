@@ -151,8 +151,7 @@ void Election::serve() {
     elected_.await([this] { return listener_ != nullptr; });
     try {
       if (lead({workspace_, run_, factory_, *listener_, link_sealer_, clock_, won_,
-                options_.checkpoint_interval_ms * 1ms, reachability_.sharedOutages()}) ==
-          LeadEnd::kResigned)
+                options_.checkpoint_interval_ms * 1ms, reachability_.sharedOutages()}) == LeadEnd::kResigned)
         abstain();
     } catch (const Error& error) {
       if (error.fault() != Fault::kUnavailable) throw;

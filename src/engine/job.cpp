@@ -237,7 +237,6 @@ std::optional<Run> Job::run() {
   }
 }
 
-
 void Job::stop(bool all) {
   stops_all_ = all || stops_all_.value_or(false);
   state_->stop(all);

@@ -110,7 +110,8 @@ void Membership::hearOfOutages(Member& member) {
     Instant& latest = silence_met_at_.try_emplace(status.machine, met_at).first->second;
     latest = std::max(latest, met_at);
   }
-  std::erase_if(silence_met_at_, [this](const auto& met) { return now() - std::max(met.second, newest_witness_at_) > kWitnessFor; });
+  std::erase_if(silence_met_at_,
+                [this](const auto& met) { return now() - std::max(met.second, newest_witness_at_) > kWitnessFor; });
   // They may have yet to find this lead.
   const bool others_may_reach = othersMayReach(status.machine) || now() - began_ < kRollCall;
   if (const auto& last = status.last_outage; last && last->ago_ms * 1ms < kLongestHandover) {
@@ -118,7 +119,9 @@ void Membership::hearOfOutages(Member& member) {
     outages_.obey({.others_may_reach = true});
     outages_.note((last->length_ms + last->ago_ms) * 1ms);
   }
-  outages_.obey({.others_may_reach = others_may_reach, .patience_ms = patience_ms_, .has_many_witnesses = silence_met_at_.size() >= kManyWitnesses});
+  outages_.obey({.others_may_reach = others_may_reach,
+                 .patience_ms = patience_ms_,
+                 .has_many_witnesses = silence_met_at_.size() >= kManyWitnesses});
   outages_.hear(status.outages);
   member.order.outages = outages_.summary();
   if (const auto ago_ms = outages_.silentAgoMs())

@@ -50,7 +50,8 @@ class OutageClock {
   }
   // Away from it. This prolongs no outage, or an echo would keep one going.
   OutageOrder summary() const {
-    return {static_cast<uint64_t>(longest_ / 1ms), order_.others_may_reach, order_.patience_ms, order_.has_many_witnesses};
+    return {static_cast<uint64_t>(longest_ / 1ms), order_.others_may_reach, order_.patience_ms,
+            order_.has_many_witnesses};
   }
   void obey(const OutageOrder& order) {
     order_ = order;

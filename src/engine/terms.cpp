@@ -37,7 +37,8 @@ bool Terms::read() {
   return before && before != stored_;
 }
 
-// A machine cannot tell a late start from a fast clock. The store's clock decides that, if it shows a time of the night.
+// A machine cannot tell a late start from a fast clock. The store's clock decides that, if it shows a time of the
+// night.
 Duration Terms::aheadOfStore(const Deadline::Window& window) {
   constexpr Duration kUsualSkew = 1min;
   const std::string key = stored::kLogCopies.folder(run_.id) + "time-" + randomName();

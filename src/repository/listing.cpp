@@ -8,8 +8,8 @@
 #include "base/warnings.h"
 #include "format/upkeep.h"
 #include "repository/graveyards.h"
-#include "repository/reserve.h"
 #include "repository/markers.h"
+#include "repository/reserve.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 

@@ -9,11 +9,11 @@ bool Removals::hasGone(const std::string& key) {
   bool has_gone = false;
   tolerate(Fault::kDamaged, [&] {
     if (tolerate(Fault::kNotFound, [&] { store_.size(key); })) return;
-    // Those two hold everything.
-    if (folder.empty() || folder == kTwinFolder) return void(has_gone = true);
     if (!listed_.contains(folder) || listed_[folder].contains(key)) {
       std::set<std::string> keys;
-      store_.list(folder, [&](const Store::Entry& entry) { keys.insert(entry.key); });
+      store_.list(folder, [&](const Store::Entry& entry) {
+        if (entry.key.find('/', folder.size()) == std::string::npos) keys.insert(entry.key);
+      });
       listed_[folder] = std::move(keys);
     }
     has_gone = !listed_[folder].contains(key);

@@ -27,8 +27,8 @@ struct JobMessage {
   std::optional<Notice> notice;
   std::optional<Run> ended;
   std::optional<Failure> failure;
-  bool goes_on = false;   // it is not the last, but only a sign of life
-  bool starved = false;   // the failure is that it could start no walker
+  bool goes_on = false;  // it is not the last, but only a sign of life
+  bool starved = false;  // the failure is that it could start no walker
 
   bool isLast() const { return !notice && !goes_on; }
 };

@@ -305,7 +305,8 @@ bool Runner::couldResume(const Run& run) {
 
 RunReport Runner::join(const Run& run) {
   state_->scratch.use(run.id);
- return state_->work(withParameters(workspace(), run), Role::kJoins); }
+  return state_->work(withParameters(workspace(), run), Role::kJoins);
+}
 
 std::string defaultScratch(Caller& caller) {
   const std::string cache = userCacheFolder();

@@ -67,7 +67,7 @@ inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSna
                                  kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
                                  kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
                                  kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
-                                 kCopies,     kLargeBundles, kInventories,  kTrails, kPlacedHolds};
+                                 kCopies,     kLargeBundles, kInventories,  kTrails,        kPlacedHolds};
 
 }  // namespace stored
 

@@ -37,7 +37,9 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"stalling-lead", stallingLeadWorkload},
                                                     {"outage", outageWorkload},
                                                     {"lost-link", lostLinkWorkload},
-                                                    {"lost-rack", lostRackWorkload}, {"wide-outage", wideOutageWorkload}, {"tape", tapeWorkload},
+                                                    {"lost-rack", lostRackWorkload},
+                                                    {"wide-outage", wideOutageWorkload},
+                                                    {"tape", tapeWorkload},
                                                     {"erasures", erasuresWorkload},
                                                     {"nights", nightsWorkload}};
 

@@ -29,8 +29,9 @@ inline size_t failEachRead(WatchedStore& store, const std::function<void()>& att
           if (call != "get" && call != "list") return;
           if (requests++ == victim) {
             struck = key;
-            trace.emplace(__FILE__, __LINE__,
-                          fmt::format("request {}, {} {}, fault {}, lasting: {}", victim, call, key, int(fault), lasts));
+            trace.emplace(
+                __FILE__, __LINE__,
+                fmt::format("request {}, {} {}, fault {}, lasting: {}", victim, call, key, int(fault), lasts));
           } else if (!lasts || struck != key) {
             return;
           }

@@ -209,7 +209,8 @@ void MemoryFilesystem::logOpenFiles(size_t log) {
 }
 
 void MemoryFilesystem::requireServer(size_t server) const {
-  if (metadata_server_down == server && is_down_for_caller()) fail(Fault::kUnavailable, "metadata server {} is down", server);
+  if (metadata_server_down == server && is_down_for_caller())
+    fail(Fault::kUnavailable, "metadata server {} is down", server);
 }
 
 bool MemoryFilesystem::isOutOfReach(ObjectId id) const {

@@ -29,7 +29,8 @@ struct Copy {
     const auto check = makeCheck(repository, encode(CheckParameters{0, kRingSize}), services);
     CheckFindings findings(repository, cache, runLocally(*check, {}, services, *scratch).state);
     findings.forEachProblem([](const Problem& problem) { ADD_FAILURE() << problem.message; });
-    checkRecords(repository, findings, [](const Problem& problem) { EXPECT_TRUE(problem.harmless) << problem.message; });
+    checkRecords(repository, findings,
+                 [](const Problem& problem) { EXPECT_TRUE(problem.harmless) << problem.message; });
     EXPECT_EQ(findings.snapshots(), snapshots);
   }
 

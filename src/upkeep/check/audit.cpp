@@ -167,7 +167,8 @@ void auditNotes(SegmentCache& cache, const Task& task, Step& step) {
   });
 }
 
-Claims::Claims(SegmentCache& cache, const Tables& tables, const State* state) : state_(state), claims_(cache, tableOf(tables, kParentsInput)) {}
+Claims::Claims(SegmentCache& cache, const Tables& tables, const State* state)
+    : state_(state), claims_(cache, tableOf(tables, kParentsInput)) {}
 
 void Claims::run(const Task& task, Step& step) {
   const auto range = decode<KeyRange>(task.state);

@@ -77,7 +77,8 @@ bool isOutweighed(Store& store, const std::string& entry) {
 
 bool isLeftover(Repository& repository, CheckFindings& findings, const std::string& key) {
   Store& store = repository.store();
-  if (isPackTableRoot(key) || stored::kPackLayers.has(key)) return !isTableNeeded(repository, findings, key, Rival::kAsLate);
+  if (isPackTableRoot(key) || stored::kPackLayers.has(key))
+    return !isTableNeeded(repository, findings, key, Rival::kAsLate);
   if (isGraveyardKey(key)) return hasFullerGraveyard(store, key);
   if (stored::kSnapshots.has(key)) return isOutweighed(store, key);
   const auto isLater = [&](const std::string& other) { return other > key; };

@@ -23,7 +23,8 @@ PairState checkPair(Store& store, const std::string& key,
   const std::optional<std::string> first = look(Copy::kFirst);
   const std::optional<std::string> second = look(Copy::kTwin);
   if (first && second && unreadable) std::rethrow_exception(unreadable);
-  if (first && second) return {PairState::kLost, first->ends_with(" is missing") && !second->ends_with(" is missing") ? *second : *first};
+  if (first && second)
+    return {PairState::kLost, first->ends_with(" is missing") && !second->ends_with(" is missing") ? *second : *first};
   if (!first && !second) return {};
   const bool never_had_twin = second && second->ends_with(" is missing");
   if (repair == Repair::kNo) {

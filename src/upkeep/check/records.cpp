@@ -94,7 +94,7 @@ class RecordCheck {
     for (const auto& [key, what] : unread_) {
       if (key.ends_with('/')) {
         problem(what, "the store's filesystem needs a repair");
-      } else if (stored::kConfig.has(key) || !removals_.haveBothGone(key)) {
+      } else if ((stored::kConfig.has(key) && !repository_.access().id.empty()) || !removals_.haveBothGone(key)) {
         problem(what, "no twin of it can be read either");
       }
     }
@@ -185,7 +185,8 @@ class RecordCheck {
     }
     std::ranges::copy_if(listBoth(stored::kSnapshots), std::back_inserter(sealed), isGraveyardKey);
     std::map<std::string, SnapshotInfo> twinned;  // manifests, with their snapshots
-    for (const SnapshotInfo& info : repository_.describe(listing, [&](const Error& damage) { unread_[stored::kSnapshots.folder()] = damage.what(); })) {
+    for (const SnapshotInfo& info : repository_.describe(
+             listing, [&](const Error& damage) { unread_[stored::kSnapshots.folder()] = damage.what(); })) {
       sealed.push_back(info.manifest);
       if (check::isMadeWithTwins(info)) twinned[info.manifest] = info;
     }
@@ -217,7 +218,8 @@ class RecordCheck {
     noteWithEvidence(key, pair, [&] { return isKnownAsPlaced(store_, key); });
     if (!isDamaged(pair)) return;
     problem(pair.message, fmt::format("so is its twin. It still holds; `sheaf hold --release {0}` and then `sheaf hold "
-                                      "{0}` replace it", listed.id));
+                                      "{0}` replace it",
+                                      listed.id));
   }
 
   void checkLostHolds() {
@@ -228,7 +230,9 @@ class RecordCheck {
         problem(what, "`sheaf check --repair` holds the snapshot again");
         continue;
       }
-      const auto hold = [&] { placeHold(repository_, repository_.findSnapshot(lost.id), "in the place of a lost hold"); };
+      const auto hold = [&] {
+        placeHold(repository_, repository_.findSnapshot(lost.id), "in the place of a lost hold");
+      };
       tolerate(Fault::kNotFound, hold) ? tell({.message = what, .harmless = true, .mended = true})
                                        : problem(what, "the snapshot has been forgotten since");
       releaseHolds(repository_, lost);
@@ -237,7 +241,8 @@ class RecordCheck {
 
   // The older ones go only once the newest has its twin. A listing that runs meanwhile may show neither.
   void checkLedgerNotes() {
-    constexpr std::string_view kRemedy = "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository";
+    constexpr std::string_view kRemedy =
+        "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository";
     const std::string& location = repository_.access().location;
     const std::string folder = stored::kLedgerNotes.folder();
     const std::vector<std::string> keys = listBoth(stored::kLedgerNotes);
@@ -279,7 +284,8 @@ class RecordCheck {
   void checkOtherPairs() {
     constexpr std::array kChecked{stored::kConfig,     stored::kKeys,          stored::kLedgerNotes, stored::kSnapshots,
                                   stored::kPackTables, stored::kPackLayers,    stored::kPackRows,    stored::kSegments,
-                                  stored::kManifests,  stored::kDamageReports, stored::kDamageRows,  stored::kReceipts, stored::kFindings};
+                                  stored::kManifests,  stored::kDamageReports, stored::kDamageRows,  stored::kReceipts,
+                                  stored::kFindings};
     for (const ObjectKind& kind : stored::kAll) {
       if (!kind.twinned || std::ranges::count(kChecked, kind.prefix, &ObjectKind::prefix) > 0) continue;
       const std::vector<std::string> keys = listBoth(kind);

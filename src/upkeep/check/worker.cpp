@@ -157,8 +157,9 @@ class CheckWorker final : public Worker {
     const Superseded superseded(repository_);
     auto versions = decode<VersionRange>(task.state);
     const size_t dropped = std::erase_if(versions.shares, [&](const VersionRange::Share& share) {
-      return std::ranges::all_of(SnapshotSet(share.snapshots).places(),
-                                 [&](size_t place) { return superseded.contains(state_.snapshots.at(state_.ownPlace(place))); });
+      return std::ranges::all_of(SnapshotSet(share.snapshots).places(), [&](size_t place) {
+        return superseded.contains(state_.snapshots.at(state_.ownPlace(place)));
+      });
     });
     if (dropped > 0) return step.spawn(makeTask(task.kind, versions, task.weight));
     for (const VersionRange::Share& share : versions.shares) {
