@@ -19,6 +19,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kSaltBytes = 16;
+// Not all, so that a search of a bucket's versions for a removed key finds only the key.
+constexpr size_t kDigitsInMarker = 12;
 // Each one that is tried costs a quarter of a second.
 constexpr size_t kMostKeys = 64;
 
@@ -75,7 +77,7 @@ std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::str
 }
 
 // It is there while the key is on its way in or out.
-std::string markerOf(const std::string& id) { return stored::kMarkers.key("key-" + id); }
+std::string markerOf(const std::string& id) { return stored::kMarkers.key("key-" + id.substr(0, kDigitsInMarker)); }
 
 // Returns its id.
 std::string storeKey(Store& store, const KeyFile& file) {

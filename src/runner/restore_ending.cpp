@@ -18,6 +18,21 @@ void addFailures(const RestoreParameters& parameters, const std::vector<RestoreR
   counters[std::string(remarkName(RestoreRemark::kFailed))] += remarks.size();
 }
 
+RestoreOutcome conclude(const RestoreParameters& parameters, const RunReport& report, const ShowRemarks& show,
+                        const std::function<std::vector<RestoreRemark>()>& gone_since) {
+  RestoreOutcome outcome{parameters,     report.exit, report.run.counters, counter(report.counters, "files_written"),
+                         report.seconds, report.costs};
+  if (outcome.exit != Exit::kComplete) return outcome;
+  if (counter(outcome.counters, kOverQuota) > 0) {
+    warnUser("a quota of the target has refused some names; once it is raised, the same command restores them");
+    outcome.exit = Exit::kIncomplete;
+    return outcome;
+  }
+  addFailures(parameters, gone_since(), show, outcome.counters);
+  if (!isComplete(parameters, outcome.counters)) outcome.exit = Exit::kPartial;
+  return outcome;
+}
+
 }  // namespace
 
 void warnIfItFails(std::string_view consequence, const std::function<void()>& call) {
@@ -39,17 +54,7 @@ void showRemarksOfRun(const RestoreParameters& parameters, SegmentCache& scratch
 
 RestoreOutcome concludeRestore(Repository& repository, Target& target, const RestoreParameters& parameters,
                                const RunReport& report, const ShowRemarks& show) {
-  RestoreOutcome outcome{parameters,     report.exit, report.run.counters, counter(report.counters, "files_written"),
-                         report.seconds, report.costs};
-  if (outcome.exit != Exit::kComplete) return outcome;
-  if (counter(outcome.counters, kOverQuota) > 0) {
-    warnUser("a quota of the target has refused some names; once it is raised, the same command restores them");
-    outcome.exit = Exit::kIncomplete;
-    return outcome;
-  }
-  addFailures(parameters, pathsGoneSince(repository, target, parameters), show, outcome.counters);
-  if (!isComplete(parameters, outcome.counters)) outcome.exit = Exit::kPartial;
-  return outcome;
+  return conclude(parameters, report, show, [&] { return pathsGoneSince(repository, target, parameters); });
 }
 
 RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch, const RunReport& report,
@@ -62,7 +67,13 @@ RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch,
     return {parameters, Exit::kIncomplete, report.run.counters};
   }
   showRemarksOfRun(parameters, scratch, report.run, show);
-  return concludeRestore(repository, *openTarget(parameters.target), parameters, report, show);
+  // It has just heard of the inspection's end, and that stands if this machine cannot reach the target.
+  return conclude(parameters, report, show, [&] {
+    std::vector<RestoreRemark> gone;
+    tolerate(Fault::kUnavailable,
+             [&] { gone = pathsGoneSince(repository, *openTarget(parameters.target), parameters); });
+    return gone;
+  });
 }
 
 RestoreOutcome concludeLate(Repository& repository, Target& target, const RestoreParameters& parameters,

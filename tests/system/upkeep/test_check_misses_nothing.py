@@ -91,7 +91,7 @@ def test_a_note_of_the_ledger_that_has_gone_with_its_twin(repo, tree):
 def test_a_key_may_lack_its_twin_only_after_a_killed_command(repo):
     [twin] = repo.path.glob("twin/keys/*")
     twin.unlink()
-    write(repo.path / f"markers/key-{twin.name}", b"")
+    write(repo.path / f"markers/key-{twin.name[:12]}", b"")
     repo("check")
     repo("check", "--repair")
     twin.unlink()
