@@ -18,13 +18,21 @@ void addFailures(const RestoreParameters& parameters, const std::vector<RestoreR
   counters[std::string(remarkName(RestoreRemark::kFailed))] += remarks.size();
 }
 
-RestoreOutcome conclude(const RestoreParameters& parameters, const RunReport& report, const ShowRemarks& show,
-                        const std::function<std::vector<RestoreRemark>()>& gone_since) {
+// Others let go of their snapshot with the end of their work.
+void releaseIfOverwriting(Repository& repository, const RestoreParameters& parameters) {
+  if (parameters.overwrite == Overwrite::kNever) return;
+  for (const bool is_small : {false, true})
+    releaseForRestore(repository, parameters.holder, parameters.snapshot.source, is_small);
+}
+
+RestoreOutcome conclude(Repository& repository, const RestoreParameters& parameters, const RunReport& report, const ShowRemarks& show, const std::function<std::vector<RestoreRemark>()>& gone_since) {
   RestoreOutcome outcome{parameters,     report.exit, report.run.counters, counter(report.counters, "files_written"),
                          report.seconds, report.costs};
   if (outcome.exit != Exit::kComplete) return outcome;
   if (counter(outcome.counters, kOverQuota) > 0) {
     warnUser("a quota of the target has refused some names; once it is raised, the same command restores them");
+    // Its record stays in the target, and nothing says that the command will ever be given again.
+    releaseIfOverwriting(repository, parameters);
     outcome.exit = Exit::kIncomplete;
     return outcome;
   }
@@ -54,7 +62,7 @@ void showRemarksOfRun(const RestoreParameters& parameters, SegmentCache& scratch
 
 RestoreOutcome concludeRestore(Repository& repository, Target& target, const RestoreParameters& parameters,
                                const RunReport& report, const ShowRemarks& show) {
-  return conclude(parameters, report, show, [&] { return pathsGoneSince(repository, target, parameters); });
+  return conclude(repository, parameters, report, show, [&] { return pathsGoneSince(repository, target, parameters); });
 }
 
 RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch, const RunReport& report,
@@ -68,7 +76,7 @@ RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch,
   }
   showRemarksOfRun(parameters, scratch, report.run, show);
   // It has just heard of the inspection's end, and that stands if this machine cannot reach the target.
-  return conclude(parameters, report, show, [&] {
+  return conclude(repository, parameters, report, show, [&] {
     std::vector<RestoreRemark> gone;
     tolerate(Fault::kUnavailable,
              [&] { gone = pathsGoneSince(repository, *openTarget(parameters.target), parameters); });
@@ -92,8 +100,9 @@ RestoreOutcome concludeLate(Repository& repository, Target& target, const Restor
 }
 
 void closeRestore(Caller& caller, const RestoreOutcome& outcome) {
-  if (outcome.exit == Exit::kComplete || outcome.exit == Exit::kPartial)
-    NotedBeginning(caller, outcome.parameters).remove();
+  if (outcome.exit != Exit::kComplete && outcome.exit != Exit::kPartial) return;
+  releaseIfOverwriting(caller.repository(), outcome.parameters);
+  NotedBeginning(caller, outcome.parameters).remove();
 }
 
 void giveUpRestore(Repository& repository, Workspace& scratch, const Run& run, const std::function<void()>& abandon) {
