@@ -25,7 +25,8 @@ void releaseIfOverwriting(Repository& repository, const RestoreParameters& param
     releaseForRestore(repository, parameters.holder, parameters.snapshot.source, is_small);
 }
 
-RestoreOutcome conclude(Repository& repository, const RestoreParameters& parameters, const RunReport& report, const ShowRemarks& show, const std::function<std::vector<RestoreRemark>()>& gone_since) {
+RestoreOutcome conclude(Repository& repository, const RestoreParameters& parameters, const RunReport& report,
+                        const ShowRemarks& show, const std::function<std::vector<RestoreRemark>()>& gone_since) {
   RestoreOutcome outcome{parameters,     report.exit, report.run.counters, counter(report.counters, "files_written"),
                          report.seconds, report.costs};
   if (outcome.exit != Exit::kComplete) return outcome;
