@@ -106,6 +106,7 @@ class CopyProgram final : public Program {
     }
     switch (state.phase) {
       case Phase::kStart:
+        completeLayers(destination_.store(), listLayers(destination_.store()));
         begin(stage, state);
         break;
       case Phase::kMeasure:
