@@ -19,11 +19,11 @@ struct CopyOutcome {
   RunReport report;
   std::map<std::string, std::string> refusals;  // by source: why nothing of it was taken
   // The rest is known only if the run has finished.
-  std::vector<Hold> alarms;         // of a vault: all that stand, of whichever pull
-  size_t holds = 0;                 // that the copy has taken over
-  std::vector<Listed> passed_over;  // the copy never had them, and has a later one
+  std::vector<Hold> alarms;                        // of a vault: all that stand, of whichever pull
+  size_t holds = 0;                                // that the copy has taken over
+  std::vector<Listed> passed_over;                 // the copy never had them, and has a later one
   std::map<std::string, DamagedSnapshot> damaged;  // by id: those that this pull has left out
-  bool is_behind = false;  // it has no later one than some of those
+  bool is_behind = false;                          // it has no later one than some of those
 };
 
 // `origin` does without its ledger.

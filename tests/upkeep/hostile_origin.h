@@ -14,8 +14,13 @@ inline const ForgetOptions kPolicy{.policy = {{0, 0, kDaysKept}}, .force = true}
 
 class Origin : public Site {
  public:
+  std::string extract_of;  // what its nights claim
+
   std::string night(Time time = wallClock()) {
-    amend = [&](Snapshot& snapshot) { snapshot.info.started = snapshot.info.finished = time; };
+    amend = [&](Snapshot& snapshot) {
+      snapshot.info.started = snapshot.info.finished = time;
+      snapshot.info.extract_of = extract_of;
+    };
     std::string id = publish();
     SegmentCache cache(store, repository.sealer());
     TableReader objects(cache, repository.load(newest()).tables.at(kObjectsTable));

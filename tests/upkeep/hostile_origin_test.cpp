@@ -43,7 +43,7 @@ TEST(HostileOrigin, ChangesNoByteWhereItMayAddToAPack) {
   simulate(1, [] {
     Origin origin;
     Copy copy;
-    origin.amend = [](Snapshot& snapshot) { snapshot.info.extract_of = "other"; };
+    origin.extract_of = "other";
     origin.rewriteAll();
     copy.pull(origin);
     copy.expectUnchanged();

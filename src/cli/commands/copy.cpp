@@ -30,7 +30,8 @@ void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcom
                formatBytes(counted("bytes_stored")), sheaf::quoted(to.location));
     return;
   }
-  Json line = {{"type", "summary"}, {"verdict", isComplete(outcome) ? "complete" : "partial"}, {"holds", outcome.holds}};
+  Json line = {
+      {"type", "summary"}, {"verdict", isComplete(outcome) ? "complete" : "partial"}, {"holds", outcome.holds}};
   for (const std::string_view name :
        {kSnapshotsCopied, kPacksCopied, kSegmentsCopied, std::string_view("bytes_stored")}) {
     line[std::string(name)] = counted(name);

@@ -96,7 +96,9 @@ class CopyProgram final : public Program {
   void advance(Stage& stage) override {
     if (stage.state.empty()) stage.is_cold = isSet(destination_.store(), kColdSetting);
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops, kLosses, kBlamed}, kMostScratchDepth)) return;
+    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops, kLosses, kBlamed},
+                   kMostScratchDepth))
+      return;
     storePlaces(destination_, services_.cache, stage, kPlaces);
     if (state.phase != Phase::kBlame && hasRows(stage.tables, kLosses)) {
       beginBlame(origin_, stage, state);
@@ -426,7 +428,8 @@ class CopyProgram final : public Program {
 }  // namespace
 
 std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result) {
- return result.empty() ? std::vector<DamagedSnapshot>() : decode<State>(result).damaged; }
+  return result.empty() ? std::vector<DamagedSnapshot>() : decode<State>(result).damaged;
+}
 
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key) {
   if (!parameters.inventory.empty()) approachTo(parameters.location).inventory = parameters.inventory;

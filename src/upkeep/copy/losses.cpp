@@ -78,7 +78,8 @@ void failForDamage(const std::string& damage) {
 }
 
 void noteCatalogLoss(Step& step, const std::function<void()>& read) {
-  if (const auto loss = lossIn(read)) step.put(kLosses, Bytes(kCatalogKey) + randomName(), encode(Loss{.message = *loss}));
+  if (const auto loss = lossIn(read))
+    step.put(kLosses, Bytes(kCatalogKey) + randomName(), encode(Loss{.message = *loss}));
 }
 
 std::optional<Bytes> readOrNoteLosses(Repository& origin, PackFinder& finder, const PackUse& use, Step& step) {
@@ -108,7 +109,8 @@ void beginBlame(Repository& origin, Stage& stage, State& state) {
       pieces.add(place, snapshot);
     });
   }
-  for (const VersionRange& range : segments.finish()) stage.tasks.push_back(makeTask(kBlameSegments, range, kScanWeight));
+  for (const VersionRange& range : segments.finish())
+    stage.tasks.push_back(makeTask(kBlameSegments, range, kScanWeight));
   for (const VersionRange& range : pieces.finish()) stage.tasks.push_back(makeTask(kBlamePieces, range, kScanWeight));
 }
 
@@ -138,7 +140,8 @@ std::vector<SnapshotInfo> withoutDamaged(Repository& origin, std::vector<Snapsho
   for (const SnapshotInfo& info : due) {
     if (isDamaged(state, info)) continue;
     // One that is not found has been forgotten, or has a later edition.
-    if (const auto loss = lossIn([&] { tolerate(Fault::kNotFound, [&] { origin.load(info); }); })) state.damaged.push_back({info, *loss});
+    if (const auto loss = lossIn([&] { tolerate(Fault::kNotFound, [&] { origin.load(info); }); }))
+      state.damaged.push_back({info, *loss});
   }
   std::erase_if(state.damaged, [&](const DamagedSnapshot& each) { return std::ranges::count(due, each.info) == 0; });
   std::erase_if(due, [&](const SnapshotInfo& info) { return isDamaged(state, info); });

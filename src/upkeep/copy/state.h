@@ -16,10 +16,10 @@ enum : TableId {
   kPlaces,                       // rows for the destination's next layer
   kDrops,                        // a source, '/', a random name -> Drops
   kPresentAside,                 // during the audit
-  kLosses,  // blockKey() -> check::Loss, in the origin (losses.h)
-  kBlamed,  // a random name -> a SnapshotSet that needs one of those, and its message
-  kFetched,  // kWanted of the run's last plan that has fetched packs
-  kUnfetched,  // kLosses of that
+  kLosses,                       // blockKey() -> check::Loss, in the origin (losses.h)
+  kBlamed,                       // a random name -> a SnapshotSet that needs one of those, and its message
+  kFetched,                      // kWanted of the run's last plan that has fetched packs
+  kUnfetched,                    // kLosses of that
 };
 
 enum TaskKind : uint8_t {
@@ -59,9 +59,9 @@ struct State {
   bool catalogs_anew = false;                 // the destination has lost a segment, so none of its own is relied on
   std::map<uint32_t, ObjectId> audited;       // their roots, by their places in `snapshots`
   std::set<std::string> unsound;              // the ids of those that have failed
-  std::vector<DamagedSnapshot> damaged;  // due, but left out
-  uint64_t blamer = 0;  // the program that last began to look for such
-  bool has_fetched = false;  // the packs of the plan before that
+  std::vector<DamagedSnapshot> damaged;       // due, but left out
+  uint64_t blamer = 0;                        // the program that last began to look for such
+  bool has_fetched = false;                   // the packs of the plan before that
 };
 
 // A head that a vault compares with what comes after it.

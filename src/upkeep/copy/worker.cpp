@@ -116,7 +116,8 @@ class CopyWorker final : public Worker {
       case kCountDrops:
         return noteDrops(task, step);
       case kPlanPacks:
-        return spawnBundles(task, kCopyPacks, step, [&](const PackUse& use) { return isLacking(use) && !isFetched(use); });
+        return spawnBundles(task, kCopyPacks, step,
+                            [&](const PackUse& use) { return isLacking(use) && !isFetched(use); });
       case kCopyPacks:
       case kMendPacks:
         return copyPacks(task, step);
@@ -279,7 +280,7 @@ class CopyWorker final : public Worker {
   bool all_read_;
   bool is_cold_;
   std::set<std::string> sources_;  // that it pulls
-  bool has_extracts_ = false;  // of those
+  bool has_extracts_ = false;      // of those
   std::set<PackId> suspects_;
 };
 
