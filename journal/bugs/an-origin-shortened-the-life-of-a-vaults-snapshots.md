@@ -10,6 +10,16 @@
 
 **What it costs.** An honest period's last night often arrives after its end, so a vault then keeps the night before too.
 
-**Still open.** A repair believes its origin about lost files under 2 KiB, which have no digest. Scrambling under a tenth each night raises no alarm. Comparing with a week before was not built: it would ring for ordinary change of 2% a day.
+**Scrambling of under a tenth each night** raised no alarm, since only the newest snapshot was compared. A pull now also compares with that of a week before, which reads the objects' rows once more.
+
+| Option | Result |
+|---|---|
+| The same threshold for the week | Ordinary change of 2% a day would ring. |
+| Ring only when the week's threshold is crossed, which needs no record | After one meant change, the week before is always past it, so steady scrambling never crosses. |
+| Three times the threshold, and each arrival notes under which threshold it was quiet | Chosen. 4% a day is quiet, and 9% rings on the fourth night. An alarm, or a pull that was allowed more, starts the count anew. |
+
+Slower scrambling cannot be told from use: it gives the same catalogs as users who rewrite as many files. The threshold is reckoned, and was not tried on a real site. Tests: `Vault.StepsThatAddUpWithinAWeekRaiseOneAlarm`, `test_files_that_are_scrambled_a_few_each_night_raise_the_alarm`.
+
+**Still open.** A repair believes its origin about lost files under 2 KiB, which have no digest.
 
 **Test.** `Vault.WhatComesAfterItsDayTakesThatFromNoEarlierArrivalEvenInACopy`.

@@ -16,5 +16,6 @@ Most were suspected in a review and had no test. Each was first seen in a test t
 **Not chosen for the extract:** letting prune delete any unlisted extract while no such run is open. That is absence as proof, which an old ledger beside a short listing would defeat.
 Storing manifests in the conclusion has a trap of its own, which pulls had too. Two leads each store one, and the slower could list its own after prune had removed that. The entry now names the head's.
 
-**Left.** A command that has already opened the empty copy when the first pull replaces it still fails, and says that the config has changed. The new id is what keeps such a command from writing under the old key.
-A copy that knows more of a file's former names than its origin erases more by the same command. The next pull is then refused if that thinned a pack, and otherwise brings the file as the origin has it now. The receipt says so.
+**A command that had already opened the empty copy** still failed when the first pull replaced it. The new id is what keeps such a command from writing under the old key, so it stays. It now keeps the first 8 digits of the old one, which tells it from another repository that was mounted there. A command that fails looks for that, and starts again once. That costs each failed command one listing, for at most 2 s. Test: `test_a_command_that_the_first_pull_overtakes_starts_again`.
+
+**Left.** A copy that knows more of a file's former names than its origin erases more by the same command. The next pull is then refused if that thinned a pack, and otherwise brings the file as the origin has it now. The receipt says so.

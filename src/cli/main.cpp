@@ -12,6 +12,7 @@
 #include "cli/side_by_side.h"
 #include "cli/used_places.h"
 #include "repository/config.h"
+#include "repository/replacement.h"
 #include "runner/stopping.h"
 
 namespace sheaf {
@@ -63,10 +64,36 @@ Exit backUpEach(Session& session, CommandLine& command_line, const std::vector<c
                        /*needs_repository=*/share_repository && !session.options.contains("dry-run"));
 }
 
+// A first pull makes its copy anew, under another key. Nothing had been done in the old one, so a command that has
+// failed there starts again.
+Exit runAcrossFirstPull(Session& session, const Action& action) {
+  const auto wasReplaced = [&] {
+    const std::optional<RepositoryAccess> access = session.unlocked().access;
+    return access && !session.stop_requested && wasReplacedByCopy(*access);
+  };
+  std::exception_ptr failure;
+  Exit exit = Exit::kFailed;
+  try {
+    exit = action(session);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  if ((exit != Exit::kFailed && exit != Exit::kIncomplete) || !wasReplaced()) {
+    if (failure) std::rethrow_exception(failure);
+    return exit;
+  }
+  warn("the first `copy` has just made this repository anew, so the command starts again");
+  Session::Unlocked anew = session.unlocked();
+  anew.access.reset();
+  session.adopt(anew);
+  session.access();
+  return action(session);
+}
+
 Exit runInRepository(Session& session, CommandLine& command_line, const Configuration& configuration) {
   session.configuration = configuration;
   const std::vector<const ConfiguredSource*> sources = command_line.slots(configuration);
-  if (sources.size() == 1) return command_line.configure(configuration, sources.front())(session);
+  if (sources.size() == 1) return runAcrossFirstPull(session, command_line.configure(configuration, sources.front()));
   return command_line.app().got_subcommand("forget")
              ? forgetEach(session, sources)
              : backUpEach(session, command_line, sources, /*share_repository=*/true);

@@ -117,6 +117,7 @@ Repository& Session::repository() {
 }
 
 void Session::adopt(const Unlocked& unlocked) {
+  repository_.reset();
   access_ = unlocked.access;
   tried_unlocking_ = true;
   exclude_files_ = unlocked.exclude_files;

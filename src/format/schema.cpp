@@ -190,6 +190,7 @@ struct Schema<SnapshotInfo> {
     visit(required(28), &SnapshotInfo::edition);
     visit(required(29), &SnapshotInfo::extract_of);
     visit(required(30), &SnapshotInfo::extracted_from);
+    visit(optional(31), &SnapshotInfo::quiet_under);
   }
 };
 

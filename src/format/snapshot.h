@@ -73,6 +73,8 @@ struct SnapshotInfo {
   // Only of an extract, which has some projects of another snapshot: that one's source and id.
   std::string extract_of;
   std::string extracted_from;
+  // Only in a vault, if its pull was compared and raised no alarm: the threshold in percent (upkeep/copy/alarm.h).
+  std::optional<uint32_t> quiet_under;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }

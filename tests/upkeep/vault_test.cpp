@@ -59,6 +59,42 @@ TEST(Vault, TheAlarmGoesOffAboveATenthOfTheFilesOrOfTheBytes) {
   });
 }
 
+// Each night is pulled by itself.
+void changeInSteps(Origin& origin, Vault& vault, uint64_t& file, uint64_t nights, uint64_t files, Duration pause) {
+  for (; nights > 0; --nights) {
+    sleepFor(pause);
+    for (uint64_t i = 0; i < files; ++i) origin.write(file++ % kFiles, 500);
+    origin.night();
+    vault.pull(origin);
+  }
+}
+
+TEST(Vault, StepsThatAddUpWithinAWeekRaiseOneAlarm) {
+  playWithOneNight([](Origin& origin, Vault& vault, const std::string& first) {
+    uint64_t file = 0;
+    changeInSteps(origin, vault, file, 3, kFiles / 10, 24h);
+    EXPECT_THAT(vault.held(), IsEmpty());
+    changeInSteps(origin, vault, file, 1, kFiles / 10, 24h);
+    const std::string judged = origin.newest().id;
+    EXPECT_THAT(vault.held(), ElementsAre(first));
+    changeInSteps(origin, vault, file, 3, kFiles / 10, 36h);
+    EXPECT_THAT(vault.held(), ElementsAre(first));
+    changeInSteps(origin, vault, file, 1, kFiles / 10, 24h);
+    EXPECT_EQ(vault.held(), std::multiset({first, judged}));
+  });
+}
+
+TEST(Vault, NeitherOrdinaryChangeNorAnAllowedOneAddsUpToAnAlarm) {
+  playWithOneNight([](Origin& origin, Vault& vault, const std::string&) {
+    uint64_t file = 0;
+    vault.guards.alarm_percent = 100;
+    changeInSteps(origin, vault, file, 1, kFiles, 24h);
+    vault.guards.alarm_percent = CopyGuards().alarm_percent;
+    changeInSteps(origin, vault, file, 14, kFiles / 25, 24h);
+    EXPECT_THAT(vault.held(), IsEmpty());
+  });
+}
+
 TEST(Vault, NeitherSmallStepsNorAFalseManifestNorAReplayHideADrop) {
   playWithOneNight([](Origin& origin, Vault& vault, const std::string& first) {
     for (uint64_t file = 0; file < kFiles / 5; ++file) {

@@ -144,6 +144,7 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
 
 SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now, bool vault) {
   info.removed = false;
+  info.quiet_under.reset();
   PullDates arrival{.pulled = now, .dated = info.nightTime(), .counted = info.nightTime()};
   // What one copy has not believed, no copy of that does.
   if (const std::optional<PullDates>& earlier = info.arrival) {

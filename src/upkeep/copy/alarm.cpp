@@ -1,6 +1,7 @@
 #include "upkeep/copy/alarm.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "repository/contents.h"
 #include "repository/holds.h"
@@ -12,6 +13,8 @@ namespace {
 // Of a task's lookalikes in each snapshot so many are read, if they are more than one in so many of its files.
 constexpr size_t kLookalikesRead = 32;
 constexpr uint64_t kRareLookalikes = 200;
+
+constexpr int64_t kWeekSeconds = int64_t{7} * 24 * 3600;
 
 void addTo(Drops::Amount& sum, const Drops::Amount& more) {
   sum.files += more.files;
@@ -174,6 +177,26 @@ std::optional<Alarm> judgeDrops(const Drops& drops, const std::vector<std::strin
   }
   if (drops.damaged) return Alarm{later.front(), "damage kept it from being compared with snapshot " + later.front()};
   return std::nullopt;
+}
+
+std::optional<SnapshotInfo> findBaseline(Repository& vault, const SnapshotInfo& head, uint32_t percent) {
+  const int64_t week_ago = wallClock().seconds - kWeekSeconds;
+  SnapshotInfo baseline = head;
+  const auto goesBack = [&] {
+    return baseline.quiet_under && *baseline.quiet_under <= percent && baseline.arrival &&
+           baseline.arrival->pulled.seconds > week_ago;
+  };
+  if (!goesBack()) return std::nullopt;
+  for (const std::vector<Listed> listing = readListing(vault, head.source); const Listed& listed : listing | std::views::reverse) {
+    if (listed.sequence >= head.sequence || listed.forgotten()) continue;
+    std::optional<SnapshotInfo> earlier;
+    damageIn([&] { earlier = readListed(vault.store(), vault.sealer(), listed); });
+    // Beyond a gap it may be months old.
+    if (!earlier || earlier->sequence + 1 != baseline.sequence) break;
+    baseline = std::move(*earlier);
+    if (!goesBack()) break;
+  }
+  return baseline.id != head.id ? std::optional(baseline) : std::nullopt;
 }
 
 void raiseAlarm(Repository& vault, const SnapshotInfo& head, const std::string& why) {

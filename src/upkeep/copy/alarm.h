@@ -4,11 +4,17 @@
 // last snapshot before that one. Each is held before the next is published, and until a person releases it. The count
 // is made in the vault's own catalogs, and goes by where the contents lie, since the origin can make up sizes, times
 // and digests.
+//
+// Small steps add up, so new snapshots are also compared with a *baseline* from about a week before, which is held if
+// they have dropped kWeeksFactor times as much of that.
 
 #include "format/upkeep.h"
 #include "upkeep/versions.h"
 
 namespace sheaf {
+
+// Ordinary change of up to 4% a day then stays under the default threshold.
+constexpr uint32_t kWeeksFactor = 3;
 
 // What some rows of a head have, and what each new snapshot lacks of that.
 struct Drops {
@@ -36,6 +42,10 @@ struct Alarm {
 };
 // `later` has the ids.
 std::optional<Alarm> judgeDrops(const Drops& drops, const std::vector<std::string>& later, uint32_t percent);
+
+// The head from before the last 7 days' pulls, but none from before a pull that raised an alarm, or allowed more than
+// `percent`: a person has judged that change. Nothing if it is `head` itself.
+std::optional<SnapshotInfo> findBaseline(Repository& vault, const SnapshotInfo& head, uint32_t percent);
 
 // Bears repeating.
 void raiseAlarm(Repository& vault, const SnapshotInfo& head, const std::string& why);

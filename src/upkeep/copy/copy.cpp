@@ -163,7 +163,7 @@ class CopyProgram final : public Program {
       return warnUser("the copy has lost contents since its run was stopped, so that run publishes nothing more");
     TableReader manifests(services_.cache, tableOf(last.tables, kManifests));
     std::map<std::string, SnapshotInfo> last_published = state.bases;
-    const std::map<std::string, std::string> alarms = alarmsOf(last, state);
+    const Alarms alarms = alarmsOf(last, state);
     const Time now = wallClock();
     for (const SnapshotInfo& original : state.snapshots) {
       SnapshotInfo& base = last_published[original.source];
@@ -173,9 +173,12 @@ class CopyProgram final : public Program {
       if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
-        if (alarms.contains(original.id) && !head.removed) raiseAlarm(destination_, head, alarms.at(original.id));
+        if (alarms.before.contains(original.id) && !head.removed) raiseAlarm(destination_, head, alarms.before.at(original.id));
+        if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
+          holdBaseline(state.baselines.at(original.source), head, alarms.baselines.at(original.source));
         auto snapshot = decode<Snapshot>(*manifest);
         snapshot.info = arrived(original, state.bases[original.source], now, parameters_.guards.vault);
+        if (alarms.quiet.contains(original.source)) snapshot.info.quiet_under = parameters_.guards.alarm_percent;
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }
@@ -287,37 +290,62 @@ class CopyProgram final : public Program {
   }
 
   // What has gone to `~lost` counts as dropped.
-  void planDrops(Stage& stage, const State& state) {
+  void planDrops(Stage& stage, State& state) {
+    state.baselines.clear();
+    for (const auto& [first, comparison] : comparisonsOf(state)) {
+      if (auto baseline = findBaseline(destination_, comparison.head, parameters_.guards.alarm_percent))
+        state.baselines[comparison.head.source] = std::move(*baseline);
+    }
     stage.tables.erase(kDrops);
     TableReader manifests(services_.cache, tableOf(stage.tables, kManifests));
-    VersionPlanner planner;
     for (const auto& [first, comparison] : comparisonsOf(state)) {
+      VersionPlanner planner;
       if (damageIn([&] { planner.add(first, destination_.load(comparison.head), kObjectsTable); })) continue;
       for (size_t i = 0; i < comparison.later.size(); ++i) {
         auto snapshot = decode<Snapshot>(manifests.get(comparison.later[i]).value());
         snapshot.info.source = comparison.head.source;
         planner.add(first + 1 + i, snapshot, kObjectsTable);
       }
-    }
     for (const VersionRange& range : planner.finish()) stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));
+    }
   }
 
-  // By a new snapshot's id: why the one before it is held.
-  std::map<std::string, std::string> alarmsOf(const Stage& last, const State& state) {
-    std::map<std::string, std::string> alarms;
+  // It may have been forgotten since it was compared.
+  void holdBaseline(const SnapshotInfo& baseline, const SnapshotInfo& head, const std::string& why) {
+    if (tolerate(Fault::kNotFound, [&] { raiseAlarm(destination_, baseline, why); })) return;
+    raiseAlarm(destination_, findBaseline(destination_, head, parameters_.guards.alarm_percent).value_or(head), why);
+  }
+
+  struct Alarms {
+    std::map<std::string, std::string> before;  // by a new snapshot's id: why the one before it is held
+    std::map<std::string, std::string> baselines;  // by source: why that is
+    std::set<std::string> quiet;  // the sources that were compared, and have neither
+  };
+
+  Alarms alarmsOf(const Stage& last, const State& state) {
+    Alarms alarms;
     if (!parameters_.guards.vault) return alarms;
     TableReader counts(services_.cache, tableOf(last.tables, kDrops));
     for (const auto& [first, comparison] : comparisonsOf(state)) {
-      Cursor rows = counts.scan(prefixRange(comparison.head.source + '/'));
+      Cursor rows = counts.scan(prefixRange(comparison.key()));
       Drops drops{.damaged = rows.row() == nullptr};
       for (; rows.row() != nullptr; rows.next()) drops.add(decode<Drops>(rows.row()->value));
+      if (comparison.is_baseline) {
+        // These come last.
+        const auto alarm = judgeDrops(drops, comparison.later, kWeeksFactor * parameters_.guards.alarm_percent);
+        if (alarm && !alarms.before.contains(comparison.later.front()))
+          alarms.baselines[comparison.head.source] = "little by little, " + alarm->why;
+        continue;
+      }
       if (const auto unsound = std::ranges::find_first_of(comparison.later, state.unsound);
           unsound != comparison.later.end())
-        alarms[comparison.later.front()] = alarms[*unsound] =
+        alarms.before[comparison.later.front()] = alarms.before[*unsound] =
             fmt::format("the catalog of snapshot {} is unsound", *unsound);
       if (const auto alarm = judgeDrops(drops, comparison.later, parameters_.guards.alarm_percent))
-        alarms[comparison.later.front()] = alarms[alarm->snapshot] = alarm->why;
+        alarms.before[comparison.later.front()] = alarms.before[alarm->snapshot] = alarm->why;
+      if (!alarms.before.contains(comparison.later.front())) alarms.quiet.insert(comparison.head.source);
     }
+    for (const auto& [source, why] : alarms.baselines) alarms.quiet.erase(source);
     return alarms;
   }
 

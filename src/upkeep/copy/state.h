@@ -14,7 +14,7 @@ enum : TableId {
   kManifests,                    // a snapshot's id -> its Snapshot for the destination
   kListed,                       // key -> size: the bundles that the destination lists at the seal
   kPlaces,                       // rows for the destination's next layer
-  kDrops,                        // a source, '/', a random name -> Drops
+  kDrops,                        // a Comparison's key(), a random name -> Drops
   kPresentAside,                 // during the audit
   kLosses,                       // blockKey() -> check::Loss, in the origin (losses.h)
   kBlamed,                       // a random name -> a SnapshotSet that needs one of those, and its message
@@ -62,12 +62,16 @@ struct State {
   std::vector<DamagedSnapshot> damaged;       // due, but left out
   uint64_t blamer = 0;                        // the program that last began to look for such
   bool has_fetched = false;                   // the packs of the plan before that
+  std::map<std::string, SnapshotInfo> baselines;  // by source (alarm.h)
 };
 
-// A head that a vault compares with what comes after it.
+// A head, or a baseline, that a vault compares with what comes after it.
 struct Comparison {
   SnapshotInfo head;
   std::vector<std::string> later;  // ids
+  bool is_baseline = false;
+
+  std::string key() const { return head.source + (is_baseline ? ':' : '/'); }
 };
 // By the head's place in a SnapshotSet.
 std::map<size_t, Comparison> comparisonsOf(const State& state);

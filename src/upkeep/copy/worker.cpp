@@ -256,7 +256,7 @@ class CopyWorker final : public Worker {
     const size_t place = SnapshotSet(range.shares.front().snapshots).places().front();
     const auto& [first, comparison] = *std::prev(comparisons_.upper_bound(place));
     const Drops drops = countDrops(destination_, services_.cache, task, first, comparison.later.size(), step);
-    step.put(kDrops, comparison.head.source + '/' + randomName(), encode(drops));
+    step.put(kDrops, comparison.key() + randomName(), encode(drops));
   }
 
   Repository& destination_;
@@ -295,6 +295,10 @@ std::map<size_t, Comparison> comparisonsOf(const State& state) {
     // Extracts lie months apart, and the nights that they are made of have been compared.
     if (head.removed || !head.extract_of.empty() || !later.contains(source)) continue;
     comparisons[place] = {head, later[source]};
+    place += 1 + later[source].size();
+  }
+  for (const auto& [source, baseline] : state.baselines) {
+    comparisons[place] = {baseline, later[source], /*is_baseline=*/true};
     place += 1 + later[source].size();
   }
   return comparisons;

@@ -121,3 +121,13 @@ def test_a_copy_that_is_refused_leaves_its_target_as_it_was(owned, repo, tmp_pat
     repo("copy", "--to", other.path, "--to-ledger", tmp_path / "new-ledger", code=1)
     assert sorted(other.path.rglob("*")) == before
     other("snapshots")
+
+
+@pytest.mark.parametrize("command", ["snapshots", "status", "check"])
+def test_a_command_that_the_first_pull_overtakes_starts_again(repo, direct, minio, start_held, tmp_path, command):
+    snapshot = repo.backup(write(tmp_path / "tree" / "file", b"saved").parent, *SMALL)["snapshot"]
+    direct("init", "--ledger", tmp_path / "ledger")
+    overtaken = start_held("snapshots", command)
+    repo("copy", "--to", minio.location(), *SMALL, env={**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    assert finish(overtaken) == [0], overtaken[0].err.read_text()
+    assert command != "snapshots" or snapshot[:8] in overtaken[0].out.read_text()

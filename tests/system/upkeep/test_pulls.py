@@ -70,7 +70,6 @@ def test_a_first_pull_that_is_killed_goes_on_into_the_same_vault(repo, tmp_path,
     assert (vault[1] / "config").read_bytes() == (vault[1] / "twin/config").read_bytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only the newest snapshot is compared")
 def test_files_that_are_scrambled_a_few_each_night_raise_the_alarm(repo, tmp_path):
     files = [write(tmp_path / f"home/{number}", os.urandom(99)) for number in range(11)]
     night(repo, tmp_path / "home", "")
