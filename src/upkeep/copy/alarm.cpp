@@ -187,7 +187,8 @@ std::optional<SnapshotInfo> findBaseline(Repository& vault, const SnapshotInfo& 
            baseline.arrival->pulled.seconds > week_ago;
   };
   if (!goesBack()) return std::nullopt;
-  for (const std::vector<Listed> listing = readListing(vault, head.source); const Listed& listed : listing | std::views::reverse) {
+  for (const std::vector<Listed> listing = readListing(vault, head.source);
+       const Listed& listed : listing | std::views::reverse) {
     if (listed.sequence >= head.sequence || listed.forgotten()) continue;
     std::optional<SnapshotInfo> earlier;
     damageIn([&] { earlier = readListed(vault.store(), vault.sealer(), listed); });

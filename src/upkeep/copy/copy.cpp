@@ -173,7 +173,8 @@ class CopyProgram final : public Program {
       if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
-        if (alarms.before.contains(original.id) && !head.removed) raiseAlarm(destination_, head, alarms.before.at(original.id));
+        if (alarms.before.contains(original.id) && !head.removed)
+          raiseAlarm(destination_, head, alarms.before.at(original.id));
         if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
           holdBaseline(state.baselines.at(original.source), head, alarms.baselines.at(original.source));
         auto snapshot = decode<Snapshot>(*manifest);
@@ -306,7 +307,8 @@ class CopyProgram final : public Program {
         snapshot.info.source = comparison.head.source;
         planner.add(first + 1 + i, snapshot, kObjectsTable);
       }
-    for (const VersionRange& range : planner.finish()) stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));
+      for (const VersionRange& range : planner.finish())
+        stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));
     }
   }
 
@@ -317,9 +319,9 @@ class CopyProgram final : public Program {
   }
 
   struct Alarms {
-    std::map<std::string, std::string> before;  // by a new snapshot's id: why the one before it is held
+    std::map<std::string, std::string> before;     // by a new snapshot's id: why the one before it is held
     std::map<std::string, std::string> baselines;  // by source: why that is
-    std::set<std::string> quiet;  // the sources that were compared, and have neither
+    std::set<std::string> quiet;                   // the sources that were compared, and have neither
   };
 
   Alarms alarmsOf(const Stage& last, const State& state) {

@@ -51,17 +51,17 @@ enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal,
 
 struct State {
   Phase phase = Phase::kStart;
-  std::vector<SnapshotInfo> snapshots;        // the origin's
-  std::map<std::string, SnapshotInfo> bases;  // the destination's heads when the run began, by source
-  uint32_t seals = 0;                         // that have begun
-  uint64_t sealer = 0;                        // the program that began the last
-  uint64_t mended = 0;                        // kPacksMended before it
-  bool catalogs_anew = false;                 // the destination has lost a segment, so none of its own is relied on
-  std::map<uint32_t, ObjectId> audited;       // their roots, by their places in `snapshots`
-  std::set<std::string> unsound;              // the ids of those that have failed
-  std::vector<DamagedSnapshot> damaged;       // due, but left out
-  uint64_t blamer = 0;                        // the program that last began to look for such
-  bool has_fetched = false;                   // the packs of the plan before that
+  std::vector<SnapshotInfo> snapshots;            // the origin's
+  std::map<std::string, SnapshotInfo> bases;      // the destination's heads when the run began, by source
+  uint32_t seals = 0;                             // that have begun
+  uint64_t sealer = 0;                            // the program that began the last
+  uint64_t mended = 0;                            // kPacksMended before it
+  bool catalogs_anew = false;                     // the destination has lost a segment, so none of its own is relied on
+  std::map<uint32_t, ObjectId> audited;           // their roots, by their places in `snapshots`
+  std::set<std::string> unsound;                  // the ids of those that have failed
+  std::vector<DamagedSnapshot> damaged;           // due, but left out
+  uint64_t blamer = 0;                            // the program that last began to look for such
+  bool has_fetched = false;                       // the packs of the plan before that
   std::map<std::string, SnapshotInfo> baselines;  // by source (alarm.h)
 };
 
