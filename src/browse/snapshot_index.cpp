@@ -20,30 +20,15 @@ std::optional<SnapshotInfo> SnapshotIndex::laterEditionOf(const SnapshotInfo& sn
   return found->second;
 }
 
-// The other's date must be one that the clock had reached, or a clock that once ran ahead would keep that one newest.
-bool SnapshotIndex::goesBefore(const SnapshotInfo& later, const SnapshotInfo& earlier) const {
-  return imported_.contains(later.id) && later.nightTime() < earlier.nightTime() &&
-         earlier.nightTime() <= later.started;
-}
-
-void SnapshotIndex::insertByContents(std::vector<SnapshotInfo>& earlier, const SnapshotInfo& info) const {
-  auto place = earlier.end();
-  while (place != earlier.begin() && goesBefore(info, place[-1])) --place;
-  earlier.insert(place, info);
-}
-
 std::vector<SnapshotInfo> SnapshotIndex::after(const SnapshotInfo& snapshot) {
   list("");
   std::vector<SnapshotInfo> later;
   for (const auto& [sequence, info] : by_source_[snapshot.extract_of]) {
-    if ((!later.empty() && !imported_.contains(info.id)) || info.time() >= snapshot.time())
-      insertByContents(later, info);
+    if (!later.empty() || info.time() >= snapshot.time()) later.push_back(info);
   }
   if (!later.empty()) return later;
-  for (const auto& [sequence, info] : by_source_[snapshot.source]) {
-    if (sequence > snapshot.sequence ? !goesBefore(info, snapshot) : goesBefore(snapshot, info))
-      insertByContents(later, info);
-  }
+  const std::map<uint64_t, SnapshotInfo>& all = by_source_[snapshot.source];
+  for (auto each = all.upper_bound(snapshot.sequence); each != all.end(); ++each) later.push_back(each->second);
   return later;
 }
 
@@ -58,15 +43,29 @@ std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(
     for (const auto& [first, last] : firsts) series.emplace_back(first, by_source_[source][last]);
   }
   std::vector<std::vector<SnapshotInfo>> all;
+  // An import may be of old history, or only be dated early. So the last snapshot before it keeps its say too.
+  const auto addWithoutImports = [&](std::vector<SnapshotInfo> later) {
+    std::erase_if(later, [&](const SnapshotInfo& info) { return imported_.contains(info.id); });
+    if (!later.empty()) all.push_back(std::move(later));
+  };
+  const auto& own = by_source_[snapshot.extract_of.empty() ? snapshot.source : snapshot.extract_of];
+  if (!own.empty() && imported_.contains(own.rbegin()->second.id)) {
+    std::vector<SnapshotInfo> later;
+    for (const auto& [sequence, info] : own) {
+      if (info.time() >= snapshot.time()) later.push_back(info);
+    }
+    addWithoutImports(std::move(later));
+  }
   for (const auto& [first, last] : series) {
     const Bytes top = normalPath(last.location);
     if (!pathWithin(top, own_top) && !pathWithin(own_top, top) && !is_same_tree(last)) continue;
     std::vector<SnapshotInfo> later;
     for (const auto& [sequence, info] : by_source_[last.source]) {
-      if (info.time() > snapshot.time() && sequence >= first && sequence <= last.sequence)
-        insertByContents(later, info);
+      if (info.time() > snapshot.time() && sequence >= first && sequence <= last.sequence) later.push_back(info);
     }
-    if (!later.empty()) all.push_back(std::move(later));
+    if (later.empty()) continue;
+    if (imported_.contains(later.back().id)) addWithoutImports(later);
+    all.push_back(std::move(later));
   }
   return all;
 }

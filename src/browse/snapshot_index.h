@@ -49,9 +49,6 @@ class SnapshotIndex {
  private:
   void refresh();
   void findImported(const std::map<uint64_t, SnapshotInfo>& of_source);
-  // Whether the one that was made later has the older contents.
-  bool goesBefore(const SnapshotInfo& later, const SnapshotInfo& earlier) const;
-  void insertByContents(std::vector<SnapshotInfo>& earlier, const SnapshotInfo& info) const;
 
   Repository& repository_;
   TimeFormat format_time_;

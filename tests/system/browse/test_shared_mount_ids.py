@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from datetime import date, timedelta
 
 import pytest
 
@@ -126,3 +127,11 @@ def test_an_old_copy_that_is_imported_later_opens_nothing_again(public, repo, mo
     imported = repo.backup(source, "--time", "2020-01-01", *FEW)["snapshot"]
     shown = mount("--allow-other") / "ids"
     assert for_owner_alone(shown / monday) == for_owner_alone(shown / imported) == ["closed"]
+
+
+def test_a_night_that_is_dated_early_still_closes(public, repo, mount):
+    source = make_open(public / "source")
+    noon = repo.backup(source, *FEW)["snapshot"]
+    (source / "closed").chmod(0o600)
+    repo.backup(source, "--time", date.today() - timedelta(days=2), *FEW)
+    assert for_owner_alone(mount("--allow-other") / "ids" / noon) == ["closed"]
