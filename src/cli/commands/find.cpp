@@ -5,6 +5,7 @@
 #include <clocale>
 #include <mutex>
 #include <ranges>
+#include <set>
 #include <unordered_map>
 
 #include "browse/id_listing.h"
@@ -221,7 +222,10 @@ Exit findInAll(Session& session, FindOptions options) {
     warn(error.what());
     exit = Exit::kPartial;
   };
-  const auto snapshots = snapshotsOf(session, options.snapshot.source, options.path, damaged);
+  auto snapshots = snapshotsOf(session, options.snapshot.source, options.path, damaged);
+  std::set<std::string> sources;
+  for (const SnapshotInfo& info : snapshots) sources.insert(info.source);
+  std::erase_if(snapshots, [&](const SnapshotInfo& info) { return sources.contains(info.extract_of); });
   bool has_path = options.path.empty();
   for (auto first = snapshots.begin(); first != snapshots.end();) {
     const auto last =

@@ -36,8 +36,8 @@ def test_a_path_that_only_an_extract_has_is_not_denied(repo, home, tmp_path):
     assert (answer["state"], answer["last_source"]) == ("deleted", "home.long")
     assert repo("dump", answer["last_snapshot"], "ann/thesis").out == b"sound"
     assert [line["source"] for line in repo.json("versions", home / "ann/thesis")] == ["home.long"]
-    for how, path in (("--all", "ann/thesis"), ("--deleted", "")):
-        found = [(line["path"], line["snapshot"]) for line in repo.json("find", how, home / path)]
+    for words in (["--all", home / "ann/thesis"], ["--deleted", home], ["--deleted"]):
+        found = [(line["path"], line["snapshot"]) for line in repo.json("find", *words)]
         assert found == [("ann/thesis", answer["last_snapshot"])]
     assert repo.json("versions", home / "ann/thesis", "--source", "home.long")[0]["change"] == "added"
 
