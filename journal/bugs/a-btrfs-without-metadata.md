@@ -1,6 +1,6 @@
-# A btrfs whose metadata is full cannot be freed
+# A btrfs whose metadata is full could not be freed
 
-**Open. Found by** a tester of sources, who filled a store's btrfs with other small files. `forget` gave the reserve up, and still could not write its tombstone. `abort` failed too,
+**Found by** a tester of sources, who filled a store's btrfs with other small files. `forget` gave the reserve up, and still could not write its tombstone. `abort` failed too,
 and `prune` freed nothing. Nothing is lost. Deleting some other files, or adding a device, leads on.
 
 **Cause.** [The reserve](freeing-a-full-disk.md) is 448 KiB of data and 33 empty files, which give back next to no metadata.
@@ -16,6 +16,16 @@ On 256 MiB with the default layout it worked in that trial even with none, thoug
 So filling the present spare files does not help. Hundreds more would each cost a synced write in every new repository and after every use of the reserve, also on S3, and nothing tells how
 many a large btrfs needs. It was not built.
 
-**Test.** `test_forget_frees_a_disk_to_which_the_reserve_gives_nothing_back` is expected to fail. Since btrfs does not refuse every time, it uses an ext4 on which other links keep the reserve's inodes.
+**Fix.** On a btrfs the reserve carries 4 MiB of xattrs, which cost no synced write. At first that was not built, since `forget` had worked without them in four runs.
+It fails reliably with mixed block groups once one large file has taken all that it can, and then works with them. With the default layout the failure could not be brought about again, so there the fix is not shown.
 
-**A second try.** 4 MiB of xattrs on the reserve would hold metadata at the cost of one synced write. But in four runs, two on each of those disks, `forget` worked without them as it did with them, so nothing could show that they help. That was not built either.
+**Two more ways to a dead end,** from a tester of upkeep:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a careful `forget`, another program took the free blocks, and no further one worked. | The first write gave up the whole reserve, and only a backup set it aside again. | `forget`, `abort` and `prune` end by taking back what fits. Prune gives it up when it needs the room. |
+| Root's `prune` rewrote nothing on a full ext4, where 57 MiB were dead. | ext4 counts blocks as free that it gives to nobody. A round that found no room was given up. | It is planned again with two thirds of the room, until nothing fits. |
+
+**Cost.** 4 MiB of a btrfs's metadata. A program that writes in the very moment after the reserve has gone can still take the room.
+
+**Tests.** `test_reserve.py`. It replaces a test that stood in for btrfs with an ext4, on which other links kept the reserve's inodes.

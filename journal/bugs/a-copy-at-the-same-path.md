@@ -15,10 +15,10 @@ ledger now counts as one.
 marker proves nothing where both paths are the same. Where there are no birth times, as on NFS 3, the ledger notes four traits: the inode numbers of two folders and the ctimes of
 the two configs. A new mount may change the first and a repair the second, so only a directory that has kept none is a copy.
 
-A clone of a disk's blocks cannot be told: each call gives the same answer on both, so whichever writes first is the original to the ledger. The other is
-then refused as older than the ledger. `test_a_clone_of_the_disk_keeps_off_the_ledger` is expected to fail.
+A clone of a disk's blocks answers each call of its filesystem alike. So the ledger also notes the device's serial number or uuid, as sysfs shows it, and a check does not resume on another.
+The mount's id was not used, since each reboot would change it. Behind NFS, btrfs or ZFS no device shows. There, whichever writes first is the original to the ledger.
 
 **Cost.** A directory repository with its ledger elsewhere needs `rebuild-ledger` after it is put back from a copy, as
 after a move.
 
-**Tests.** `test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger`, `test_a_copy_at_the_same_path_is_noticed_without_birth_times`.
+**Tests.** `test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger`, `test_a_copy_at_the_same_path_is_noticed_without_birth_times`, `test_a_clone_of_the_disk_keeps_off_the_ledger`.

@@ -8,8 +8,8 @@
 
 **Fix.** A prune whose scratch has no room goes on in memory, as that of a small repository always does. Releasing the reserve would not do: its 448 KiB hold the tables of no large prune.
 
-**Cost.** Such a prune cannot be resumed, uses one core, and its memory grows with the repository. `--scratch` on another disk avoids that.
+`check` and `verify` do the same.
 
-**Not mended.** `check` and `verify` still need room in their scratch. `forget` and `abort` can still fail on a btrfs whose metadata is full.
+**Cost.** Such a run cannot be resumed, and uses one core. With over 512 MiB of tables it stops, and asks for `--scratch` on another disk.
 
 **Test.** `test_full_cache.py`.

@@ -10,6 +10,7 @@
 #include "base/location.h"
 #include "base/retry.h"
 #include "repository/config.h"
+#include "repository/disk_identity.h"
 #include "repository/markers.h"
 #include "repository/twins.h"
 #include "store/approach.h"
@@ -21,7 +22,7 @@ namespace {
 
 const std::string kPlaces = "places";
 const std::string kBirths = "births";
-
+const std::string kDisks = "disks";
 const std::string kTraits = "traits";
 
 using Places = std::set<std::string>;
@@ -177,15 +178,20 @@ void noteTraits(Repository& repository, const std::string& here, IfNew if_new) {
   }
 }
 
-void noteBirth(Repository& repository, const std::string& here, IfNew if_new) {
-  const std::string birth = repository.store().birth();
-  if (birth.empty()) return noteTraits(repository, here, if_new);
-  for (;;) {
-    const Ledger::Value value = repository.ledger().get(kBirths);
-    auto births = openRecord<Births>(repository, kBirths, value);
+std::string diskOf(Repository& repository) {
+  const Location location = parseLocation(repository.access().location);
+  return location.isPath() ? diskIdentity(location.absolute()) : "";
+}
+
+// Of a directory, or of its disk.
+void noteBirth(Repository& repository, const std::string& key, const std::string& here, const std::string& birth,
+               IfNew if_new) {
+  while (!birth.empty()) {
+    const Ledger::Value value = repository.ledger().get(key);
+    auto births = openRecord<Births>(repository, key, value);
     if (isAnother(births, here, birth) && if_new != IfNew::kAdopt) failForCopyAtPath(repository);
     if (if_new == IfNew::kPass || std::exchange(births[here], birth) == birth) return;
-    if (repository.ledger().swap(kBirths, value.version, repository.sealer().seal(kBirths, encode(births)))) return;
+    if (repository.ledger().swap(key, value.version, repository.sealer().seal(key, encode(births)))) return;
   }
 }
 
@@ -194,7 +200,10 @@ void notePlace(Repository& repository, IfNew if_new) {
   if (access.location.empty() || access.hasLedgerInside()) return;
   const std::string here = parseLocation(access.location).canonical();
   noteLocation(repository, here, if_new);
-  noteBirth(repository, here, if_new);
+  const std::string birth = repository.store().birth();
+  birth.empty() ? noteTraits(repository, here, if_new) : noteBirth(repository, kBirths, here, birth, if_new);
+  const std::string disk = diskOf(repository);
+  noteBirth(repository, kDisks, disk.substr(0, disk.find(' ') + 1) + here, disk, if_new);
 }
 
 }  // namespace
@@ -211,7 +220,8 @@ std::string describePlace(Repository& repository) {
   const Location location = parseLocation(repository.access().location);
   struct stat config{};
   if (location.isPath()) ::stat((location.absolute() + "/config").c_str(), &config);
-  return fmt::format("{} {} {}.{}", repository.access().location, birth, config.st_ctim.tv_sec, config.st_ctim.tv_nsec);
+  return fmt::format("{} {}{} {}.{}", repository.access().location, birth, diskOf(repository), config.st_ctim.tv_sec,
+                     config.st_ctim.tv_nsec);
 }
 
 }  // namespace sheaf

@@ -73,6 +73,7 @@ GivenUp giveUpRun(Repository& repository, Runner& runner, const Run& run) {
   };
   run.kind == kRestoreKind ? giveUpRestore(repository, runner.workspace(), run, abandon) : abandon();
   if (run.kind == kCopyKind) releaseHoldsOfCopy(repository, runner.workspace(), run);
+  if (livesInRepository(run)) regainReserve(repository.store());
   return {.log = backup ? releaseUnusedLog(repository, *backup) : std::nullopt};
 }
 

@@ -2,6 +2,7 @@
 
 #include "engine/resume_points.h"
 #include "repository/places.h"
+#include "repository/reserve.h"
 #include "runner/scratch_run.h"
 #include "upkeep/open_uploads.h"
 #include "upkeep/writing.h"
@@ -18,6 +19,8 @@ RunReport runPrune(Caller& caller, PruneParameters parameters, const RunnerOptio
   for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
     if (!parameters.dry_run) report.run.counters[std::string(name)] += counter(report.earlier, name);
   }
+  // After any other stop, the store may not answer.
+  if (!parameters.dry_run && (report.exit == Exit::kComplete || report.lacks_room)) regainReserve(repository.store());
   if (parameters.dry_run || report.exit != Exit::kComplete) return report;
   dropAbandonedUploads(repository);
   removeVoidResumePoints(repository.store());

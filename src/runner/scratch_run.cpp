@@ -7,9 +7,41 @@
 #include "runner/fieldwork.h"
 #include "runner/programs.h"
 #include "runner/stopping.h"
+#include "store/forwarding.h"
+#include "upkeep/check/check.h"
 #include "upkeep/prune/prune.h"
+#include "upkeep/verify/verify.h"
 
 namespace sheaf {
+namespace {
+
+class BoundedStore final : public ForwardingStore {
+ public:
+  explicit BoundedStore(std::unique_ptr<Store> memory) : ForwardingStore(*memory), memory_(std::move(memory)) {}
+
+  void put(const std::string& key, ByteView bytes) override {
+    if (bytes_ + bytes.size() > kMostBytes)
+      fail(Fault::kNoSpace, "the tables are too large for memory: give --scratch on a disk with room");
+    inner_.put(key, bytes);
+    bytes_ += bytes.size();
+  }
+  std::unique_ptr<Upload> begin(const std::string& key) override {
+    return Store::begin(key);  // NOLINT(bugprone-parent-virtual-call): that ends in put()
+  }
+  void remove(const std::vector<std::string>& keys) override {
+    for (const std::string& key : keys)
+      tolerate(Fault::kNotFound, [&] { bytes_ -= std::min(bytes_, inner_.size(key)); });
+    inner_.remove(keys);
+  }
+
+ private:
+  static constexpr uint64_t kMostBytes = 512 * kMiB;
+
+  std::unique_ptr<Store> memory_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace
 
 ScratchRun::ScratchRun(Caller& caller, RunnerOptions options, bool small) : caller_(caller), stop_at_(options.stop_at) {
   if (small && options.jobs == 0 && options.walkers == 0 && options.scratch.empty()) {
@@ -56,10 +88,11 @@ RunReport ScratchRun::drive() {
   return driveInMemory();
 }
 
-// It may share its disk with the repository, which only a prune can free.
+// It may share its disk with the repository. A restore must be able to resume.
 bool ScratchRun::leaveFullScratch(std::string_view cause) {
-  if (request_.kind != kPruneKind) return false;
-  warnUser(fmt::format("{}; prune goes on without checkpoints, and keeps its tables in memory", cause));
+  if (request_.kind != kPruneKind && request_.kind != kCheckKind && request_.kind != kVerifyKind) return false;
+  warnUser(fmt::format("{}; {} goes on without checkpoints, and keeps its tables in memory", cause, request_.kind));
+  store_ = std::make_unique<BoundedStore>(makeMemoryStore());
   cache_.reset();
   runner_.reset();
   memory_.emplace(Workspace{*store_, *ledger_, caller_.repository().sealer()});

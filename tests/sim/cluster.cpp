@@ -164,6 +164,10 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
+  if (may_begin_anew) {
+    run = openOrResume(workspace, {run.name, run.kind, run.parameters}, factoryOf(drive.make, repository)).run;
+    return;
+  }
   if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
     return world.complain("the run has begun anew");
   run.state = Run::kClosed;

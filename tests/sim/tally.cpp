@@ -5,6 +5,7 @@
 
 #include "base/warnings.h"
 #include "engine/merge.h"
+#include "engine/resume_points.h"
 #include "repository/contents.h"
 #include "sim/simulation.h"
 
@@ -256,6 +257,9 @@ void lostLedgerWorkload(Simulation& simulation) {
     }
     simulation.monitor.is_watching = false;
     cluster.has_lost_ledger = true;
+    cluster.may_begin_anew = runsWithResumePoints(cluster.records).empty() &&
+                             findRun(cluster.records, "tally")->stamp <= 2 &&
+                             cluster.records.ledger.list("shards/").empty();
     cluster.ledger.putBack(old);
     acknowledged.forgetSince(now() - 5 * interval);
     if (acknowledged.size() > 0) ++world.seen["work kept"];

@@ -8,6 +8,7 @@
 #include "cli/guarded.h"
 #include "cli/output/snapshot_output.h"
 #include "cli/upkeep_run.h"
+#include "repository/reserve.h"
 #include "runner/extract_run.h"
 #include "upkeep/writing.h"
 
@@ -172,6 +173,7 @@ Exit run(Session& session, const Options& options) {
   const Exit forgot = session.slot == Session::Slot::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
   const bool prunes = options.prune && !options.forget.dry_run && !session.stop_requested &&
                       session.slot != Session::Slot::kOneOfSeveral;
+  if (!prunes && !options.forget.dry_run) regainReserve(session.repository().store());
   const Exit pruned = prunes ? pruneAndTell(session, options.pruning) : Exit::kComplete;
   return forgot == Exit::kFailed || forgot == Exit::kIncomplete || pruned == Exit::kComplete ? forgot : pruned;
 }

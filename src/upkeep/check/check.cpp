@@ -197,14 +197,19 @@ class Check final : public Program {
     findings.visitDoubt(count);
     findings.forEachFile([&](const DamagedFile&) { ++record.damaged_files; });
     std::set<PackId> suspects = findings.damagedPacks();
-    record.is_cut = suspects.size() == kMostSuspects || leavesSuspects();
-    if (leavesSuspects()) {
+    // Then a block that no catalog has led to may yet be in use.
+    const bool is_blind =
+        record.problems > 0 && (counter(last.counters, kUnaudited) > 0 || !decode<State>(last.state).problems.empty());
+    const std::set<PackId> read = is_blind ? std::set<PackId>() : parameters_.suspects;
+    const bool stays_cut = leavesSuspects(is_blind);
+    record.is_cut = suspects.size() == kMostSuspects || stays_cut;
+    if (stays_cut || read != parameters_.suspects) {
       CheckRecord last = loadCheckRecord(repository_).value_or(CheckRecord{});
       record.stretches = std::move(last.stretches);
       record.sequences = std::move(last.sequences);
     }
     findings.describeSnapshots(record);
-    for (const PackId& pack : unreadSuspects(repository_, parameters_.suspects)) {
+    for (const PackId& pack : unreadSuspects(repository_, read)) {
       if (suspects.insert(pack).second) record.untraced_packs.insert(pack);
     }
     record.damaged_packs.assign(suspects.begin(), suspects.end());
@@ -213,8 +218,9 @@ class Check final : public Program {
 
  private:
   // Another check may have cut its list meanwhile.
-  bool leavesSuspects() {
-    return parameters_.read_size < kRingSize && loadCheckRecord(repository_).value_or(CheckRecord{}).is_cut;
+  bool leavesSuspects(bool is_blind = false) {
+    return (is_blind || parameters_.read_size < kRingSize) &&
+           loadCheckRecord(repository_).value_or(CheckRecord{}).is_cut;
   }
 
   Repository& repository_;

@@ -13,15 +13,14 @@ constexpr size_t kMostInGroup = 1000;
 // A task reads whole packs, whatever it keeps of them.
 constexpr uint64_t kMostGroupBytes = 8 * JoinedBundle::kWantedBytes;
 
-// With its rows, its part of an index, and the padding.
-uint64_t roomFor(const Candidate& candidate) {
-  return candidate.packs == 0 ? 0 : candidate.useful_bytes + candidate.packs * 2 * kKiB + 16 * kKiB;
-}
-
 // What has outlived one rewriting is likely to last, and would be carried along with what is young.
 auto kindOf(const Candidate& candidate) { return std::pair(candidate.shelf, isJoinedBundle(candidate.bundle.key)); }
 
 }  // namespace
+
+uint64_t roomFor(const Candidate& candidate) {
+  return candidate.packs == 0 ? 0 : candidate.useful_bytes + candidate.packs * 2 * kKiB + 16 * kKiB;
+}
 
 Choice choose(TableReader& candidates, uint64_t kept_bytes, uint64_t unused_bytes, uint32_t most_unused_percent) {
   Choice choice;

@@ -100,15 +100,19 @@ def test_a_copy_at_the_same_path_is_noticed_without_birth_times(owned, tree, tmp
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a clone of a disk's blocks is not noticed")
 def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path):
     disk = owned(Local, "ext4", size="32M")
     repo = owned(Sheaf, disk.path / "repo")
     repo("init", "--ledger", tmp_path / "ledger")
     unmount(disk.path)
+    disk.mount()
+    repo("backup", tree, *SMALL)
+    unmount(disk.path)
     shutil.copy(disk.image.rename(tmp_path / "original"), disk.image)
     disk.mount()
     repo("backup", tree, *SMALL, code=1)
+    repo("rebuild-ledger")
+    repo("backup", tree, *SMALL)
 
 
 def test_a_wrong_password_is_told_with_its_repository(repo, tmp_path):
@@ -179,7 +183,6 @@ def test_a_store_that_goes_while_a_password_is_checked_is_not_called_replaced(sh
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a clone of a disk's blocks is not noticed")
 def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, tree, tmp_path):
     disk = owned(Local, "ext4", size="32M")
     repo = owned(Sheaf, disk.path / "repo")

@@ -124,3 +124,16 @@ def test_a_hold_of_which_both_copies_are_damaged(repo, held):
     repo("hold", "--release", held)
     repo("hold", held)
     repo("check")
+
+
+def test_rot_stays_known_while_its_manifest_is_away(repo, tree):
+    repo.backup(tree, *ONE)
+    flip(next(repo.path.glob("packs/*/*")))
+    repo("check", "--read-data", code=1)
+    manifests = {path: path.read_bytes() for path in repo.path.glob("**/manifests/*/*")}
+    for path in manifests:
+        path.unlink()
+    repo("check", code=1)
+    for path, contents in manifests.items():
+        path.write_bytes(contents)
+    assert repo("check", "--json", code=1).summary["damaged_files"] > 0

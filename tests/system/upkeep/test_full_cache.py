@@ -31,6 +31,6 @@ def test_prune_frees_a_full_disk_that_also_holds_its_cache(full):
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: check needs room in its scratch")
-def test_check_works_on_it(full):
-    full("check", *ONE)
+def test_check_and_verify_work_on_it(full):
+    full("check", "--read-data", *ONE)
+    full("verify", "latest", *ONE)

@@ -208,23 +208,6 @@ def small_disk(request, sheaf):
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the reserve frees no metadata of a btrfs")
-def test_forget_frees_a_disk_to_which_the_reserve_gives_nothing_back(owned, tmp_path):
-    """A btrfs refuses only now and then. Here other links keep the reserve's inodes."""
-    disk = owned(Local, "ext4", size="16M").path
-    repo = owned(Sheaf, disk / "repo")
-    repo("init")
-    for night in range(2):
-        repo.backup(fill_tree(tmp_path / "tree", 2, 1000, night), *SMALL)
-    run("cp", "-al", repo.path, disk / "links")
-    for folder in ("reserve-files", "markers"):
-        write(repo.path / folder / ".stays")
-    for number in range(os.statvfs(disk).f_favail):
-        (disk / str(number)).touch()
-    repo("forget", "--keep-last", 1)
-
-
-@needs_root
 def test_forget_and_prune_free_a_disk_that_has_no_inodes_left(small_disk, tmp_path):
     for night in range(20):
         small_disk.backup(fill_tree(tmp_path / "tree", 2, 1000, night), *SMALL)

@@ -1,0 +1,59 @@
+"""A full disk can be freed, on each kind of filesystem, and more than once."""
+
+import os
+
+import pytest
+
+from mounts import Local, needs_root, unmount
+from programs import Sheaf, run
+from runs.test_joiners import ONE
+from trees import MIB, write
+
+pytestmark = needs_root
+
+
+def back_up(owned, disk, tree, nights):
+    repo = owned(Sheaf, disk.path / "repo")
+    repo("init")
+    repo.cheapen_key()
+    for night in range(nights):
+        write(tree / "changing", os.urandom(MIB))
+        write(tree / f"lasting-{night}", os.urandom(300_000))
+        repo.backup(tree, *ONE)
+    return repo
+
+
+def fill(disk):
+    for size in ("1M", "4K", "4K"):
+        run("dd", "if=/dev/zero", f"of={disk.path}/filler", f"bs={size}", "oflag=append", "conv=notrunc", code=1)
+        run("sync", "--file-system", disk.path)
+
+
+def test_a_btrfs_without_room_for_metadata(owned, tmp_path):
+    disk = owned(Local, "btrfs", size="128M")
+    unmount(disk.path)
+    run("mkfs.btrfs", "-qf", "--mixed", disk.image)
+    disk.mount()
+    repo = back_up(owned, disk, tmp_path / "tree", 2)
+    fill(disk)
+    repo("forget", "--keep-last", 1)
+
+
+@pytest.mark.parametrize("command", [["forget", "--keep-last", 1], ["abort"]])
+def test_a_command_takes_back_what_it_has_left_of_the_reserve(owned, tmp_path, command):
+    disk = owned(Local, "xfs", size="300M")
+    repo = back_up(owned, disk, tmp_path / "tree", 2)
+    if command == ["abort"]:
+        repo("backup", tmp_path / "tree", *ONE, "--stop-at", "0s", code=4)
+    run("fallocate", "--length", "200M", disk.path / "ballast")
+    fill(disk)
+    repo(*command)
+    assert (repo.path / "reserve").stat().st_size > 200_000
+
+
+def test_prune_on_an_ext4_that_takes_less_than_it_tells(owned, tmp_path):
+    disk = owned(Local, "ext4", size="128M")
+    repo = back_up(owned, disk, tmp_path / "tree", 6)
+    fill(disk)
+    repo("forget", "--keep-last", 1)
+    assert repo("prune", "--max-unused", 0, "--json").summary["bytes_freed"] > 4 * MIB
