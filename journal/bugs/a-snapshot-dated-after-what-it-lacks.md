@@ -9,6 +9,6 @@
 
 **Costs.** Such snapshots seem older, by the length of their walk.
 
-**Open.** With `OPEN` in Lustre's mask, an opening is still forgotten if it came before the first backup, in a gap, or in a run that `abort` threw away. Such a file is looked at while its ctime is under two days old, and after that only by the rolling rescan. A client cannot ask which files are open. The count that `abort` drops could be kept, and that was not tried.
+Open files on Lustre have [an entry of their own](open-files-that-stayed-stale.md).
 
 **Tests.** `ServerClocks.ALogThatKnowsNoOpenFiles*`, `ServerClocks.ARescanDoesNotGoOn*`.

@@ -33,7 +33,6 @@ void findOut(NightNeed need, Planner& run, NightFacts& facts) {
       return;
     case NightNeed::kLogs: {
       std::optional<std::string> flaw = openLogs(run.context, run.state);
-      countFromNewPlaces(run);
       facts.logs = NightFacts::Logs{run.state.logged, std::move(flaw)};
       return;
     }
@@ -98,7 +97,6 @@ void prepareNewWalk(Planner& run, const std::string& reason) {
   state.logged = state.logged && state.restarts < kMostRestartsWithLog;
   if (!state.logged) return;
   const std::optional<std::string> no_log = openLogs(run.context, state);
-  countFromNewPlaces(run);
   if (!state.logged) state.rescan_reason += ", and " + no_log.value_or("");
 }
 

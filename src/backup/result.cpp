@@ -3,16 +3,25 @@
 #include "backup/rolling/rolling.h"
 
 namespace sheaf {
+namespace {
+
+constexpr const char* kLogLacksOpens =
+    "the change log shows no opens, and so no writes to open files. On each metadata server, run `lctl set_param "
+    "mdd.*.changelog_mask=+OPEN`";
+
+}  // namespace
 
 BackupResult backupResultOf(ByteView state) {
   const auto own = decode<BackupState>(state);
+  const bool lacks_opens = own.rolling.owes_all && own.mode == BackupMode::kLog;
   return {.snapshot = own.result,
           .base = own.base,
           .mode = own.mode,
-          .rescan_reason = own.rescan_reason,
+          .rescan_reason = lacks_opens ? kLogLacksOpens : own.rescan_reason,
           .trust = own.closing.source.trust,
           .oldest_review = rotaAfter(own).oldestReview(),
           .rescan_is_late = own.rolling.is_late,
+          .log_lacks_opens = lacks_opens,
           .logged = own.logged,
           .restarted = own.restarts > 0,
           .sealing = own.in("seal"),

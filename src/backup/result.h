@@ -16,6 +16,7 @@ struct BackupResult {
   Trust trust;                        // of its source
   std::optional<Time> oldest_review;  // as in the snapshot's RunFacts
   bool rescan_is_late = false;        // likewise
+  bool log_lacks_opens = false;       // so the rolling rescan owes all of the tree
   bool logged = false;                // a change log covers it
   bool restarted = false;             // its walk, as after a gap in the log
   bool sealing = false;

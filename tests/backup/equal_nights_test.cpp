@@ -93,6 +93,7 @@ class Season {
  private:
   void stormyDay() {
     // No log shows a file that is opened before its reader is registered.
+    log_went_unread_ |= std::ranges::any_of(filesystem_.logs, [](const auto& log) { return log.readers.empty(); });
     change(filesystem_, random_() % 8 == 0 || !last_ ? kGrowingMix : kEvenMix, random_() % 3 == 0 ? 0 : random_() % 40);
     if (filesystem_.options.logged && random_() % 4 == 0) loseLog();
     site_.parameters.full = random_() % 12 == 0;
@@ -125,7 +126,8 @@ class Season {
     const Time began = wallClock();
     const Tree& evening = evenings_.try_emplace(began, filesystem_).first->second;
     // Nothing else could tell of a file that was opened while the log had no reader, and stays open.
-    filesystem_.options.tells_open_files = std::exchange(log_went_unread_, false) && filesystem_.options.persistent;
+    filesystem_.options.tells_open_files =
+        std::exchange(log_went_unread_, false) && last_ && filesystem_.options.persistent;
     const Oracle oracle(filesystem_);
     const uint64_t calls = calls_ + weather_.calls_for_a_level * evening.depth;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
@@ -134,10 +136,8 @@ class Season {
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);
       if (++made == gap) loseLog();
-      log_went_unread_ |= made == gap;
       if (random_() % 100 < churn_percent) filesystem_.change({3, 2, 4, 1, 3, 2, 1});
     });
-    log_went_unread_ |= info.newest_time && filesystem_.options.logged;
     const Snapshot snapshot = site_.repository.load(info);
     EXPECT_THAT(snapshot.facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
     EXPECT_TRUE(info.errors == 0 || info.unproved > 0) << "it lists errors";

@@ -2,6 +2,7 @@
 
 #include "backup/night.h"
 #include "backup/night/look.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {
@@ -124,6 +125,38 @@ TEST(OpenWriters, AreKnownFromWhatAWalkHasCopiedAndCleared) {
       scene.site.parameters.rescan = false;
     });
   }
+}
+
+TEST(OpenWriters, AreKnownFromWhatWalksHaveClearedThatWereGivenUp) {
+  expectWritesSaved([](Scene& scene) {
+    const MemoryFilesystem::Log& log = scene.filesystem.logs.back();
+    scene.site.parameters.rescan = true;
+    for (int runs = 0; runs < 2; ++runs) {
+      const size_t held = scene.held.size();
+      const auto giveUpOnceCleared = [&](Night& night) {
+        if (night.row != "walk/tree") return;
+        sleepFor(1s);
+        if (scene.held.size() == held) scene.holdOne();
+        if (log.readers.at(scene.site.parameters.reader) == log.records.size())
+          night.after_stage = [] { fail(Fault::kFailed, "given up"); };
+      };
+      EXPECT_THROW(scene.night({.copies_logs = true}, giveUpOnceCleared), Error);
+      scene.site.store->remove(listKeys(*scene.site.store, stored::kLogCopies.folder()));
+      scene.holdOne();
+    }
+    scene.night({});
+    EXPECT_THAT(listKeys(*scene.site.store, stored::kParameters.folder()), testing::IsEmpty());
+    scene.site.parameters.rescan = false;
+  });
+}
+
+TEST(OpenWriters, AreKnownFromWhatFollowsAGap) {
+  expectWritesSaved([](Scene& scene) {
+    scene.night({});
+    MemoryFilesystem::Log& log = scene.filesystem.logs.back();
+    scene.filesystem.chgrp(scene.files.back());
+    log.readers.at(scene.site.parameters.reader) = log.records.size();
+  });
 }
 
 }  // namespace

@@ -50,7 +50,10 @@ class Site {
         filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_, is_cold)),
         excludes_(drawExcludes(world_)),
         archive_(simulation) {
-    for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(kGrowingMix);
+    filesystem_.options.tells_open_files = filesystem_.options.names % 3 == 0;
+    ChurnMix growing = kGrowingMix;
+    if (filesystem_.options.tells_open_files) growing.hold = kEvenMix.hold;
+    for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(growing);
     filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
       sleepFor(world_.spread(longest / 10, longest) * (is_slow_ && world_.chance(0.25) ? 10 : 1));
       visit(world_, kSource);
@@ -202,8 +205,9 @@ class Site {
 
   void change() {
     ChurnMix mix = kEvenMix;
-    // No log tells of a handle that is older than its registration, and only a rescan sees those writes.
-    if (snapshots_.empty() || lacks_log_) mix.hold = 0;
+    // No log tells of a handle that is older than its registration, unless its server can name the open files.
+    const auto lacks_reader = [](const MemoryFilesystem::Log& log) { return log.readers.empty(); };
+    if (!filesystem_.options.tells_open_files && std::ranges::any_of(filesystem_.logs, lacks_reader)) mix.hold = 0;
     noteSilentNames(MemoryFilesystem::kTop);
     filesystem_.change(mix);
   }

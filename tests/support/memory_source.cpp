@@ -38,6 +38,7 @@ class MemoryLog : public ChangeLog {
     }
     return std::nullopt;
   }
+  bool tellsOpenFiles() const override { return filesystem_.options.tells_open_files; }
   void logOpenFiles(const std::string& /*reader*/, size_t log) override {
     filesystem_.requireServer(log);
     if (filesystem_.options.tells_open_files) filesystem_.logOpenFiles(log);
@@ -58,6 +59,12 @@ class MemoryLog : public ChangeLog {
     to = std::min(to, from + kRecordsPerRead);
     changes.insert(changes.end(), kept->records.begin() + from, kept->records.begin() + to);
     return to;
+  }
+
+  std::optional<uint64_t> firstKept(const std::string& reader, size_t log, uint64_t from) override {
+    filesystem_.requireServer(log);
+    const auto& readers = filesystem_.logs.at(log).readers;
+    return readers.contains(reader) ? std::optional(std::max<uint64_t>(from, readers.at(reader))) : std::nullopt;
   }
 
   bool continues(const std::string& reader, size_t log, LogPosition position) override {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/catchup/kept_opens.h"
 #include "base/retry.h"
 #include "repository/sealed_object.h"
 
@@ -66,6 +67,11 @@ bool Logs::continues(size_t log, LogPosition position) {
              [=](ChangeLog& logs, const std::string& reader) { return logs.continues(reader, log, position); });
 }
 
+std::optional<uint64_t> Logs::firstKept(size_t log, uint64_t from) {
+  return ask(log, std::optional<uint64_t>(),
+             [=](ChangeLog& logs, const std::string& reader) { return logs.firstKept(reader, log, from); });
+}
+
 void Logs::clear(size_t log, LogPosition position) {
   ask(log, true,
       [=](ChangeLog& logs, const std::string& reader) { return logs.clear(reader, log, position.index), true; });
@@ -116,19 +122,44 @@ bool Logs::read(const Stretch& stretch, const std::function<void(const std::vect
     take(changes);
     return true;
   }
-  if (log_ == nullptr) return false;
+  return log_ != nullptr && readToGap(stretch, take) == stretch.to;
+}
+
+void Logs::readWhatIsLeft(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take) {
+  for (Stretch rest = stretch; log_ != nullptr && rest.from < rest.to;) {
+    const uint64_t gap = readToGap(rest, take);
+    std::optional<uint64_t> next;
+    const auto seek = [logs = log_, log = stretch.log, gap](auto& own, const std::string& reader) {
+      own = logs->firstKept(reader, log, gap);
+    };
+    if (gap == rest.to || !context_.source.outages()->call(Outages::Wait::kElsewhere, seek, next, reader_)) return;
+    rest.from = next > gap ? *next : rest.to;
+  }
+}
+
+uint64_t Logs::readToGap(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take) {
   for (uint64_t at = stretch.from; at < stretch.to;) {
     std::pair<std::optional<uint64_t>, std::vector<Change>> got;
     const auto read = [logs = log_, log = stretch.log, at, to = stretch.to](auto& own, const std::string& reader) {
       own.first = logs->read(reader, log, at, to, own.second);
     };
-    if (!context_.source.outages()->call(Outages::Wait::kElsewhere, read, got, reader_)) return false;
+    if (!context_.source.outages()->call(Outages::Wait::kElsewhere, read, got, reader_)) return at;
     const auto& [reached, changes] = got;
-    if (!reached || *reached <= at || *reached > stretch.to) return false;
+    if (!reached || *reached <= at || *reached > stretch.to) return at;
     take(changes);
     at = *reached;
   }
-  return true;
+  return stretch.to;
+}
+
+bool Logs::showOpens(const Cut& since) {
+  std::vector<std::optional<bool>> shown(since.size());
+  parallelFor(log_ != nullptr && log_->logs() == names_ ? since.size() : 0, kLogsAtOnce, [&](size_t log) {
+    shown[log] = ask(log, std::optional<bool>(), [log, from = since[log].index](ChangeLog& logs, const std::string&) {
+      return logs.showsOpens(log, from);
+    });
+  });
+  return std::ranges::count(shown, std::optional(true)) > 0 && std::ranges::count(shown, std::optional(false)) == 0;
 }
 
 void Logs::logOpenFiles() {
@@ -194,6 +225,7 @@ std::optional<Cut> LogCopies::copyFrom(const Cut& from) {
     const auto keep = [&](const std::vector<Change>& more) { changes.insert(changes.end(), more.begin(), more.end()); };
     if (whole && logs_.read(batch.stretches[i], keep)) {
       batch.stretches[i].copy = put("records/", encode(changes));
+      keepOpens(context_, batch.stretches[i], std::move(changes));
     } else {
       whole = false;
     }

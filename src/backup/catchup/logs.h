@@ -34,6 +34,9 @@ class Logs {
   bool haveLivedSince(const std::vector<uint64_t>& lives);
   // Hands over the changes in order, some at a time.
   bool read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
+  // The same, but it passes over the records that are gone.
+  void readWhatIsLeft(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
+  bool showOpens(const Cut& since);
   void clear(const Cut& cut);
   void logOpenFiles();
 
@@ -41,6 +44,7 @@ class Logs {
   bool isSilent(size_t log) const { return silent_.contains(log); }
   std::optional<LogPosition> end(size_t log, std::optional<LogPosition> known = {});
   bool continues(size_t log, LogPosition position);
+  std::optional<uint64_t> firstKept(size_t log, uint64_t from);
   void clear(size_t log, LogPosition position);
 
   bool seekCheaply() const { return log_ != nullptr && log_->traits().seeks_cheaply; }
@@ -49,6 +53,8 @@ class Logs {
   // What body(the change log, the reader) returns, or `if_silent`.
   template <typename Result, typename Body>
   Result ask(size_t log, Result if_silent, const Body& body);
+  // From the source. Returns the index reached.
+  uint64_t readToGap(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
 
   BackupContext& context_;
   ChangeLog* log_;  // null if it has been switched off

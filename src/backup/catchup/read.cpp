@@ -3,6 +3,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "backup/catchup/kept_opens.h"
 #include "backup/catchup/worker.h"
 
 namespace sheaf {
@@ -120,6 +121,25 @@ void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
     step.put(table, idKey(change.to->parent), {});
 }
 
+void markWritersOf(const ChangesById& by_object, const Stretch& stretch, Step& step) {
+  for (const auto& [id, sum] : by_object) {
+    if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
+  }
+}
+
+// No rescan can make up for a gap here, so every record counts that is still there.
+void countWritersAtSource(CatchUpTools& tools, const Stretch& stretch, Step& step) {
+  std::vector<Change> all;
+  Logs(tools.context, tools.state).readWhatIsLeft(stretch, [&](const std::vector<Change>& changes) {
+    all.insert(all.end(), changes.begin(), changes.end());
+  });
+  ChangesById by_object;
+  for (const Change& change : all) noteWriters(change, by_object);
+  markWritersOf(by_object, stretch, step);
+  if (tools.walk.state.logged) keepOpens(tools.context, stretch, std::move(all));
+  step.count(kRecordsCounter, stretch.to - stretch.from);
+}
+
 }  // namespace
 
 std::vector<Task> logReadTasks(const BackupContext& context, const LogRead& read) {
@@ -148,6 +168,7 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
     step.spawn(makeTask(BackupTask::kReadLog, rest, taskWeight(tools.context)));
     stretch.to = rest.stretch.from;
   }
+  if (read.uses == LogRead::kWriters && stretch.copy.empty()) return countWritersAtSource(tools, stretch, step);
   ChangesById by_object;
   MovesById moves;
   const bool hides_victims = !tools.state.traits.names_victims;
@@ -181,8 +202,8 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
   });
   for (const auto& [id, sum] : by_object) {
     if (sum.flags != 0) markObject(step, id, sum.flags);
-    if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
   }
+  markWritersOf(by_object, stretch, step);
   noteHiddenVictims(tools, {changed.begin(), changed.end()}, step);
   const Bytes origin = encode(stretch.log) + encode(stretch.from);
   for (const auto& [key, mark] : moves) markLate(step, std::get<ObjectId>(key), mark, origin);

@@ -1,5 +1,8 @@
 #include "backup/catchup/writers.h"
 
+#include <ranges>
+
+#include "backup/catchup/kept_opens.h"
 #include "backup/catchup/worker.h"
 
 namespace sheaf {
@@ -28,6 +31,14 @@ void planReading(Planner& run, const Stretch& stretch) {
   for (Task& task : logReadTasks(run.context, {stretch, LogRead::kWriters})) run.stage.tasks.push_back(std::move(task));
 }
 
+// Of a log that does not lead from the count's place to `to`.
+std::vector<Stretch> leftAfterGap(Planner& run, Logs& logs, const Stretch& whole) {
+  std::vector<Stretch> left = keptOpensIn(run.context, whole);
+  const std::optional<uint64_t> first = logs.firstKept(whole.log, left.empty() ? whole.from : left.front().to);
+  if (first && *first < whole.to) left.push_back({whole.log, *first, whole.to});
+  return left;
+}
+
 void sumWriters(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& table = walk.table(inputOf(kKnownWriters));
   if (spawnPartitions(table, range, summing(walk.source.info().width), step)) return;
@@ -48,20 +59,6 @@ void openWriters(Planner& run, const Handover* last) {
   if (last == nullptr) return;
   run.state.writers.counted = last->logs ? last->logs : last->writers_counted;
   addTables(run.stage.tables, {{kKnownWriters, last->tables.writers}});
-}
-
-void countFromNewPlaces(Planner& run) {
-  BackupState& state = run.state;
-  CatchUpState& own = state.catch_up;
-  if (!state.logged || !own.persistent || !state.writers.copies.empty()) return;
-  const LogsResume from = state.writers.counted.value_or(LogsResume{});
-  LogsResume place{own.logs, own.opened, own.reader};
-  Logs logs = Logs::noting(run.context, own);
-  parallelFor(own.logs.size(), kLogsAtOnce, [&](size_t each) {
-    const std::optional<LogPosition> counted = placeIn(from, own.logs[each]);
-    if (counted && counted != own.opened[each] && logs.continues(each, *counted)) place.position[each] = *counted;
-  });
-  state.writers.counted = std::move(place);
 }
 
 bool leftCopiesUnread(Planner& run) { return !caughtUp(run.state); }
@@ -88,25 +85,23 @@ void planCountingWriters(Planner& run) {
     to.position.assign(to.logs.size(), {});
   }
   Logs logs = Logs::noting(run.context, state.catch_up);
-  std::vector<Stretch> stretches(to.logs.size());
+  std::vector<std::vector<Stretch>> stretches(to.logs.size());
   parallelFor(to.logs.size(), kLogsAtOnce, [&](size_t each) {
     if (!state.logged) {
       const std::optional<LogPosition> end = logs.end(each);
       state.closing.look.lost_reader |= !end && !logs.isSilent(each);
       to.position[each] = end.value_or(LogPosition{});
     }
-    // A gap in one log costs only what that one had.
-    const std::optional<LogPosition> before = placeIn(from, to.logs[each]);
-    if (!before) return;
-    const LogPosition& counted = *before;
-    const bool has_more = counted.index < to.position[each].index && logs.continues(each, counted);
-    if (logs.isSilent(each) && !state.logged) to.position[each] = counted;
-    if (has_more && !logs.isSilent(each))
-      stretches[each] = {static_cast<uint32_t>(each), counted.index, to.position[each].index};
+    // A gap costs only the records that it has swallowed.
+    const std::optional<LogPosition> counted = placeIn(from, to.logs[each]);
+    const Stretch whole{static_cast<uint32_t>(each), counted.value_or(LogPosition{}).index, to.position[each].index};
+    if (whole.from < whole.to)
+      stretches[each] = counted && logs.continues(each, *counted) ? std::vector{whole} : leftAfterGap(run, logs, whole);
+    if (!logs.isSilent(each)) return;
+    stretches[each].clear();
+    if (!state.logged) to.position[each] = counted.value_or(LogPosition{});
   });
-  for (const Stretch& stretch : stretches) {
-    if (stretch.from < stretch.to) planReading(run, stretch);
-  }
+  for (const Stretch& stretch : stretches | std::views::join) planReading(run, stretch);
   state.writers = {std::move(to), state.logged && state.mode != BackupMode::kLog ? state.catch_up.epoch : ""};
 }
 
@@ -134,6 +129,10 @@ void clearCounted(BackupContext& context, const BackupState& state) {
   parallelFor(place->logs.size(), kLogsAtOnce, [&](size_t each) {
     if (logs.continues(each, place->position[each])) logs.clear(each, place->position[each]);
   });
+}
+
+void removeCountedOpens(BackupContext& context, const BackupState& state) {
+  if (const std::optional<LogsResume> place = countedPlace(state)) removeKeptOpens(context, *place);
 }
 
 }  // namespace sheaf

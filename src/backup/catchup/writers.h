@@ -15,8 +15,6 @@ namespace sheaf {
 
 // `last` is of the snapshot that the logs were last read for, or null.
 void openWriters(Planner& run, const Handover* last);
-// After openLogs(). Where a log does not lead here, the count goes on from its opening.
-void countFromNewPlaces(Planner& run);
 
 // For the table of stages.
 // Before a walk: up to the opening, or in a night without the log to its end.
@@ -31,5 +29,7 @@ void addWriterTasks(TaskKinds& kinds, Walk& walk);
 void handOnWriters(const Planner& run, Handover& next);
 // Once the snapshot is published: clears each log as far as the count has got.
 void clearCounted(BackupContext& context, const BackupState& state);
+// Later still (kept_opens.h).
+void removeCountedOpens(BackupContext& context, const BackupState& state);
 
 }  // namespace sheaf

@@ -49,6 +49,8 @@ struct RollingState {
   Rota::Share reviewing;    // the part before it, which the present stage reviews
   bool rescan_was_cut = false;
   bool is_late = false;  // even after tonight's share
+  // The log shows no opens, so any file may have been written without a record, and all are due.
+  bool owes_all = false;
 
   void dropShare() {
     owes_share = false;

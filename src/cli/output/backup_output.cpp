@@ -48,7 +48,7 @@ void printTrust(const Trust& trust) {
              words["changes"].get<std::string>());
 }
 
-void printForPeople(const SnapshotInfo& info, const RunReport& report, bool rescan_is_late) {
+void printForPeople(const SnapshotInfo& info, const RunReport& report, const BackupResult& result) {
   fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info.verdict),
              modeName(info.mode), info.files, info.directories, formatBytes(info.bytes));
   fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
@@ -57,7 +57,9 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report, bool resc
   if (info.proof == Proof::kRelisting && info.unproved == 0 && info.pending == 0) {
     fmt::print("the directories were checked again at the end, to find what had moved during the run\n");
   }
-  if (rescan_is_late) {
+  if (result.rescan_is_late && result.log_lacks_opens) {
+    fmt::print("writes to open files may be missing (unproved), since the run could not check every file\n");
+  } else if (result.rescan_is_late) {
     fmt::print(
         "changes that left no record may be missing (unproved), since the rolling rescan has not checked some files "
         "for "
@@ -167,7 +169,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     line["stages"] = stagesJson(report.costs);
     printJson(line);
   } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
-    printForPeople(info, report, result.rescan_is_late);
+    printForPeople(info, report, result);
     if (const ProjectCounts& counts = result.projects; counts.safe() + counts.needAttention() > 0)
       fmt::print("{}{}\n", countsText(counts), counts.needAttention() > 0 ? ": see `sheaf projects`" : "");
   }

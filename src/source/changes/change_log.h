@@ -58,7 +58,10 @@ class ChangeLog {
   // registration and how to get one.
   virtual std::optional<std::string> enroll(const std::string& reader) = 0;
   // Has the server log the files that are open for writing now, if it can.
+  virtual bool tellsOpenFiles() const { return false; }
   virtual void logOpenFiles(const std::string& /*reader*/, size_t /*log*/) {}
+  // Whether the server logs opens, by the records from that index on. Nothing if those do not tell.
+  virtual std::optional<bool> showsOpens(size_t /*log*/, uint64_t /*from*/) { return traits().logs_opens; }
   virtual void withdraw(const std::string& reader) = 0;
 
   // Nothing means a gap: the registration is lost.
@@ -71,6 +74,10 @@ class ChangeLog {
   // Nothing means a gap: the records are gone.
   virtual std::optional<uint64_t> read(const std::string& reader, size_t log, uint64_t from, uint64_t to,
                                        std::vector<Change>& changes) = 0;
+  // The least index, no less than `from`, at which read() finds a record. Nothing if none is known.
+  virtual std::optional<uint64_t> firstKept(const std::string& /*reader*/, size_t /*log*/, uint64_t /*from*/) {
+    return std::nullopt;
+  }
   // Whether the log still continues from `position`, which has not been cleared past.
   virtual bool continues(const std::string& reader, size_t log, LogPosition position) = 0;
   // Changes whenever the log's server may have lost its latest changes together with their records, as by a loss of

@@ -113,6 +113,22 @@ class LustreLog : public ChangeLog {
     return reached;
   }
 
+  std::optional<uint64_t> firstKept(const std::string& /*reader*/, size_t log, uint64_t from) override {
+    const std::optional<LustreRecord> first = Records(*devices_, logs().at(log), from + 1).next();
+    return first ? std::optional(first->index - 1) : std::nullopt;
+  }
+
+  // No client can ask for the mask. But with OPEN in it, even a backup's own reading is logged.
+  std::optional<bool> showsOpens(size_t log, uint64_t from) override {
+    Records records(*devices_, logs().at(log), from + 1);
+    std::optional<bool> shown;
+    while (const std::optional<LustreRecord> record = records.next()) {
+      if (record->handling == LustreRecord::kOpen) return true;
+      if (record->handling == LustreRecord::kClose) shown = false;
+    }
+    return shown;
+  }
+
   // Whoever takes the next cut learns whether the user is still registered.
   bool continues(const std::string& /*reader*/, size_t log, LogPosition position) override {
     return isAt(Records(*devices_, logs().at(log), position.index).next(), position);

@@ -150,6 +150,8 @@ LustreRecord takeLustreRecord(ByteView& bytes) {
                       .time = {static_cast<int64_t>(header.time >> kNanosecondBits),
                                static_cast<uint32_t>(header.time & ((1 << kNanosecondBits) - 1))},
                       .changes = changesOf(fields, header.flags)};
+  if (header.type == kOpen) record.handling = LustreRecord::kOpen;
+  if (header.type == kClose) record.handling = LustreRecord::kClose;
   for (Change& change : record.changes) change.time = record.time;
   return record;
 }

@@ -55,6 +55,7 @@ class SimfsChangeLog final : public ChangeLog {
     return refusal;
   }
 
+  bool tellsOpenFiles() const override { return true; }
   void logOpenFiles(const std::string& reader, size_t log) override {
     intact(connection_.logOpenFiles(log, reader), log);
   }

@@ -141,12 +141,32 @@ def test_a_write_that_is_not_logged_counts_as_missed_unless_the_file_was_watched
     assert saved(repo, "results") == file.read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="stated limit: by default Lustre logs neither an open nor a write")
-def test_an_old_file_that_is_written_and_stays_open_is_saved(repo, lustre):
+def test_an_old_file_that_is_written_and_stays_open_is_saved_by_a_log_without_opens(repo, lustre):
     file = write(lustre.path / "results", b"last week")
     lustre.night(days_old=5)
     write(file, b"today")
-    lustre.night()
+    night = lustre.night(rolling="7d")
+    assert saved(repo, "results") == b"today"
+    assert night["verdict"] == "complete" and "changelog_mask=+OPEN" in night["rescan_reason"]
+
+
+def test_a_log_with_opens_spares_the_check_of_every_file(lustre):
+    first = lustre.night(days_old=5)
+    lustre.record(OPEN, fid(lustre.path))
+    night = lustre.night(days_old=5, rolling="7d")
+    assert night["oldest_look"] == first["oldest_look"] and "rescan_reason" not in night
+
+
+@pytest.mark.parametrize("logged", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: nothing tells of an open that has no record"))])
+def test_a_file_that_was_opened_before_the_first_backup_is_watched(repo, lustre, logged):
+    file = write(lustre.path / "results", b"last week")
+    if logged:
+        lustre.record(OPEN, fid(file), flags=FOR_WRITING)
+    lustre.night(days_old=5)
+    lustre.record(OPEN, fid(lustre.path))
+    write(file, b"today")
+    lustre.night(rolling="7d")
     assert saved(repo, "results") == b"today"
 
 
