@@ -24,3 +24,5 @@
 **What it leaves.** On a full link, many walkers share it among so many files that a night of 30 s finishes few: 2 to 32 in two nights, where 0.5.0 saved about 45, with false errors. To let each walker read one file at a time gave 23 and 25, and was taken out. A survey is still repeated by each walker, and is not kept between nights. On a server that is at most 32,768 requests. The hour runs while a part of the source is silent, also if other work goes on.
 
 **Tests.** `BlockingCalls.*`, `test_slow_answers.py`, `SilentServers.ARunWithoutADeadlineGivesUpAfterAnHour`.
+
+**A fault of the fix.** With small steps, all open files shared a slow link evenly, and a deadline dropped them together. At 3 MB/s, two nights of 30 s with 8 walkers saved 2 to 16 of 120 files. Reads whose answers are late now take turns, two at a time and the oldest first, and a second reading goes ahead of them (`posix/read_turns.h`). Those nights then saved 33 and 50 files. Without the second rule they saved as few as 2 in a night. The turns end if they make no answer quicker, as with a far or busy server, or if the first in line hangs.

@@ -5,6 +5,7 @@
 
 #include "base/direct_io.h"
 #include "base/fiber.h"
+#include "posix/read_turns.h"
 
 namespace sheaf::posix {
 namespace {
@@ -21,6 +22,7 @@ constexpr Duration kLateAnswer = 500ms;
 
 bool readFromServer(const Node& file, Span range, char* out) {
   static std::atomic<uint64_t> shared_step = kFirstStep;
+  ReadTurn turn;
   for (uint64_t done = 0; done < range.size;) {
     const uint64_t step = shared_step;
     const uint64_t size = std::min(step, range.size - done);
@@ -30,6 +32,7 @@ bool readFromServer(const Node& file, Span range, char* out) {
     if (took > kLateAnswer) shared_step = std::max(step / 2, kLeastStep);
     if (took < kLateAnswer / 4 && size == step) shared_step = std::min(2 * step, kLongestStep);
     done += size;
+    if (done < range.size) turn.await(took);
   }
   return true;
 }

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "posix/bulk.h"
+#include "posix/read_turns.h"
 #include "source/posix/holes.h"
 #include "source/versions/mappings.h"
 
@@ -179,6 +180,7 @@ void requireSameContents(const Found& file, uint64_t size, const Contents& conte
   if (local) dropCleanPages(file, {0, size});
   const std::vector<Span> spans = local ? dataSpans(file.node, {0, size}) : std::vector<Span>{{0, size}};
   if (!local || spans != contents.spans) {
+    const ReadTurn::Ahead ahead;
     Found reopened{.status = file.status, .parts = file.parts};
     if (!file.parts->traits().known) reopened.node = openAgain(file.node);
     // Preallocated blocks turn from holes into zeros just by being cached.
