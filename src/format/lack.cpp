@@ -110,6 +110,11 @@ void applyTag(const Note& note, Lack& lack) {
     outOfReach("is hidden behind a mount now; exclude it, or give --cross-mounts");
   } else if (is(Note::kHidden, ENODEV)) {
     outOfReach("could not be mounted by its automounter; exclude it if it is gone for good");
+  } else if (is(Note::kLacksAttributes, ENOMEDIUM)) {
+    outOfReach(
+        "is an automounter's, and may have names that it does not list; set its browse_mode, and name all in its map");
+    lack.word = "unlisted_mounts";
+    lack.flaw = "entries, perhaps: its automounter did not list all that it can mount";
   } else if (is(Note::kLacksAttributes, EFBIG)) {
     outOfReach("is saved, but has more blocks than data, and its holes are too large to read");
     lack.word = "unproved_holes";

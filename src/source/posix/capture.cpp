@@ -8,6 +8,7 @@
 #include "posix/listing.h"
 #include "posix/mount_identity.h"
 #include "posix/rights.h"
+#include "source/posix/automounter.h"
 #include "source/posix/holes.h"
 #include "source/posix/subvolumes.h"
 #include "source/posix/tiers.h"
@@ -124,6 +125,8 @@ Duration takeDirectory(const Tree& tree, Found& found, Moment moment, const Capt
   } else if (!request.status_only) {
     readAttributes(tree, found, capture);
   }
+  if (!request.status_only && isAutomounter(tree, found) && mayHideNames(found.node, found.parts->volume.mount()))
+    capture.lacks = kUnlistedMounts;
   capture.version = version.number;
   capture.watched = version.watched;
   capture.clock_lag = version.clock_lag;
@@ -277,6 +280,14 @@ Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, u
   Contents contents = readRange(file, size, range, next_data, holes);
   if (version && !parts.versions->holds(file.node, *version, range)) refuse(Outcome::kBusy);
   return contents;
+}
+
+bool showsUnsampledMapping(const Found& file, const Contents& read) {
+  const Traits& traits = file.parts->traits();
+  const bool may_go_on = std::chrono::abs(ageOf(timeOf(file.status.stx_ctime), wallClock())) < kLongestDirty;
+  return traits.local && !traits.in_memory && !file.parts->view && may_go_on &&
+         Mappings::hidesPages(file.node, file.status.stx_size) &&
+         Mappings().examineRead(file.node, read.spans) == Mappings::kShared;
 }
 
 }  // namespace sheaf::posix

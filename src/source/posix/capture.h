@@ -18,4 +18,7 @@ void finishCapture(const Found& file, const Version& version, Capture& capture);
 // As Source::read().
 Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data, Holes holes);
 
+// Whether another program has mapped what was just read, of a file of which a capture searches only a sample.
+bool showsUnsampledMapping(const Found& file, const Contents& read);
+
 }  // namespace sheaf::posix

@@ -7,12 +7,14 @@
 #include "base/warnings.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
+#include "source/posix/automounter.h"
 #include "source/posix/capture.h"
 #include "source/posix/connection.h"
 #include "source/posix/posix.h"
 #include "source/posix/runs.h"
 #include "source/posix/spelling.h"
 #include "source/posix/width.h"
+#include "source/versions/mappings.h"
 #include "source/versions/server_clock.h"
 
 namespace sheaf::posix {
@@ -191,12 +193,12 @@ class PosixDirectory : public Directory {
       // The key may have been taken away since the directory was opened.
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
       if (cookie == 0 && page.entries.empty()) requireSearchable();
+      if (isAutomounter(*tree_, found_)) addMappedNames(cookie, page);
     });
     if (found_.handle.id == tree_->root().handle.id && !source_.requireLandmarks(*tree_)) {
       page = {};
       return {Outcome::kFailed, EIO};
     }
-    if (outcome.ok() && cookie == 0 && !provesAbsence()) warnUnlessListsIdle(page);
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
     }
@@ -264,16 +266,12 @@ class PosixDirectory : public Directory {
     return source_.run(*tree_, pace_, call, found_.parts);
   }
 
-  void warnUnlessListsIdle(const DirectoryPage& page) const {
-    const std::set<Bytes, std::less<>> points = tree_->crossings().points();
-    const auto is_mounted = [&](const DirectoryEntry& entry) {
-      return points.contains(joinPath(found_.trail.path, entry.name));
-    };
-    if (!std::ranges::all_of(page.entries, is_mounted)) return;
-    warnUser(fmt::format(
-        "the automounter at {} lists only what is mounted now; without its browse_mode, what has never been "
-        "mounted during a backup is not saved",
-        found_.parts->volume.mount().point));
+  // They all come with the first page, whether they are mounted or not.
+  void addMappedNames(uint64_t cookie, DirectoryPage& page) const {
+    const std::set<Bytes> names = mapOf(found_.parts->volume.mount()).names;
+    std::erase_if(page.entries, [&](const DirectoryEntry& entry) { return names.contains(entry.name); });
+    if (cookie != 0) return;
+    for (const Bytes& name : names) page.entries.push_back({name, FileType::kDirectory});
   }
 
   // sshfs leaves out each name whose status it cannot get. Any name shows whether that is so.
@@ -447,15 +445,18 @@ Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version,
 Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                                   uint64_t& next_data) {
   const TreePointer tree = connection_.tree();
-  const Outcome outcome = outlastLease([&] {
-    return run(
-        *tree, Pace::kCapped,
-        [&] {
-          Found found = tree->find(handle, FileType::kRegular);
-          contents = readVersion(found, version, range, next_data, holes_);
-        },
-        nullptr, kByteMeter, loadOf(range.size));
-  });
+  bool is_mapped = false;
+  const auto read = [&] {
+    Found found = tree->find(handle, FileType::kRegular);
+    contents = readVersion(found, version, range, next_data, holes_);
+    is_mapped = version && showsUnsampledMapping(found, contents);
+  };
+  const auto attempt = [&] { return run(*tree, Pace::kCapped, read, nullptr, kByteMeter, loadOf(range.size)); };
+  Outcome outcome = outlastLease(attempt);
+  if (outcome.ok() && is_mapped) {
+    sleepFor(kMappedStandStill);
+    outcome = outlastLease(attempt);
+  }
   return ofListed(outcome);
 }
 

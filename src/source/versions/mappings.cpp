@@ -57,6 +57,12 @@ Mappings::Finding Mappings::examineSample(const Node& file, uint64_t size) const
   return kClean;
 }
 
+Mappings::Finding Mappings::examineRead(const Node& file, const std::vector<Span>& spans) const {
+  if (!page_map_) return kDirty;
+  const auto is_shared = [&](Span span) { return mappedElsewhere(file, span, /*only_cached=*/false); };
+  return std::ranges::any_of(spans, is_shared) ? kShared : kClean;
+}
+
 Mappings::Finding Mappings::examineAll(const Node& file, uint64_t size) const {
   return examine(file, size, /*only_dirty=*/false);
 }

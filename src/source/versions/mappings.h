@@ -1,8 +1,14 @@
 #pragma once
 
+#include "base/time.h"
 #include "posix/node.h"
 
 namespace sheaf::posix {
+
+// A store through a mapping may be held up by the disk, when it faults on a page that is being written back.
+constexpr Duration kMappedStandStill = 2s;
+// By default the kernel writes a page back after 30 to 35 s.
+constexpr Duration kLongestDirty = 2min;
 
 // Nothing if the kernel is too old, or tells only those who may write to the file.
 std::optional<bool> hasDirtyPages(const Node& file, Span range);
@@ -30,6 +36,8 @@ class Mappings {
   Finding examineAll(const Node& file, uint64_t size) const;
   // As examineAll(), in a few places from its start to its end, or everywhere if it is small.
   Finding examineSample(const Node& file, uint64_t size) const;
+  // What that sample may have missed, in a range that has just been read.
+  Finding examineRead(const Node& file, const std::vector<Span>& spans) const;
   // Whether examineAll() would read a large file whole: to who may not write it, the kernel shows all as in memory.
   static bool hidesPages(const Node& file, uint64_t size);
 

@@ -6,11 +6,6 @@
 namespace sheaf::posix {
 namespace {
 
-// A store through a mapping may be held up by the disk, when it faults on a page that is being written back.
-constexpr Duration kMappedStandStill = 2s;
-// By default the kernel writes a page back after 30 to 35 s.
-constexpr Duration kLongestDirty = 2min;
-
 // Whether a change is dated before it can have come. Then the stamps that its server gave earlier tell nothing of its
 // age. A file that is new to the backup may also be an old one that has been moved in.
 bool isBackdated(Time ctime, Moment moment, uint64_t last_version) {

@@ -1,6 +1,10 @@
 """A file that takes many requests, or a server that answers slowly, is not one that hangs."""
 
+import mmap
 import os
+import time
+
+import pytest
 
 from mounts import AS_NOBODY, Local, needs_root
 from odd_sources import Quirky, saved
@@ -52,14 +56,40 @@ def test_a_stretch_of_many_extents_costs_one_seek_for_its_end(repo, owned, tmp_p
     assert saved(repo, "image") == image.read_bytes()
 
 
-def test_a_plain_user_maps_little_of_anothers_large_file_to_look_for_a_writer(open_folder, owned, tmp_path):
+@pytest.fixture
+def plain(open_folder, owned):
+    """A disk, and the Sheaf of a plain user."""
     disk = owned(Local, "ext4", open_folder / "disk").path
     (open_folder / "home").mkdir(0o700)
     run("chown", "nobody", open_folder / "home")
     user = owned(Sheaf, open_folder / "home/repo", {"XDG_CACHE_HOME": str(open_folder / "home")}, prefix=AS_NOBODY)
     user("init")
+    return disk, user
+
+
+def test_a_plain_user_maps_little_of_anothers_large_file_before_reading_it(plain, tmp_path):
+    disk, user = plain
     write(disk / "tree/log", b"x" * 40 * MIB, 0o644)
-    user.prefix = ["strace", "--seccomp-bpf", "-f", "-y", "-e", "trace=mmap", "-o", tmp_path / "maps", *AS_NOBODY]
+    user.prefix = ["strace", "--seccomp-bpf", "-fy", "-e", "trace=mmap,pread64", "-o", tmp_path / "maps", *AS_NOBODY]
     user.backup(disk / "tree", "--jobs", 1, "--walkers", 1)
-    maps = [line for line in (tmp_path / "maps").read_text().splitlines() if "tree/log" in line]
+    calls = [line for line in (tmp_path / "maps").read_text().splitlines() if "tree/log" in line]
+    maps = calls[:["pread64(" in line for line in calls].index(True)]
     assert maps and sum(int(line.split(", ")[1]) for line in maps if "MAP_POPULATE" in line) < 20 * MIB
+
+
+def test_a_plain_user_waits_for_a_writer_that_has_mapped_one_page_of_anothers_large_file(plain):
+    """The update is half done at all times, and pauses for longer than a reading takes."""
+    disk, user = plain
+    path = write(disk / "tree/table", b"x" * 8 * MIB, 0o644)
+    with open(path, "r+b") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with mmap.mmap(file.fileno(), 4096, offset=192 * 1024) as page:
+            page.madvise(mmap.MADV_RANDOM)
+            page[0] = 0
+            backup = user.start("backup", disk / "tree", "--jobs", 1, "--walkers", 1)
+            while backup.running():
+                time.sleep(0.5)
+                page[0] = (page[0] + 1) % 256
+    backup.wait()
+    assert [line["reason"] for line in user.json("skipped", "latest") if "reason" in line] == ["busy"]
