@@ -20,7 +20,22 @@ Entries had also come back closed with no stated cause. Each now has a note, `cl
 
 **Costs.** One more request for each directory that a pass finds changed. The seal looks up the way to each pending directory in two catalogs.
 
-**What it leaves.** Without a log, nothing shows what was private only between two passes. With one, the strict rule is that no version which was never public is public in a snapshot. It first failed 9 of 800 frantic seeds. Those that were traced had a file at a late place whose directory had already gone private, a directory that came out after a file had left it, or old bytes at a late place. With these closed too, 7 of 7,000 seeds with true clocks fail, untraced. Most are files that moved several times and died, all in the last moments. So the seeded oracle still checks only what is written after the cuts, and `findShownSecret` holds the strict rule for scripted scenes.
+**The rest, traced.** The strict rule is that no version which was never public is public in a snapshot. With the fixes above, 5 of 2,800 frantic seeds broke it.
+
+| Any user could read | Fix |
+|---|---|
+| What had left a directory that came out late, and was stored as `name~id` | The guard compares the name without its suffix. |
+| Bytes that were rewritten before a directory above them came out, or was opened up | If the file has changed or gone since its reading, it is closed. |
+| On Lustre, a write whose client's clock was days behind | Only on a local disk does an old ctime excuse a file. The guard so visits each file that a catch-up has read there. |
+| A file that lost its public link late, was written by its private one, and died after the last reading of the logs | The catch-up marks each file that it has seen with another link. |
+| A file made or deleted between the cuts, on another server than its directory's move | Those count as late. |
+| Without a log: a file that was redacted and moved after a pass had listed its old directory | The test runs for whichever name the file ends with. |
+
+**A second fault of the fix.** A tester's plain `rsync -a` had public files closed in 4 of 6 nights: any late change of a directory's attributes, also of its mtime, counted as an opening. Now the catch-up must have replaced a record that admitted fewer, or else the file must have gone to a closed directory.
+
+**What cannot be told.** Without a log, a directory that is private only between two passes ends with a new ctime, and a secret that was read there and then deleted is a file that has gone. Any temporary file in a public directory leaves the same. With a log, so does a late `chmod` of a directory that no backup saw private, against a `touch`. Closing all of those would break the restores of every busy tree.
+
+**Still open.** While a metadata server is down, its log is missing. A file that moves below a directory which that server has moved to a private place shows at the old path, unless the directory itself can be asked for its parent.
 
 **Tests.** `PrivateBytes.*`, `Guard.*`. `simfs judge` and the oracle of mounts now want the note for any closed entry that is not an old copy, and the latter no longer accepts any mode of an old one.
 

@@ -98,6 +98,52 @@ TEST(PrivateBytes, WhatLeavesADirectoryThatIsThenOpenedUpLateIsClosed) {
   });
 }
 
+TEST(PrivateBytes, ButNotIfThatDirectoryOnlyGetsANewTime) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const Homes homes(filesystem);
+    backUp(site);
+    filesystem.make({homes.project, "draft"}, FileType::kRegular);
+    site.before_stage = [&, done = false](const Stage& stage) mutable {
+      if (stage.name != "refreshing" || std::exchange(done, true)) return;
+      filesystem.rename({homes.project, "0"}, {kRoot, "0"});
+      filesystem.remove({homes.project, "1"});
+      filesystem.chmod(homes.project, 0755);
+    };
+    EXPECT_THAT(reasons(site, backUp(site)), testing::IsEmpty());
+  });
+}
+
+TEST(PrivateBytes, BytesFromBeforeTheirDirectoryWasOpenedUpLateAreClosed) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const Homes homes(filesystem);
+    backUp(site);
+    filesystem.make({homes.paper, "draft"}, FileType::kRegular);
+    site.before_stage = [&, done = false](const Stage& stage) mutable {
+      if (stage.name != "refreshing" || std::exchange(done, true)) return;
+      filesystem.write(homes.secret);
+      filesystem.chmod(homes.paper, 0755);
+    };
+    expectNoSecretShown(site, backUp(site).info);
+  });
+}
+
+TEST(PrivateBytes, AFileThatIsWrittenByItsPrivateLinkAndDiesAtTheVeryEndIsClosed) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const Homes homes(filesystem);
+    filesystem.link(homes.secret, {homes.project, "link"});
+    backUp(site);
+    filesystem.write(homes.secret);
+    site.before_stage = [&](const Stage& stage) {
+      if (stage.name == "refreshing" && filesystem.at({homes.project, "link"})) {
+        filesystem.remove({homes.project, "link"});
+        filesystem.write(homes.secret);
+      }
+      if (stage.name == "settling" && filesystem.find(homes.secret)) filesystem.remove({homes.paper, "salaries"});
+    };
+    expectNoSecretShown(site, backUp(site).info);
+  });
+}
+
 TEST(PrivateBytes, ALatePlaceInADirectoryThatHadGoneBehindAGuardShowsNothing) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const Homes homes(filesystem);

@@ -1,7 +1,5 @@
 // What is written behind a closed directory during the catch-up must not show at the open path that it has left.
 
-#include <gtest/gtest-spi.h>
-
 #include "catchup/scene.h"
 #include "repository/damage.h"
 #include "repository/sealed_object.h"
@@ -222,7 +220,6 @@ TEST(Guard, AWriteThatNoRecordTellsOfShowsByItsTime) {
   });
 }
 
-// A known issue.
 TEST(Guard, AlsoIfItsWritersClockIsDaysBehind) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     MemoryLustre lustre(filesystem);
@@ -231,8 +228,7 @@ TEST(Guard, AlsoIfItsWritersClockIsDaysBehind) {
     filesystem.options.clock_lag = 1'000'000;
     Project project(scene, false);
     filesystem.openForWriting(project.file);
-    const bool is_closed = project.isClosedIn(project.night([](Project& p) { p.moveTo(p.closed); }));
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_closed), "is_closed");
+    EXPECT_TRUE(project.isClosedIn(project.night([](Project& p) { p.moveTo(p.closed); })));
   });
 }
 

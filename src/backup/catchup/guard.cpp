@@ -19,6 +19,13 @@ namespace {
 
 constexpr size_t kMostLinks = 1024;
 
+// As the records have it, also if the object is stored as name~id.
+Place asLogged(ObjectId id, Place place) {
+  if (const Bytes suffix = '~' + formatId(id); place.name.ends_with(suffix))
+    place.name.resize(place.name.size() - suffix.size());
+  return place;
+}
+
 // One object's rows in kLateHistory.
 class History {
  public:
@@ -26,6 +33,7 @@ class History {
     for (Cursor rows = tools.table(kLateHistory).scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
       LateMark mark = parseLateMark(rows.row()->key, rows.row()->value);
       moved_between_cuts |= mark.kind == LateMark::kArrived && mark.records == 0;
+      left_between_cuts |= mark.kind == LateMark::kDeparted && mark.records == 0;
       places_[mark.kind].insert(std::move(mark.place));
     }
   }
@@ -34,10 +42,13 @@ class History {
   bool has(LateMark::Kind kind) const { return !at(kind).empty(); }
 
   bool moved_between_cuts = false;
+  bool left_between_cuts = false;
 
  private:
   std::array<std::set<Place>, LateMark::kKinds> places_;
 };
+
+enum class Opened : uint8_t { kNo, kPerhaps, kSeen };
 
 // Tells whether a place in the catalog may be open to people who have since lost their way to what it shows.
 class Exposure {
@@ -76,6 +87,7 @@ class Exposure {
     // It may have lived on under a link that is older than these records, anywhere.
     const std::set<Place>& unlinked = history.at(LateMark::kUnlinked);
     if (!user_ && (unlinked.size() > 1 || (!unlinked.empty() && tools_.probe(id)))) return true;
+    if (!user_ && unlinked.contains(place) && history.has(LateMark::kLinked)) return true;
     const bool ended_here = unlinked.contains(place) && history.has(LateMark::kNewborn);
     return !ended_here && wentBehindGuard(history, place.parent);
   }
@@ -90,17 +102,31 @@ class Exposure {
     });
   }
 
+  bool wentToKnownGuard(const History& history, const Place& place) {
+    return std::ranges::any_of(history.at(LateMark::kArrived), [&](const Place& arrival) {
+      return !isAsGuarded(place.parent, guards_.of(tools_.catalog, arrival.parent).value_or(ClosedWay{}));
+    });
+  }
+
+  // Whether it or a directory above it has such a move. What followed that may lie before the cut of its own log.
+  bool movedBetweenCuts(const History& history, const Place& place) {
+    if (tools_.state.logs.size() == 1) return false;
+    const auto moved = [&](const Place& up) { return History(tools_, up.parent).moved_between_cuts; };
+    return history.moved_between_cuts || moved(place) ||
+           std::ranges::any_of(tools_.catalog.wayUp(place.parent).value_or(std::vector<Place>{}), moved);
+  }
+
   bool wasMoreGuardedLastNight(ObjectId directory) {
     return !isAsGuarded(directory, last_guards_.of(tools_.walk.base(), directory).value_or(ClosedWay{}));
   }
 
   // Whether the catalog may have wider rights for it, or for one above it, than it had at the first cut.
-  bool mayHaveOpenedLate(ObjectId directory) {
+  Opened openedLate(ObjectId directory) {
     const auto known = opened_.try_emplace(directory).first;
     if (known->second) return *known->second;
-    const std::vector<Place> way = tools_.catalog.wayUp(directory).value_or(std::vector<Place>{});
-    const bool opened =
-        wasOpened(directory) || std::ranges::any_of(way, [&](const Place& up) { return wasOpened(up.parent); });
+    Opened opened = wasOpened(directory);
+    for (const Place& up : tools_.catalog.wayUp(directory).value_or(std::vector<Place>{}))
+      opened = std::max(opened, wasOpened(up.parent));
     known->second = opened;
     return opened;
   }
@@ -110,15 +136,17 @@ class Exposure {
     return other.empty() || guardAsWell(guards_.of(tools_.catalog, directory).value_or(other), other);
   }
 
-  bool wasOpened(ObjectId directory) {
+  Opened wasOpened(ObjectId directory) {
     const History history(tools_, directory);
     const std::optional<Place> place =
         history.has(LateMark::kArrived) ? tools_.catalog.placeOf(directory) : std::nullopt;
-    if (place && cameOutLate(history, *place)) return true;
-    if (!history.has(LateMark::kChanged)) return false;
+    if (place && cameOutLate(history, asLogged(directory, *place))) return Opened::kSeen;
+    if (!history.has(LateMark::kChanged)) return Opened::kNo;
     const Cursor rows = tools_.catalog.objects.scan(partRange(directory, ObjectPart::kRecord));
-    if (!rows.row() || rows.row()->stamp <= tools_.walk.state.closing.walk_stamp) return false;
-    return (decodeRecord(rows.row()->value).attributes.mode & 077) != 0;
+    if (!rows.row() || rows.row()->stamp <= tools_.walk.state.closing.walk_stamp) return Opened::kNo;
+    const Attributes saved = decodeRecord(rows.row()->value).attributes;
+    if ((saved.mode & 077) == 0) return Opened::kNo;
+    return history.has(LateMark::kWidened) ? Opened::kSeen : Opened::kPerhaps;
   }
 
   bool isClosed(const Attributes& directory) const {
@@ -171,7 +199,7 @@ class Exposure {
   GuardFinder guards_;
   GuardFinder last_guards_;
   std::map<ObjectId, bool> known_;
-  std::map<ObjectId, std::optional<bool>> opened_;
+  std::map<ObjectId, std::optional<Opened>> opened_;
 };
 
 bool mayBeWrittenLate(const CatchUpTools& tools, const History& history) {
@@ -207,7 +235,8 @@ bool hasSurelyChanged(CatchUpTools& tools, ObjectId id, const History& history, 
 }
 
 // Whether the catch-up has stored something of the object that may be from after the first cut.
-bool holdsLateBytes(CatchUpTools& tools, ObjectId id, const History& history, const ObjectRecord& record) {
+bool holdsLateBytes(CatchUpTools& tools, ObjectId id, const History& history, const ObjectRecord& record,
+                    bool may_be_written) {
   if (record.data == ObjectRecord::kMissing) return false;
   if (record.data == ObjectRecord::kNone && !history.has(LateMark::kChanged)) return false;
   const uint64_t stamp = tools.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp;
@@ -216,7 +245,7 @@ bool holdsLateBytes(CatchUpTools& tools, ObjectId id, const History& history, co
   if (record.data == ObjectRecord::kNone) return record.attributes.xattrs != lastXattrs(tools, id, record);
   const std::optional<ObjectRecord> last = tools.walk.base().record(id);
   const bool differs = !last || last->version != record.version || last->content != record.content;
-  if (differs && mayBeWrittenLate(tools, history)) return true;
+  if (differs && may_be_written) return true;
   return history.has(LateMark::kChanged) && record.attributes.xattrs != last.value_or(ObjectRecord{}).attributes.xattrs;
 }
 
@@ -275,8 +304,10 @@ bool leftBeforeOpening(Exposure& exposure, const History& history, const Place& 
       history.has(LateMark::kUnlinked) || std::ranges::any_of(history.at(LateMark::kArrived), is_elsewhere);
   if (!has_gone) return false;
   // What followed such a move may lie before the cut of its own log.
-  return exposure.mayHaveOpenedLate(place.parent) ||
-         (history.moved_between_cuts && exposure.wasMoreGuardedLastNight(place.parent));
+  if (history.left_between_cuts && exposure.wasMoreGuardedLastNight(place.parent)) return true;
+  // A new mtime is logged like a new mode. So unless wider rights were seen, it must have gone to a private place.
+  const Opened opened = exposure.openedLate(place.parent);
+  return opened == Opened::kSeen || (opened == Opened::kPerhaps && exposure.wentToKnownGuard(history, place));
 }
 
 // Whether the place that it came to late was closed by then, or its bytes are from before it came out.
@@ -287,11 +318,20 @@ bool isEarlyAtLatePlace(Exposure& exposure, const History& history, const Object
   return exposure.ofDirectory(place.parent) || (may_have_changed && exposure.cameOutLate(history, place));
 }
 
+// Its owner may have rewritten it in order to open the way to it up.
+bool isFromBeforeOpening(CatchUpTools& tools, Exposure& exposure, ObjectId id, const ObjectRecord& record,
+                         const Place& place) {
+  if (record.attributes.type != FileType::kRegular || exposure.openedLate(place.parent) != Opened::kSeen) return false;
+  const Attributes live = tools.probe(id).value_or(Attributes{});
+  return live.mtime != record.attributes.mtime || live.size != record.attributes.size;
+}
+
 void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = tools.catalog.record(id);
   if (!record) return;
   const History history(tools, id);
-  const bool is_late = holdsLateBytes(tools, id, history, *record);
+  const bool is_late = holdsLateBytes(tools, id, history, *record, mayBeWrittenLate(tools, history));
+  const bool is_new = is_late || holdsLateBytes(tools, id, history, *record, /*may_be_written=*/true);
   bool exposed = false;
   bool has_left = false;
   bool was_private = false;
@@ -304,9 +344,12 @@ void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
       markUnnamed(step, id);
       continue;
     }
-    exposed = exposed || (is_late && exposure.ofFile(id, history, place));
-    was_private = was_private || leftBeforeOpening(exposure, history, place) ||
-                  isEarlyAtLatePlace(exposure, history, *record, place);
+    exposed = exposed ||
+              (is_new && exposure.ofFile(id, history, place) && (is_late || exposure.movedBetweenCuts(history, place)));
+    const Place logged = asLogged(id, place);
+    was_private = was_private || leftBeforeOpening(exposure, history, logged) ||
+                  isEarlyAtLatePlace(exposure, history, *record, logged) ||
+                  isFromBeforeOpening(tools, exposure, id, *record, place);
     has_left |= history.at(LateMark::kLeft).contains(place);
     names_seen += !history.at(LateMark::kDoubted).contains(place);
   }

@@ -98,6 +98,12 @@ bool coversSaved(CatchUpTools& tools, const std::optional<NameRow>& old) {
   return old->type != FileType::kDirectory || tools.catalog.names.scan(prefixRange(idKey(old->id))).row() != nullptr;
 }
 
+bool hasOtherParent(CatchUpTools& tools, const NameRow& row, const Place& place) {
+  ObjectId parent;
+  return row.type == FileType::kDirectory && tools.walk.source.parentOf({row.id}, parent).ok() &&
+         parent != place.parent;
+}
+
 void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& parent, Step& step) {
   Handle handle;
   FileType type = FileType::kUnknown;
@@ -124,7 +130,8 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
       step.put(kCarriedPlaces, placeKey(dirty.place) + idKey(row->id), {});
     }
     // Only this lookup stood in for the silent log. The silent server's own names stay as they were.
-    if (row && !row->excluded && tools.walk.state.lacksALog() && outcome.error != kSilent.error)
+    if (row && !row->excluded && tools.walk.state.lacksALog() &&
+        (outcome.error != kSilent.error || hasOtherParent(tools, *row, dirty.place)))
       markLate(step, row->id, {LateMark::kLeft, dirty.place});
     // Arbitration may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);

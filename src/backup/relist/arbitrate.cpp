@@ -166,8 +166,8 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
-  if (const std::vector<Place> now = placesOf(sightings, /*current=*/true); links == 1 && now.size() == 1)
-    closeIfChangedBeforeItCameOut(walk, id, placesOf(sightings, /*current=*/false), now[0], step);
+  std::vector<Place> all(sightings.size());
+  std::ranges::transform(sightings, all.begin(), &Sighting::place);
   if (walk.state.closing.goes_on) giveUpMissedNames(walk, id, links, sightings, step);
   if (sightings.size() > 1 && (links > 1 || isCutShort(walk))) giveUpLostNames(walk, id, sightings, step);
   // No listing tells which of its names has moved, and the others must not suffer for it.
@@ -208,7 +208,8 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
     }
   }
   const size_t names = std::min<size_t>(links, sightings.size()) + hidden;
-  if (!keeps_all && names > std::max(record.attributes.links, 1U)) raiseCount(id, std::move(record), names, step);
+  if (!keeps_all && names > std::max(record.attributes.links, 1U)) return raiseCount(id, record, names, step);
+  if (names == 1 && !sightings.empty()) closeIfChangedBeforeItCameOut(walk, id, all, sightings[0].place, step);
 }
 
 // Where an id stands for a path, what has moved is there anew. Once the last listings are proved, they are the tree.

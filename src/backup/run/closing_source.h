@@ -14,6 +14,8 @@
 
 namespace sheaf {
 
+class OwnerDoubts;
+
 class ClosingSource final : public Source {
  public:
   // What still reaches the source.
@@ -36,6 +38,8 @@ class ClosingSource final : public Source {
     if (!gone()) real_->expectHangs();
   }
   void hideLog(bool hidden) { log_hidden_ = hidden; }
+  // What its captures show of owners. The run's context sets it.
+  OwnerDoubts* owners = nullptr;
 
   const SourceInfo& info() const override { return info_; }
   Kinship kinship(ByteView identity) const override;

@@ -2,6 +2,7 @@
 
 #include "backup/run/closing_source.h"
 #include "backup/run/filter.h"
+#include "backup/run/owners.h"
 #include "backup/run/rule.h"
 #include "backup/run/state.h"
 #include "backup/run/tables.h"
@@ -17,6 +18,7 @@ class BackupContext {
   BackupContext(Repository& repository, ClosingSource& source, Services& services, BackupParameters parameters)
       : repository(repository), source(source), services(services), parameters(std::move(parameters)) {
     if (Outages* outages = source.outages()) outages->setPatience(this->parameters.patience_ms * 1ms, services.outages);
+    source.owners = &owners_;
   }
 
   // The manifest that the run builds on, loaded once. It is empty in a full run.
@@ -34,6 +36,7 @@ class BackupContext {
   ChurnRule omitted_rule = ChurnRule::kNone;
 
  private:
+  OwnerDoubts owners_{repository, parameters};
   std::map<std::string, Snapshot> manifests_;
   std::map<std::string, Handover> handovers_;
 };

@@ -71,6 +71,8 @@ struct LateMark {
     kDatedLate,  // its mtime may be later than the first cut
     kHeldOpen,   // for writing, since before the first cut; or it may be, for all that the log knows
     kLeft,       // as kDoubted, and an earlier record says that it has moved, or a silent log may
+    kWidened,    // a directory that the catch-up has found more open than its record
+    kLinked,     // a file that may have had a link which no late record names
     kKinds,
   };
   Kind kind = kNewborn;

@@ -12,6 +12,7 @@
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "backup/walk/write.h"
+#include "model/rights.h"
 #include "repository/content_digest.h"
 
 namespace sheaf {
@@ -108,17 +109,40 @@ void keepHiddenOwner(const Attributes& last, Attributes& attributes) {
   if (attributes.gid == kNobody) attributes.gid = last.gid;
 }
 
+void confirmOwner(Walk& walk, const Handle& handle, const std::optional<Previous>& previous, Capture& capture) {
+  const Attributes& shown = capture.attributes;
+  const Attributes* last = previous && previous->id == handle.id ? &previous->record.attributes : nullptr;
+  if (shown.type == FileType::kUnknown || !walk.source.owners->doubts(shown, last)) return;
+  const bool is_as_saved = last != nullptr && last->uid == shown.uid && last->gid == shown.gid &&
+                           !walk.table(kNotesTable).get(noteKey({.reason = Note::kLacksAttributes, .id = handle.id}));
+  if (!is_as_saved) walk.source.owners->ask(capture.handle.id ? capture.handle : handle, capture);
+}
+
 bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
   constexpr int64_t kClockSlackSeconds = 10;
   const Time since = std::max(state.walk_began, Time{state.catch_up_began.seconds - kClockSlackSeconds});
   return state.in("catch-up") && std::min(attributes.mtime, attributes.ctime) >= since;
 }
 
-// Where the log does not know every handle. The writer's clock may be a day behind ours.
-bool mayBeWrittenUnlogged(const BackupState& state, const Attributes& attributes) {
-  constexpr int64_t kWorstClockErrorSeconds = 86400;
-  return state.in("catch-up") && !state.catch_up.knowsHandles() &&
-         attributes.ctime.seconds >= state.catch_up_began.seconds - kWorstClockErrorSeconds;
+// Where the log does not know every handle. On a server, the writer's clock may be behind ours by any amount.
+bool mayBeWrittenUnlogged(const Walk& walk, const Attributes& attributes) {
+  constexpr int64_t kWorstClockStepSeconds = 86400;
+  const BackupState& state = walk.state;
+  if (!state.in("catch-up") || state.catch_up.knowsHandles()) return false;
+  return !walk.source.info().is_local ||
+         attributes.ctime.seconds >= state.catch_up_began.seconds - kWorstClockStepSeconds;
+}
+
+// What the guard must know of the record that this capture replaces (backup/catchup/guard.cpp).
+void markForGuard(const BackupState& state, ObjectId id, const std::optional<Previous>& previous, const Attributes& now,
+                  Step& step) {
+  if (!state.in("catch-up") || now.type == FileType::kUnknown) return;
+  const Attributes& last = previous && previous->id == id ? previous->record.attributes : now;
+  if (now.type == FileType::kDirectory) {
+    if (!admitTheSame(now, last) && !admitsNoMore(now, last)) markLate(step, id, {LateMark::kWidened});
+  } else if (std::max(last.links, now.links) > 1) {
+    markLate(step, id, {LateMark::kLinked});
+  }
 }
 
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
@@ -343,6 +367,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   }
   if (previous && previous->id == id && !walk.source.info().trust.all_xattrs)
     keepHiddenXattrs(previous->record, attributes);
+  confirmOwner(walk, file.node.handle, previous, capture);
   if (previous && previous->id == id && capture.lacks == EOVERFLOW)
     keepHiddenOwner(previous->record.attributes, attributes);
   if (previous && previous->id == id && capture.project_unread)
@@ -351,8 +376,9 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   if (capture.watched && walk.state.logged) oweVisit(step, id, file.type);
   if (file.type == FileType::kRegular && mayBeWrittenLate(walk.state, attributes))
     markLate(step, id, {LateMark::kDatedLate});
-  if (file.type == FileType::kRegular && mayBeWrittenUnlogged(walk.state, attributes))
+  if (file.type == FileType::kRegular && mayBeWrittenUnlogged(walk, attributes))
     markLate(step, id, {LateMark::kHeldOpen});
+  markForGuard(walk.state, id, previous, attributes, step);
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   noteKindOfMount(capture, step);
   const ObjectAction action = decideObject(file, outcome, capture, previous);

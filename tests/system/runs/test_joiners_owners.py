@@ -6,20 +6,49 @@ import pytest
 
 from mounts import needs_root
 from odd_sources import Quirky
+from programs import wait_until
 from runs.test_joiners import ONE, fill, machine, stop_early
 
+pytestmark = needs_root
 
-@needs_root
-@pytest.mark.xfail(strict=True, reason="known issue: only the owners near the top are compared between machines")
-def test_a_machine_that_shows_one_user_as_another_saves_no_wrong_owner_unlisted(repo, owned):
+
+@pytest.fixture
+def mounts(repo, owned):
+    """A run is open on the first. The second shows the user 1042 as another, whose files lie beyond the sample."""
     true, false = owned(Quirky), owned(Quirky, "other-1042")
     false.stop()
     false.shown = true.shown
     false.mount()
     for directory in range(16):
         fill(true.shown / str(directory), 16)
-    fill(true.shown / "0/a/b", 1)
-    os.chown(true.shown / "0/a/b/0", 1042, 0)
+        fill(true.shown / f"{directory}/a/b", 2)
+        os.chown(true.shown / f"{directory}/a/b/0", 1042, 0)
+        os.chown(true.shown / f"{directory}/a/b/1", 3000, 0)
     stop_early(repo, "backup", true.path)
-    repo.start("join", *ONE, prefix=machine(f"mount --bind {false.path} {true.path}")).wait()
-    assert b"0/a/b/0" in repo("find", "latest", "--owner", 1042).out + repo("skipped", "latest").out
+    return true.path, machine(f"mount --bind {false.path} {true.path}")
+
+
+def listed(repo):
+    return {line["path"] for line in repo.json("skipped", "latest") if "reason" in line}
+
+
+def test_without_the_command_a_joiner_lists_each_owner_that_it_alone_has_seen(repo, mounts):
+    path, elsewhere = mounts
+    repo.start("join", *ONE, prefix=elsewhere).wait()
+    assert listed(repo) == {f"{directory}/a/b/{name}" for directory in range(16) for name in "01"}
+    repo.backup(path, *ONE)
+    assert not listed(repo) and len(repo("find", "latest", "--owner", 1042).out.splitlines()) == 16
+
+
+def test_the_command_confirms_or_corrects_what_a_joiner_sees(repo, mounts):
+    path, elsewhere = mounts
+    command = repo.start("backup", path, *ONE, "--max-ops", 40)
+    joiner = repo.start("join", *ONE, prefix=elsewhere)
+
+    def has_warned():
+        return "backup command shows 1042:0" in joiner.err.read_text() + joiner.out.read_text()
+    wait_until(lambda: has_warned() or not joiner.running(), "the joiner's warning")
+    repo("limit", "--max-ops", 0, code=None)
+    command.wait()
+    assert has_warned() and listed(repo) <= {f"{directory}/a/b/0" for directory in range(16)}
+    assert len(repo("find", "latest", "--owner", 1042).out.splitlines()) == 16
