@@ -83,7 +83,8 @@ void noteAnswer() {
 }
 
 void BlockingCalls::perform(BlockingCalls* watcher, Driver& driver, const std::function<void()>& body) {
-  BlockingCall call{.is_watched = watcher != nullptr};
+  BlockingCall call{.is_watched = watcher != nullptr, .is_left = watcher != nullptr && watcher->is_left_};
+  own_calls.left_behind += call.is_left ? 1 : 0;
   std::unique_lock lock(own_calls.mutex);
   const auto place = own_calls.out.insert(own_calls.out.end(), &call);
   lock.unlock();
@@ -119,6 +120,7 @@ BlockingCalls::Hold::~Hold() {
 }
 
 void BlockingCalls::leaveBehind() {
+  is_left_ = true;
   for (const Hold* hold : std::exchange(holds_, {})) hold->release_(true);
   for (BlockingCall* call : out_) own_calls.left_behind += call->is_left.exchange(true) ? 0 : 1;
 }

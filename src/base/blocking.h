@@ -31,7 +31,7 @@ class BlockingCalls {
   static void watch(std::shared_ptr<BlockingCalls> calls);
   // The longest silence of those that are out; zero if none is.
   Duration present() const;
-  // Nobody waits for the present ones any more, so they count neither for longestBlockingCall() nor as busy threads.
+  // Nobody waits for these or later ones any more, so they count neither for longestBlockingCall() nor as busy threads.
   void leaveBehind();
 
   // Calls `release` at the end of its scope, or sooner if this fiber's calls are left behind. For what others wait for.
@@ -55,6 +55,7 @@ class BlockingCalls {
 
   std::list<BlockingCall*> out_;
   std::vector<Hold*> holds_;
+  bool is_left_ = false;
 };
 
 // The longest that a request of this thread's watched calls has taken, since this was last asked.

@@ -70,5 +70,23 @@ TEST(BlockingCalls, ASilenceEndsWithAnAnswerToTheCallOrToAnEarlierRequest) {
   });
 }
 
+// A soft mount fails a call in the end, and its caller tries again.
+TEST(BlockingCalls, AllLaterCallsOfAFiberThatIsLeftBehindAreLeftToo) {
+  runFibers([] {
+    const auto calls = std::make_shared<BlockingCalls>();
+    BlockingCalls::watch(calls);
+    calls->leaveBehind();
+    std::atomic<bool> ends = false;
+    Group group;
+    group.spawn([&] { offload([&] { ends.wait(false); }); });
+    yield();
+    EXPECT_EQ(callsLeftBehind(), 1);
+    ends = true;
+    ends.notify_all();
+    group.wait();
+    EXPECT_EQ(callsLeftBehind(), 0);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -33,7 +33,7 @@ class History {
     for (Cursor rows = tools.table(kLateHistory).scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
       LateMark mark = parseLateMark(rows.row()->key, rows.row()->value);
       moved_between_cuts |= mark.kind == LateMark::kArrived && mark.records == 0;
-      left_between_cuts |= mark.kind == LateMark::kDeparted && mark.records == 0;
+      left_between_cuts |= mark.kind == LateMark::kDeparted && mark.records == 0 && tools.state.logs.size() > 1;
       places_[mark.kind].insert(std::move(mark.place));
     }
   }
@@ -88,7 +88,8 @@ class Exposure {
     const std::set<Place>& unlinked = history.at(LateMark::kUnlinked);
     if (!user_ && (unlinked.size() > 1 || (!unlinked.empty() && tools_.probe(id)))) return true;
     if (!user_ && unlinked.contains(place) && history.has(LateMark::kLinked)) return true;
-    const bool ended_here = unlinked.contains(place) && history.has(LateMark::kNewborn);
+    const bool ended_here = unlinked.contains(place) && history.has(LateMark::kNewborn) &&
+                            std::ranges::includes(history.at(LateMark::kDeparted), history.at(LateMark::kArrived));
     return !ended_here && wentBehindGuard(history, place.parent);
   }
 

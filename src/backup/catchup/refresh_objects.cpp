@@ -115,7 +115,8 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
     const Place tag{object.id, name};
     if (type == FileType::kDirectory && tools.catalog.name(tag)) step.put(kDirtyPlaces, placeKey(tag), {});
   }
-  const uint8_t of_names = object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName);
+  const uint8_t of_names =
+      object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName | ObjectChanges::kBorn);
   if (type == FileType::kRegular && of_names == ObjectChanges::kTookName)
     markLate(step, object.id, {LateMark::kLinked});
   if (visitObject(tools.walk, visit, step)) {

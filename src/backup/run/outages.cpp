@@ -27,6 +27,7 @@ std::shared_ptr<const void> pointToCopy(const Value*& value) {
 
 struct Outages::Apart {
   std::shared_ptr<BlockingCalls> blocking = std::make_shared<BlockingCalls>();
+  Instant began = now();
   std::optional<Instant> ended;
   bool is_left = false;
   std::exception_ptr failure;
@@ -82,7 +83,10 @@ bool Outages::runApart(Wait wait, std::function<void()> body) {
     const auto is_silent = [&] {
       return call->blocking->present() > std::max(least, kHangFactor * answer_time_.value());
     };
-    return is_silent() && restAnswers() && is_silent();
+    if (!is_silent() || !restAnswers()) return false;
+    // If the whole source has stalled, the root may only be the first to answer again.
+    noteAnswers();
+    return is_silent() && now() > stalled_at_ + kLeastHangAmongOthers;
   };
   while (!call->done.awaitFor(kLeastHangAmongOthers / 2, [&] { return call->ended.has_value(); })) {
     noteAnswers();
@@ -115,7 +119,9 @@ bool Outages::restAnswers() {
     });
   }
   const std::shared_ptr<Apart> probe = probe_;
-  return probe->done.awaitFor(kLeastHang, [&] { return probe->ended.has_value(); }) && !probe->failure;
+  if (!probe->done.awaitFor(kLeastHang, [&] { return probe->ended.has_value(); })) return false;
+  if (*probe->ended - probe->began > kLeastHang) stalled_at_ = *probe->ended;
+  return !probe->failure;
 }
 
 bool Outages::givesUp(Wait wait) {

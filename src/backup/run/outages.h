@@ -95,6 +95,7 @@ class Outages {
   bool expects_recalls_ = false;
   std::shared_ptr<OutageClock> clock_ = std::make_shared<OutageClock>();
   Instant wary_until_;
+  Instant stalled_at_;  // when the root last answered late
   FadingPeak answer_time_{10s};
   size_t left_behind_ = 0;
   std::shared_ptr<Apart> probe_;
