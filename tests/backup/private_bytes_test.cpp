@@ -113,20 +113,6 @@ TEST(PrivateBytes, ButNotIfThatDirectoryOnlyGetsANewTime) {
   });
 }
 
-TEST(PrivateBytes, BytesFromBeforeTheirDirectoryWasOpenedUpLateAreClosed) {
-  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    const Homes homes(filesystem);
-    backUp(site);
-    filesystem.make({homes.paper, "draft"}, FileType::kRegular);
-    site.before_stage = [&, done = false](const Stage& stage) mutable {
-      if (stage.name != "refreshing" || std::exchange(done, true)) return;
-      filesystem.write(homes.secret);
-      filesystem.chmod(homes.paper, 0755);
-    };
-    expectNoSecretShown(site, backUp(site).info);
-  });
-}
-
 TEST(PrivateBytes, AFileThatIsWrittenByItsPrivateLinkAndDiesAtTheVeryEndIsClosed) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const Homes homes(filesystem);

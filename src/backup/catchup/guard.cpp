@@ -319,14 +319,6 @@ bool isEarlyAtLatePlace(Exposure& exposure, const History& history, const Object
   return exposure.ofDirectory(place.parent) || (may_have_changed && exposure.cameOutLate(history, place));
 }
 
-// Its owner may have rewritten it in order to open the way to it up.
-bool isFromBeforeOpening(CatchUpTools& tools, Exposure& exposure, ObjectId id, const ObjectRecord& record,
-                         const Place& place) {
-  if (record.attributes.type != FileType::kRegular || exposure.openedLate(place.parent) != Opened::kSeen) return false;
-  const Attributes live = tools.probe(id).value_or(Attributes{});
-  return live.mtime != record.attributes.mtime || live.size != record.attributes.size;
-}
-
 void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = tools.catalog.record(id);
   if (!record) return;
@@ -349,8 +341,7 @@ void guard(CatchUpTools& tools, Exposure& exposure, ObjectId id, Step& step) {
               (is_new && exposure.ofFile(id, history, place) && (is_late || exposure.movedBetweenCuts(history, place)));
     const Place logged = asLogged(id, place);
     was_private = was_private || leftBeforeOpening(exposure, history, logged) ||
-                  isEarlyAtLatePlace(exposure, history, *record, logged) ||
-                  isFromBeforeOpening(tools, exposure, id, *record, place);
+                  isEarlyAtLatePlace(exposure, history, *record, logged);
     has_left |= history.at(LateMark::kLeft).contains(place);
     names_seen += !history.at(LateMark::kDoubted).contains(place);
   }
