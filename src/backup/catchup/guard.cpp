@@ -111,7 +111,7 @@ class Exposure {
 
   // Whether it or a directory above it has such a move. What followed that may lie before the cut of its own log.
   bool movedBetweenCuts(const History& history, const Place& place) {
-    if (tools_.state.logs.size() == 1) return false;
+    if (tools_.state.logs.size() == 1 || !history.has(LateMark::kDeparted)) return false;
     const auto moved = [&](const Place& up) { return History(tools_, up.parent).moved_between_cuts; };
     return history.moved_between_cuts || moved(place) ||
            std::ranges::any_of(tools_.catalog.wayUp(place.parent).value_or(std::vector<Place>{}), moved);

@@ -140,7 +140,7 @@ void markForGuard(const BackupState& state, ObjectId id, const std::optional<Pre
   const Attributes& last = previous && previous->id == id ? previous->record.attributes : now;
   if (now.type == FileType::kDirectory) {
     if (!admitTheSame(now, last) && !admitsNoMore(now, last)) markLate(step, id, {LateMark::kWidened});
-  } else if (std::max(last.links, now.links) > 1) {
+  } else if (now.links > 1) {
     markLate(step, id, {LateMark::kLinked});
   }
 }
