@@ -1,6 +1,7 @@
 #include "browse/snapshot_index.h"
 
 #include "base/retry.h"
+#include "browse/dating.h"
 #include "browse/snapshot_reader.h"
 
 namespace sheaf {
@@ -42,6 +43,19 @@ std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(
     for (const auto& [first, last] : firsts) series.emplace_back(first, by_source_[source][last]);
   }
   std::vector<std::vector<SnapshotInfo>> all;
+  // An import may be of old history, or only be dated early. So the last snapshot before it keeps its say too.
+  const auto addWithoutImports = [&](std::vector<SnapshotInfo> later) {
+    std::erase_if(later, [&](const SnapshotInfo& info) { return imported_.contains(info.id); });
+    if (!later.empty()) all.push_back(std::move(later));
+  };
+  const auto& own = by_source_[snapshot.extract_of.empty() ? snapshot.source : snapshot.extract_of];
+  if (!own.empty() && imported_.contains(own.rbegin()->second.id)) {
+    std::vector<SnapshotInfo> later;
+    for (const auto& [sequence, info] : own) {
+      if (info.time() >= snapshot.time()) later.push_back(info);
+    }
+    addWithoutImports(std::move(later));
+  }
   for (const auto& [first, last] : series) {
     const Bytes top = normalPath(last.location);
     if (!pathWithin(top, own_top) && !pathWithin(own_top, top) && !is_same_tree(last)) continue;
@@ -49,7 +63,9 @@ std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(
     for (const auto& [sequence, info] : by_source_[last.source]) {
       if (info.time() > snapshot.time() && sequence >= first && sequence <= last.sequence) later.push_back(info);
     }
-    if (!later.empty()) all.push_back(std::move(later));
+    if (later.empty()) continue;
+    if (imported_.contains(later.back().id)) addWithoutImports(later);
+    all.push_back(std::move(later));
   }
   return all;
 }
@@ -59,20 +75,34 @@ bool SnapshotIndex::lacksNewestOf(const std::string& source) {
   return !known.empty() && known.rbegin()->first < highest_[source];
 }
 
+void SnapshotIndex::findImported(const std::map<uint64_t, SnapshotInfo>& of_source) {
+  Time latest;
+  for (const auto& [sequence, info] : of_source) {
+    const bool is_known = by_source_[info.source].contains(sequence);
+    const auto ask = [&] {
+      if (isDatedByItself(repository_, info)) imported_.insert(info.id);
+    };
+    if (!is_known && info.nightTime() < latest) tolerate(Fault::kNotFound, ask);
+    latest = std::max(latest, info.nightTime());
+  }
+}
+
 void SnapshotIndex::refresh() {
   const std::vector<Listed> listing = repository_.listing();
   const std::vector<SnapshotInfo> snapshots =
       repository_.describe(listing, [](const Error& error) { fmt::print(stderr, "{}\n", error.what()); });
+  std::map<std::string, std::map<uint64_t, SnapshotInfo>> by_source;
+  for (const SnapshotInfo& info : snapshots) by_source[info.source][info.sequence] = info;
+  for (const auto& [source, all] : by_source) findImported(all);
+  by_source_ = std::move(by_source);
   highest_.clear();
   for (const Listed& listed : listing) {
     if (!listed.forgotten()) highest_[listed.source] = listed.sequence;
   }
   refreshed_ = now();
   directories_ = {{"", {{"ids", {}}, {"sources", {}}}}};
-  by_source_.clear();
   series_.clear();
   for (const SnapshotInfo& info : snapshots) {
-    by_source_[info.source][info.sequence] = info;
     if (info.edition > 0) editions_[info.id] = info;
     if (!only_source_.empty() && info.source != only_source_) continue;
     const Entry link{FileType::kSymlink, "../../ids/" + info.id, {}, info.time()};

@@ -28,6 +28,8 @@ enum class BackupTask : uint8_t {
   kMarkAll,
   kTakePassed,
   kDoubts,
+  kFindUnsure,
+  kJudgeNames,
 
   // relist/passes
   kPassRoot = 32,
@@ -73,6 +75,8 @@ enum class BackupTask : uint8_t {
   kGuard,                 // kLateHistory
   kSumWriters,            // kKnownWriters
   kDoubtWays,             // kDirtyObjects
+  kFindHanging = 100,     // a KeyRange
+  kPlaceHanging,          // likewise
   kFindNewlyRuled = 120,  // the base's kNamesTable, within one directory
 
   // seal/
@@ -119,6 +123,7 @@ enum class BackupTask : uint8_t {
   kStirProjects,
   kDoubtHints,
   kFindSpellings,
+  kCheckRootOfList,
 
   // seal/damage
   kListDamaged = 118,
@@ -150,6 +155,9 @@ enum class BackupTask : uint8_t {
   kOweDamaged,
   kFindSlipped,
   kLoseOwed,
+  kRankUnconfirmed,
+  kConfirmLevel,
+  kConfirm,
 
   // relist/proof
   kRest = 220,

@@ -10,6 +10,7 @@
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
+#include "backup/walk/unsure_rules.h"
 #include "backup/walk/waiting.h"
 
 namespace sheaf {
@@ -50,9 +51,10 @@ class Listing {
 
   void run() {
     if (task_.part == ListTask::kNothing) return deliver();
+    const Time began = wallClock();
     Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
     if (outcome.ok()) outcome = read();
-    if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, step_);
+    if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, began, step_);
     if (left_alone_ || isCutReview(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
@@ -87,6 +89,8 @@ class Listing {
     if (isWhole()) {
       const std::optional<bool> cache = walk_.filter.isCache(walk_.source, task_.directory.handle, *directory_);
       if (!cache) oweLookup(step_, walk_.state, {id_, walk_.filter.tags().names().front()});
+      // A pass takes no names away.
+      if (!cache || (*cache && !policy().replace_names)) doubtEntries(id_, step_);
       task_.directory.cache = cache.value_or(false);
       // The catch-up must ask whether the tag was there at its instant.
       if (task_.directory.cache && walk_.state.in("catch-up")) step_.put(kMovedDirectories, idKey(id_), {});
