@@ -103,6 +103,7 @@ class LockedSite : public Site {
  public:
   LockedSite() {
     createConfig(store, {.id = randomName(), .features = ownFeatures()});
+    putWithTwin(store, stored::kKeys.key("first"), "key");
     for (uint64_t file = 0; file < kFiles; ++file) write(file, 500);
     publish();
   }
@@ -243,6 +244,26 @@ TEST(Lock, ASourceWhoseSnapshotsHaveAllGoneStaysLockedUntilSomebodyAgrees) {
     EXPECT_GT(site.lock({"home"}).gone, 0);
     EXPECT_TRUE(site.lock().isSound());
   });
+}
+
+TEST(Lock, TheLastKeyAndTheManifestsOfKeptSnapshotsStayLocked) {
+  for (const ObjectKind& kind : {stored::kKeys, stored::kManifests}) {
+    simulate(1, [&] {
+      LockedSite site;
+      site.lock();
+      putWithTwin(site.store, stored::kKeys.key("second"), "key");
+      removeWithTwins(site.store, {stored::kKeys.key("first")});
+      EXPECT_TRUE(site.lock().isSound());
+      const std::vector<std::string> keys = listKeys(site.store, kind.folder());
+      removeWithTwins(site.store, keys);
+      for (int week = 0; week < 4; ++week, sleepFor(7 * 24h)) {
+        const LockReport report = site.lock();
+        EXPECT_FALSE(report.isSound());
+        EXPECT_TRUE(Inventory(report.inventory).find(keys.at(0)));
+        EXPECT_EQ(site.expectWhole(Inventory(report.inventory)).size(), 1);
+      }
+    });
+  }
 }
 
 TEST(Lock, NoFailureStopsTheRenewalOfTheOthers) {

@@ -32,6 +32,9 @@ void print(const Session& session, const LockReport& report) {
         "If you have forgotten it yourself, run this once with --forgotten {0}",
         source));
   }
+  for (const std::string& folder : report.emptied) {
+    warn(fmt::format("nothing is left under {}, which a restore needs. All of the last inventory stays locked", folder));
+  }
   for (const auto& [key, reason] : report.failures) warn(fmt::format("{} could not be locked: {}", key, reason));
   if (report.failed > 0) {
     warn(
@@ -49,7 +52,8 @@ void print(const Session& session, const LockReport& report) {
                  {"gone", report.gone},
                  {"overwritten", report.overwritten},
                  {"failed", report.failed},
-                 {"removed_sources", report.removed}};
+                 {"removed_sources", report.removed},
+                 {"emptied_folders", report.emptied}};
     if (!report.inventory.empty()) {
       line.update({{"until", until}, {"sha256", report.sha256}});
       setBytes(line, "inventory", report.inventory);

@@ -32,8 +32,13 @@ void S3Remover::remove(const std::vector<std::string>& keys) {
 void S3Remover::ignoreDeniedRemovals() { ignores_denials_ = true; }
 
 bool S3Remover::purge(const std::string& key) {
+  // Behind a marker it would look gone to whoever repeats a command that was cut short.
+  if (keepsVersions() != false) removeVersions(key);
   remove({key});
-  if (keepsVersions() == false) return true;
+  return keepsVersions() == false || removeVersions(key);
+}
+
+bool S3Remover::removeVersions(const std::string& key) {
   try {
     // The markers go last, since a version that stays would be current again without them.
     for (const bool markers : {false, true}) {

@@ -23,6 +23,8 @@ class S3Remover {
   };
 
   // The first page of them, delete markers included.
+  // False if one may be left.
+  bool removeVersions(const std::string& key);
   std::vector<ObjectVersion> versionsOf(const std::string& key);
   void removeBatch(const std::vector<ObjectVersion>& objects);
   // The status is 200 even if some keys failed.

@@ -153,10 +153,11 @@ bool isDroppedUpload(const HttpResponse& response) {
 
 // Given a prefix, MinIO shows only the uploads of that very key.
 std::vector<Store::OpenUpload> listUploads(const std::function<HttpResponse(const std::string& query)>& get,
-                                           const std::string& prefix) {
+                                           const std::string& prefix, const std::string& start) {
   constexpr int kMostPages = 500;
   std::vector<Store::OpenUpload> uploads;
-  std::string query = "uploads=";
+  const std::string only = start.empty() ? "" : fmt::format("prefix={}&", escapeUrlPart(prefix + start));
+  std::string query = only + "uploads=";
   for (int pages = 0; pages < kMostPages; ++pages) {
     pugi::xml_document document;
     const pugi::xml_node page =
@@ -171,7 +172,7 @@ std::vector<Store::OpenUpload> listUploads(const std::function<HttpResponse(cons
             {std::string(name.substr(prefix.size())), upload.child_value("UploadId"), {absl::ToUnixSeconds(begun)}});
     }
     const std::string next =
-        fmt::format("key-marker={}&upload-id-marker={}&uploads=", escapeUrlPart(page.child_value("NextKeyMarker")),
+        fmt::format("key-marker={}&{}upload-id-marker={}&uploads=", escapeUrlPart(page.child_value("NextKeyMarker")), only,
                     escapeUrlPart(page.child_value("NextUploadIdMarker")));
     if (!page.child("IsTruncated").text().as_bool() || std::exchange(query, next) == next) break;
   }

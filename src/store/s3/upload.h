@@ -41,9 +41,9 @@ std::unique_ptr<Upload> makeS3Upload(S3Object object);
 // Whether the store says that it does not have the upload, or not all of it.
 bool isDroppedUpload(const HttpResponse& response);
 
-// Store::openUploads(), for the keys that begin with `prefix`. `get` asks the bucket.
+// Store::openUploads(), for the keys that begin with `prefix`. `get` asks the bucket. With `start`, they go on with that.
 std::vector<Store::OpenUpload> listUploads(const std::function<HttpResponse(const std::string& query)>& get,
-                                           const std::string& prefix);
+                                           const std::string& prefix, const std::string& start = {});
 
 // Store::put() as an upload of one part, which must not be empty. Throws WriteBlocked if its completion is undecided.
 void putByUpload(const S3Object& object, ByteView bytes);

@@ -15,9 +15,9 @@ namespace {
 
 constexpr int kRepeatsOfDeniedWrite = 8;
 constexpr Duration kPauseAfterDeniedWrite = 10ms;
-// Between the looks for an object whose completion was not answered. The pause doubles.
-constexpr Duration kFirstPauseOfLooks = 100ms;
-constexpr Duration kLastPauseOfLooks = 800ms;
+constexpr size_t kEndedAtOnce = 16;
+
+bool isHold(const std::string& key) { return key.ends_with(".held"); }
 
 bool configuredMd5() {
   const std::string kind = environmentVariable("SHEAF_S3_CHECKSUM");
@@ -52,16 +52,18 @@ HttpResponse S3Writer::putPlainly(const std::string& key, ByteView bytes, const 
 
 std::unique_ptr<Upload> S3Writer::begin(const std::string& key) { return makeS3Upload(object(key)); }
 
+std::vector<Store::OpenUpload> S3Writer::uploadsThrough(const HttpService::Ask& ask, const std::string& key) {
+  const auto get = [&](const std::string& query) {
+    HttpRequest listing = client_.request("GET", client_.address().bucketTarget() + '?' + query);
+    listing.result = "ListMultipartUploadsResult";
+    return ask(listing);
+  };
+  return listUploads(get, client_.address().prefix, key);
+}
+
 std::vector<Store::OpenUpload> S3Writer::openUploads() {
   std::vector<Store::OpenUpload> uploads;
-  const auto add = [&](const HttpService::Ask& ask) {
-    const auto get = [&](const std::string& query) {
-      HttpRequest listing = client_.request("GET", client_.address().bucketTarget() + '?' + query);
-      listing.result = "ListMultipartUploadsResult";
-      return ask(listing);
-    };
-    std::ranges::move(listUploads(get, client_.address().prefix), std::back_inserter(uploads));
-  };
+  const auto add = [&](const HttpService::Ask& ask) { std::ranges::move(uploadsThrough(ask), std::back_inserter(uploads)); };
   if (client_.address().endpoints.size() == 1) add([&](const HttpRequest& page) { return client_.send(page); });
   client_.service().askEach([&](const HttpService::Ask& ask) { add(client_.signing(ask)); });
   std::ranges::sort(uploads, {}, &Store::OpenUpload::id);
@@ -70,7 +72,29 @@ std::vector<Store::OpenUpload> S3Writer::openUploads() {
 }
 
 void S3Writer::dropUpload(const Store::OpenUpload& upload) {
-  if (mayBeObject(upload)) return;
+  if (!mayBeObject(upload)) abort(upload);
+}
+
+// An abort can cost the object its bytes, which nobody wants any more. A hold is often released by another process
+// than the one that has placed it, and so soon.
+void S3Writer::endUploadsOf(const std::vector<std::string>& keys) {
+  std::vector<std::string> doubted;
+  std::ranges::copy_if(keys, std::back_inserter(doubted), [&](const std::string& key) {
+    return undecided_.contains(key) ? undecided_[key] > 0 : isHold(key) && stored::kSnapshots.has(firstOfPair(key));
+  });
+  const auto ask = [&](const HttpRequest& page) { return client_.send(page); };
+  parallelFor(doubted.size(), kEndedAtOnce, [&](size_t i) {
+    try {
+      for (const Store::OpenUpload& upload : uploadsThrough(ask, doubted[i])) {
+        if (upload.key == doubted[i]) abort(upload);
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): keys without those rights may still remove
+    }
+    undecided_[doubted[i]] = 0;
+  });
+}
+
+void S3Writer::abort(const Store::OpenUpload& upload) {
   const S3Error error(client_.send(client_.request("DELETE", targetOf(upload))));
   if (error.status >= 300 && error.status != 404) error.raise("abort the upload of " + upload.key);
 }
@@ -127,22 +151,21 @@ bool S3Writer::completeOnce(const std::string& key, const S3Completion& completi
   made.once = true;
   made.endpoint = completion.endpoint;
   bool seen = false;
+  const bool is_fixed = !kindOfPair(key).by_run;
+  if (is_fixed) ++undecided_[key];
+  const Instant began = now();
   const HttpResponse response = refusals_.watch(key, made, [&] {
     try {
       return sendWrite(made);
     } catch (const WriteBlocked&) {
-      tolerate(Fault::kUnavailable, [&] {
-        seen = hasMade(key, completion);
-        for (Duration pause = kFirstPauseOfLooks; !seen && pause <= kLastPauseOfLooks; pause *= 2) {
-          sleepFor(pause);
-          seen = hasMade(key, completion);
-        }
-      });
-      if (!seen) throw;
-      return HttpResponse{.status = 200};
+      tolerate(Fault::kUnavailable, [&] { seen = late_.await(now() - began, [&] { return hasMade(key, completion); }); });
+      if (seen) return HttpResponse{.status = 200};
+      if (!is_fixed && (client_.leavesBlockedWrites() || completion.bytes.empty())) late_.giveUp(key);
+      throw;
     }
   });
   if (seen) return true;
+  if (is_fixed && undecided_[key] > 0 && --undecided_[key] == 0 && !isHold(key)) undecided_.erase(key);
   // Something on the way may have sent it again.
   if (isDroppedUpload(response)) return hasMade(key, completion);
   pugi::xml_document answer;
@@ -150,10 +173,12 @@ bool S3Writer::completeOnce(const std::string& key, const S3Completion& completi
   return true;
 }
 
+// To take it for absent only costs work, so that needs no proof.
+bool S3Writer::seemsToExist(const std::string& key) { return client_.send(client_.objectRequest("HEAD", key)).status != 404; }
+
 // A repair writes over an object of the same size. The keys of contents are always new.
 bool S3Writer::hasMade(const std::string& key, const S3Completion& completion) {
-  // To take it for absent only costs work, so that needs no proof.
-  if (client_.send(client_.objectRequest("HEAD", key)).status == 404) return false;
+  if (!seemsToExist(key)) return false;
   try {
     if (!completion.bytes.empty() && !kindOfKey(key).holds_contents)
       return store_.getUnlessStuck(key) == completion.bytes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/s3/client.h"
+#include "store/s3/late_completions.h"
 #include "store/s3/refused_writes.h"
 #include "store/s3/upload.h"
 
@@ -22,13 +23,18 @@ class S3Writer {
   std::vector<Store::OpenUpload> openUploads();
   // It leaves one that may have become an object: SeaweedFS can go on listing that, and would free the object's bytes.
   void dropUpload(const Store::OpenUpload& upload);
+  // Before their removal: aborts the uploads whose late completions could bring them back.
+  void endUploadsOf(const std::vector<std::string>& keys);
 
  private:
   S3Object object(const std::string& key);
   // SeaweedFS answers a second completion by freeing the parts, which are the object's bytes.
   bool completeOnce(const std::string& key, const S3Completion& completion);
+  bool seemsToExist(const std::string& key);
   bool hasMade(const std::string& key, const S3Completion& completion);
   bool mayBeObject(const Store::OpenUpload& upload);
+  std::vector<Store::OpenUpload> uploadsThrough(const HttpService::Ask& ask, const std::string& key = {});
+  void abort(const Store::OpenUpload& upload);
   std::string targetOf(const Store::OpenUpload& upload) const;
   bool answers(RefusedWrites::Witness witness);
   HttpResponse sendWrite(const HttpRequest& write);
@@ -38,6 +44,9 @@ class S3Writer {
   S3Client& client_;
   Store& store_;
   bool md5_;
+  // The completions without a clear answer, of keys that are not a run's. A hold that it has written stays with none.
+  std::map<std::string, size_t> undecided_;
+  LateCompletions late_{[this](const std::string& key) { return seemsToExist(key); }};
   RefusedWrites refusals_{[this](RefusedWrites::Witness witness) { return answers(witness); }};
 };
 

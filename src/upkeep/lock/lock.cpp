@@ -37,6 +37,13 @@ struct Landmarks {
       store.listThoroughly(std::string(half) + stored::kPackLayers.folder(),
                            [&](const Store::Entry& entry) { layers.emplace(firstOfPair(entry.key)); });
     }
+    for (const std::string& folder : {stored::kKeys.folder(), stored::kManifests.folder()}) {
+      for (const std::string& half : {folder, twinKey(folder)}) {
+        store.listThoroughly(half, [&](const Store::Entry& entry) {
+          folders.emplace(firstOfPair(entry.key.substr(0, entry.key.rfind('/') + 1)));
+        });
+      }
+    }
   }
 
   // Prune adds a layer before it removes a bundle that is in use.
@@ -47,6 +54,7 @@ struct Landmarks {
   std::set<std::string> snapshots;
   std::set<std::string> holds;
   std::set<std::string> layers;
+  std::set<std::string> folders;  // that have a key or a manifest
 };
 
 // Those that are not forgotten, by the keys alone.
@@ -127,7 +135,8 @@ class Locker {
       outwaitListingLag(store_, "to learn whether a prune has been at work");
       Landmarks after(store_);
       const bool dropped_too_much = report_.overwritten > 0 && !std::exchange(is_overwritten_, true) && has_dropped_;
-      if (!is_overtaken_ && !dropped_too_much && before.holdIn(after) && removedSources(after) == report_.removed)
+      const bool lacks_the_same = removedSources(after) == report_.removed && emptiedFolders(before, after) == report_.emptied;
+      if (!is_overtaken_ && !dropped_too_much && before.holdIn(after) && lacks_the_same)
         return publish(draft.finish());
       before = std::move(after);
     }
@@ -217,11 +226,23 @@ class Locker {
     return removed;
   }
 
-  bool dropsNothing() const { return is_overwritten_ || !report_.removed.empty(); }
+  // Rule 8.
+  std::vector<std::string> emptiedFolders(const Landmarks& listed, const Landmarks& later) {
+    std::vector<std::string> emptied;
+    if (config_.encrypted && !later.folders.contains(stored::kKeys.folder())) emptied.push_back(stored::kKeys.folder());
+    for (const KeptSnapshots kept(listed.snapshots); const std::string& id : kept.ids) {
+      const std::string folder = stored::kManifests.folder(id);
+      if (!later.folders.contains(folder) && emptied.size() < kMostNamed && !isForgotten(store_, id))
+        emptied.push_back(folder);
+    }
+    return emptied;
+  }
+
+  bool dropsNothing() const { return is_overwritten_ || !report_.removed.empty() || !report_.emptied.empty(); }
 
   // Goes through the listing and the last inventory side by side.
   void lockAll(const Landmarks& landmarks, InventoryDraft& draft) {
-    report_ = {.locked = report_.locked, .removed = removedSources(landmarks)};
+    report_ = {.locked = report_.locked, .removed = removedSources(landmarks), .emptied = emptiedFolders(landmarks, landmarks)};
     has_dropped_ = is_overtaken_ = false;
     std::vector<Chosen> batch;
     const auto add = [&](std::optional<Chosen> chosen) {

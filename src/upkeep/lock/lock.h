@@ -12,6 +12,7 @@
 // 5. Only the inventories on this machine are believed, since whoever can write to the bucket can add one there.
 // 6. No policy removes a source's newest snapshot. If that has gone, all of the last inventory stays locked too.
 // 7. Whatever fails, every other version of the last inventory is renewed.
+// 8. No command removes the last key, or the last manifest of a snapshot that is kept. That too drops nothing.
 
 #include "store/inventory.h"
 
@@ -34,10 +35,11 @@ struct LockReport {
   uint64_t overwritten = 0;                                   // and those of rule 4
   std::vector<StoredVersion> overwrites;                      // the new versions of the first few
   std::vector<std::string> removed;                           // the sources of rule 6
+  std::vector<std::string> emptied;                           // the folders of rule 8
   uint64_t failed = 0;                                        // versions that are lost, or whose lock was refused
   std::vector<std::pair<std::string, std::string>> failures;  // the keys of the first few, with the reasons
 
-  bool isSound() const { return overwritten == 0 && removed.empty() && failed == 0; }
+  bool isSound() const { return overwritten == 0 && removed.empty() && emptied.empty() && failed == 0; }
 };
 
 // Throws Error(kUnavailable) if rule 3 keeps it from ending.

@@ -236,3 +236,16 @@ def test_a_source_that_is_forgotten_stays_locked_until_somebody_agrees(bucket, t
     assert contents(tmp_path / "out") == contents(bucket.home)
     assert bucket.lock("--forgotten", *summary["removed_sources"]).summary["gone"] > 0
     bucket.lock()
+
+
+@pytest.mark.parametrize("folder", ["keys/", "manifests/"])
+def test_what_no_command_removes_stays_locked(owned, minio, tmp_path, folder):
+    bucket = Bucket(owned, minio, tmp_path)
+    bucket.sheaf.cheapen_key()
+    rows = lines(Path(bucket.lock().summary["inventory"]).read_text())
+    bucket.ask("DELETE", [row[0] for row in rows if folder in row[0]])
+    assert folder in bucket.lock(code=3).stderr
+    bucket.sheaf("--inventory", bucket.lock(code=3).summary["inventory"], "restore", "latest", tmp_path / "out", *ONE)
+    assert contents(tmp_path / "out") == contents(bucket.home)
+    bucket.folder /= "new"
+    assert folder in bucket.lock(code=3).stderr
