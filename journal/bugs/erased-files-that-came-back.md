@@ -12,7 +12,7 @@
 
 **Left.** A copy with a longer history may erase a live file that the origin cannot tie to the path. Pulls are then refused until the origin erases that too, or bring it back if the origin has forgotten the copy's head.
 Storing it under a new pack would let the pulls go on, and undo the erasure. The right cure is a pull that filters each catalog, which was not built.
-The kernel may also still serve cached pages to a process that was inside the mount.
+The kernel's cached pages were [mended later](erased-pages-in-the-kernel.md).
 
 **Cost.** A mount that is in use lists the snapshots every five seconds.
 

@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "base/retry.h"
 #include "browse/access.h"
+#include "browse/erasure_watch.h"
 #include "browse/file_reader.h"
 #include "browse/pax.h"
 #include "browse/tree_walk.h"
@@ -60,6 +61,7 @@ struct Known {
   std::shared_ptr<SnapshotReader> snapshot;  // null in the index
   ObjectId id;                               // there, the hash of its key
   mutable uint64_t lookups = 0;
+  mutable uint64_t dropped_for = 0;  // the last edition for which the kernel was told to drop it
 
   bool operator<(const Known& other) const { return std::tie(snapshot, id) < std::tie(other.snapshot, other.id); }
 };
@@ -303,13 +305,53 @@ class SnapshotTree {
     fuse_reply_buf(request, reply.data(), used);
   }
 
+  // The kernel serves what it has cached without asking, so this looks by itself. It never returns.
+  void followErasures(FuseSession& session) {
+    for (;; sleepFor(SnapshotIndex::kFreshFor)) {
+      try {
+        if (known_.empty() || !known_.rbegin()->snapshot) continue;
+        erasures_.look();
+        for (auto next = known_.begin(); next != known_.end();) {
+          const Known object = *next;
+          const bool is_outdated = object.snapshot && dropIfOutdated(session, *next);
+          next = known_.upper_bound(is_outdated ? object : Known{object.snapshot, {UINT64_MAX, UINT64_MAX}});
+        }
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever reads is told, and this tries again
+      }
+    }
+  }
+
  private:
+  // Whether its snapshot is.
+  bool dropIfOutdated(FuseSession& session, const Known& entry) {
+    const auto number = reinterpret_cast<fuse_ino_t>(&entry);
+    const Known object = entry;  // NOLINT(performance-unnecessary-copy-initialization): the kernel may forget it
+    const SnapshotInfo& info = object.snapshot->snapshot().info;
+    const uint64_t edition = erasures_.isWithdrawn(info.id) ? UINT64_MAX : erasures_.editionOf(info.id);
+    if (edition <= info.edition) return false;
+    yieldIfBusy();
+    if (edition <= object.dropped_for) return true;
+    bool is_gone = erasures_.isWithdrawn(info.id);
+    if (!is_gone) {
+      const std::optional<SnapshotInfo> later = index_.laterEditionOf(info);
+      if (!later || later->edition < edition) return true;
+      is_gone = true;
+      tolerate(Fault::kDamaged, [&] {
+        tolerate(Fault::kNotFound, [&] { is_gone = !openSnapshot(*later)->objects().get(recordKey(object.id)); });
+      });
+    }
+    session.invalidate(number, /*pages=*/is_gone);
+    if (const auto found = known_.find(object); found != known_.end()) found->dropped_for = edition;
+    return true;
+  }
+
   static const Known& known(fuse_ino_t number) { return *reinterpret_cast<const Known*>(number); }
 
   NodePointer node(fuse_ino_t number) {
     if (number == FUSE_ROOT_ID) return root_;
     const Known object = known(number);
     if (!object.snapshot) return index_nodes_.at(object.id);
+    if (erasures_.isWithdrawn(object.snapshot->snapshot().info.id)) throw FuseRefusal(ESTALE);
     const std::optional<SnapshotInfo> later = index_.laterEditionOf(object.snapshot->snapshot().info);
     const std::shared_ptr<SnapshotReader> snapshot = later ? openSnapshot(*later) : object.snapshot;
     return nodes_.get(cacheKey(*snapshot, object.id), [&] {
@@ -503,6 +545,7 @@ class SnapshotTree {
   SavedRuns& runs_;
   std::map<std::pair<std::string, std::string>, bool> same_trees_;  // by the ids of two snapshots
   SnapshotIndex index_;
+  ErasureWatch erasures_{repository_};
   SegmentCache catalog_;
   ContentReader contents_;
   LoadingCache<Window> windows_{kWindowCacheBytes};
@@ -548,6 +591,8 @@ void serveSnapshots(Repository& repository, const MountOptions& options, SavedRu
   FuseSession session(operations, options.directory,
                       always + (options.shared ? ",allow_other,default_permissions" : ""));
   mounted();
+  Group follower;
+  follower.spawn([&] { tree.followErasures(session); });
   session.serve(&tree);
 }
 

@@ -106,6 +106,10 @@ void FuseSession::serve(void* filesystem) {
   requests.wait();
 }
 
+void FuseSession::invalidate(fuse_ino_t number, bool pages) {
+  offload([&] { fuse_lowlevel_notify_inval_inode(session_.get(), number, pages ? 0 : -1, 0); });
+}
+
 void* FuseSession::filesystem() { return served_filesystem; }
 
 void FuseSession::replyFailure(fuse_req_t request, const std::exception& failure) {

@@ -32,6 +32,8 @@ class FuseSession {
   void serve(void* filesystem);
   // Ends every thread's serve().
   void stop() { fuse_session_exit(session_.get()); }
+  // Makes the kernel ask again for a node's attributes, and with `pages` for its contents. That waits for its reads.
+  void invalidate(fuse_ino_t number, bool pages);
 
   // The argument of this thread's serve().
   static void* filesystem();

@@ -14,6 +14,7 @@ from typing import Callable
 # Given a request's number and method: None passes it on. "lose" and "cut" pass it on too, and then
 # send none or half of the answer. A status and an S3 error code answer in the server's place,
 # and so do "page", with a web page and status 200, and "removed", which claims that a deletion is done.
+# "late" answers 504, and keeps the request for the test to pass on.
 Fault = str | tuple[int, str] | None
 Spoil = Callable[[int, str], Fault]
 Headers = dict[str, str]  # by their names in lower case
@@ -43,8 +44,17 @@ class FaultyProxy(ThreadingHTTPServer):
         self.add_to_head: Callable[[str], Headers] = lambda path: {}
         # The method, the path and the headers of each request.
         self.requests: list[tuple[str, str, Headers]] = []
+        # The paths of the reads that the server has answered with 404.
+        self.denied: list[str] = []
+        # Each passes one "late" request on.
+        self.late: list[Callable[[], object]] = []
         self.numbers = itertools.count()
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def pass_on(self, method: str, path: str, body: bytes, headers: Headers) -> bytes:
+        with contextlib.closing(http.client.HTTPConnection(self.upstream)) as upstream:
+            upstream.request(method, path, body, headers)
+            return upstream.getresponse().read()
 
     def stop(self) -> None:
         self.held.clear()
@@ -78,6 +88,10 @@ class Handler(BaseHTTPRequestHandler):
             status, answer = 200, b"<html>Sorry, that is not allowed.</html>"
         elif fault == "removed":
             status, answer = 200, b"<DeleteResult></DeleteResult>"
+        elif fault == "late":
+            request = self.command, self.path, body, dict(self.headers)
+            self.server.late.append(lambda: self.server.pass_on(*request))
+            status, answer = 504, b"<html>Gateway Time-out</html>"
         elif isinstance(fault, tuple):
             status, answer = fault[0], f"<Error><Code>{fault[1]}</Code><Message>planted</Message></Error>".encode()
         else:
@@ -89,6 +103,8 @@ class Handler(BaseHTTPRequestHandler):
                 name.lower(): value for name, value in response.getheaders()
                 if name.lower().startswith(("etag", "content-range", "x-amz-"))})
             upstream.close()
+            if (self.command, status) == ("GET", 404):
+                self.server.denied.append(self.path)
             if self.command == "HEAD":
                 headers["content-length"] = response.getheader("content-length", "0")
                 headers |= self.server.add_to_head(self.path)

@@ -33,7 +33,8 @@ void print(const Session& session, const LockReport& report) {
         source));
   }
   for (const std::string& folder : report.emptied) {
-    warn(fmt::format("nothing is left under {}, which a restore needs. All of the last inventory stays locked", folder));
+    warn(
+        fmt::format("nothing is left under {}, which a restore needs. All of the last inventory stays locked", folder));
   }
   for (const auto& [key, reason] : report.failures) warn(fmt::format("{} could not be locked: {}", key, reason));
   if (report.failed > 0) {

@@ -19,9 +19,7 @@ constexpr size_t kMostGivenUp = 8;
 }  // namespace
 
 bool LateCompletions::await(Duration took, const std::function<bool()>& has_come) {
-  const auto patience = [&] {
-    return std::min(kLeastPatience + factor_ * std::max(took, kLeastTaken), kMostPatience);
-  };
+  const auto patience = [&] { return std::min(kLeastPatience + factor_ * std::max(took, kLeastTaken), kMostPatience); };
   Duration waited{};
   for (Duration pause = kFirstPause; !has_come(); pause = std::min(2 * pause, kLongestPause)) {
     if (waited >= patience() && !learn()) return false;

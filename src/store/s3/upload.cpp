@@ -172,8 +172,8 @@ std::vector<Store::OpenUpload> listUploads(const std::function<HttpResponse(cons
             {std::string(name.substr(prefix.size())), upload.child_value("UploadId"), {absl::ToUnixSeconds(begun)}});
     }
     const std::string next =
-        fmt::format("key-marker={}&{}upload-id-marker={}&uploads=", escapeUrlPart(page.child_value("NextKeyMarker")), only,
-                    escapeUrlPart(page.child_value("NextUploadIdMarker")));
+        fmt::format("key-marker={}&{}upload-id-marker={}&uploads=", escapeUrlPart(page.child_value("NextKeyMarker")),
+                    only, escapeUrlPart(page.child_value("NextUploadIdMarker")));
     if (!page.child("IsTruncated").text().as_bool() || std::exchange(query, next) == next) break;
   }
   return uploads;

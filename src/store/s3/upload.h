@@ -41,7 +41,8 @@ std::unique_ptr<Upload> makeS3Upload(S3Object object);
 // Whether the store says that it does not have the upload, or not all of it.
 bool isDroppedUpload(const HttpResponse& response);
 
-// Store::openUploads(), for the keys that begin with `prefix`. `get` asks the bucket. With `start`, they go on with that.
+// Store::openUploads(), for the keys that begin with `prefix`. `get` asks the bucket. With `start`, they go on with
+// that.
 std::vector<Store::OpenUpload> listUploads(const std::function<HttpResponse(const std::string& query)>& get,
                                            const std::string& prefix, const std::string& start = {});
 

@@ -63,7 +63,9 @@ std::vector<Store::OpenUpload> S3Writer::uploadsThrough(const HttpService::Ask& 
 
 std::vector<Store::OpenUpload> S3Writer::openUploads() {
   std::vector<Store::OpenUpload> uploads;
-  const auto add = [&](const HttpService::Ask& ask) { std::ranges::move(uploadsThrough(ask), std::back_inserter(uploads)); };
+  const auto add = [&](const HttpService::Ask& ask) {
+    std::ranges::move(uploadsThrough(ask), std::back_inserter(uploads));
+  };
   if (client_.address().endpoints.size() == 1) add([&](const HttpRequest& page) { return client_.send(page); });
   client_.service().askEach([&](const HttpService::Ask& ask) { add(client_.signing(ask)); });
   std::ranges::sort(uploads, {}, &Store::OpenUpload::id);
@@ -158,14 +160,16 @@ bool S3Writer::completeOnce(const std::string& key, const S3Completion& completi
     try {
       return sendWrite(made);
     } catch (const WriteBlocked&) {
-      tolerate(Fault::kUnavailable, [&] { seen = late_.await(now() - began, [&] { return hasMade(key, completion); }); });
+      tolerate(Fault::kUnavailable,
+               [&] { seen = late_.await(now() - began, [&] { return hasMade(key, completion); }); });
       if (seen) return HttpResponse{.status = 200};
       if (!is_fixed && (client_.leavesBlockedWrites() || completion.bytes.empty())) late_.giveUp(key);
       throw;
     }
   });
   if (seen) return true;
-  if (is_fixed && undecided_[key] > 0 && --undecided_[key] == 0 && !isHold(key)) undecided_.erase(key);
+  if (is_fixed && undecided_[key] > 0) --undecided_[key];
+  if (is_fixed && undecided_[key] == 0 && !isHold(key)) undecided_.erase(key);
   // Something on the way may have sent it again.
   if (isDroppedUpload(response)) return hasMade(key, completion);
   pugi::xml_document answer;
@@ -174,7 +178,9 @@ bool S3Writer::completeOnce(const std::string& key, const S3Completion& completi
 }
 
 // To take it for absent only costs work, so that needs no proof.
-bool S3Writer::seemsToExist(const std::string& key) { return client_.send(client_.objectRequest("HEAD", key)).status != 404; }
+bool S3Writer::seemsToExist(const std::string& key) {
+  return client_.send(client_.objectRequest("HEAD", key)).status != 404;
+}
 
 // A repair writes over an object of the same size. The keys of contents are always new.
 bool S3Writer::hasMade(const std::string& key, const S3Completion& completion) {

@@ -135,9 +135,9 @@ class Locker {
       outwaitListingLag(store_, "to learn whether a prune has been at work");
       Landmarks after(store_);
       const bool dropped_too_much = report_.overwritten > 0 && !std::exchange(is_overwritten_, true) && has_dropped_;
-      const bool lacks_the_same = removedSources(after) == report_.removed && emptiedFolders(before, after) == report_.emptied;
-      if (!is_overtaken_ && !dropped_too_much && before.holdIn(after) && lacks_the_same)
-        return publish(draft.finish());
+      const bool lacks_the_same =
+          removedSources(after) == report_.removed && emptiedFolders(before, after) == report_.emptied;
+      if (!is_overtaken_ && !dropped_too_much && before.holdIn(after) && lacks_the_same) return publish(draft.finish());
       before = std::move(after);
     }
     fail(Fault::kUnavailable,
@@ -242,7 +242,9 @@ class Locker {
 
   // Goes through the listing and the last inventory side by side.
   void lockAll(const Landmarks& landmarks, InventoryDraft& draft) {
-    report_ = {.locked = report_.locked, .removed = removedSources(landmarks), .emptied = emptiedFolders(landmarks, landmarks)};
+    report_ = {.locked = report_.locked,
+               .removed = removedSources(landmarks),
+               .emptied = emptiedFolders(landmarks, landmarks)};
     has_dropped_ = is_overtaken_ = false;
     std::vector<Chosen> batch;
     const auto add = [&](std::optional<Chosen> chosen) {

@@ -175,15 +175,27 @@ def test_a_running_mount_serves_nothing_that_has_been_erased(repo, tmp_path, mou
 
 
 @needs_fuse
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: the kernel keeps its pages")
-def test_an_erased_file_that_was_read_and_is_still_open_gives_nothing_more(repo, tmp_path, mount):
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_an_erased_file_that_was_read_and_is_still_open_gives_nothing_more(repo, tmp_path, mount, is_forgotten):
+    """No request reaches the mount meanwhile."""
     home = write(tmp_path / "home/letter", b"text").parent
     snapshot = repo.backup(home, "--name", "home", *ONE_JOB)["snapshot"]
     letter = mount() / "ids" / snapshot / "letter"
     locked = mmap.MAP_PRIVATE | 0x2000  # MAP_LOCKED, so that no lack of memory drops the page
+
+    def is_refused():
+        try:
+            return not os.pread(file.fileno(), 4, 0)
+        except OSError:
+            return True
+
     with letter.open("rb") as file, mmap.mmap(file.fileno(), 0, locked, mmap.PROT_READ):
+        assert not is_refused()
+        if is_forgotten:
+            repo.backup(home, "--name", "home", *ONE_JOB)
+            repo("forget", snapshot)
         repo("erase", "--source", "home", "--path", "letter", "--reason", "left", *ONE_JOB)
-        wait_until(lambda: not letter.exists(), "the new edition")
+        wait_until(is_refused, "the kernel to drop the page")
         with pytest.raises(OSError):
             os.pread(file.fileno(), 4, 0)
 

@@ -6,6 +6,7 @@ import pytest
 
 from faulty_proxy import FaultyProxy
 from programs import PASSWORD, Sheaf, wait_until
+from repository.test_key_versions import ask
 from trees import write
 
 SMALL = ["--jobs", 1, "--walkers", 2]
@@ -121,3 +122,15 @@ def test_a_copy_that_is_refused_leaves_its_target_as_it_was(owned, repo, tmp_pat
     repo("copy", "--to", other.path, "--to-ledger", tmp_path / "new-ledger", code=1)
     assert sorted(other.path.rglob("*")) == before
     other("snapshots")
+
+
+def test_an_init_whose_condition_was_dropped_puts_the_config_back(direct, start_held, minio, tmp_path):
+    """The condition is signed, so the config is taken out of its way, which comes to the same."""
+    late = start_held("config", "init", "--ledger", tmp_path / "late-ledger")
+    direct("init", "--ledger", tmp_path / "ledger")
+    direct.backup(write(tmp_path / "tree" / "file", b"saved").parent, *SMALL)
+    ask("-X", "DELETE", f"{minio.url}/sheaf/repo/config")
+    assert finish(late) == [1]
+    assert direct("dump", "latest", "file").out == b"saved"
+    direct.backup(tmp_path / "tree", *SMALL)
+    direct("check")

@@ -43,14 +43,31 @@ def test_what_one_command_may_not_purge_is_named_and_the_next_purges_it(repo, mi
     assert stored_keys(minio) == {added}
 
 
-def test_a_removal_that_was_cut_short_is_finished_by_its_repeat(repo, minio, proxy):
+@pytest.mark.parametrize("has_marker", [False, True])
+def test_a_removal_that_was_cut_short_is_finished_by_its_repeat(repo, minio, proxy, has_marker):
     proxy.spoil_path = lambda _, path: (503, "") if f"prefix=repo%2Fkeys%2F{repo.guest}&versions" in path else None
     assert repo("key", "remove", repo.guest, code=None).code != 0
     proxy.spoil_path = lambda *_: None
-    assert repo.guest in stored_keys(minio) and repo.guest not in repo("key", "list").stdout
+    if has_marker:  # as release 0.5.0 left it
+        ask("-X", "DELETE", f"{minio.url}/versioned/repo/keys/{repo.guest}")
+    shown = repo("key", "list")
+    assert repo.guest in stored_keys(minio) and (repo.guest not in shown.stdout) == has_marker
+    assert (f"key remove {repo.guest}" in shown.stderr) == has_marker
     repo("key", "remove", repo.guest)
     assert repo.guest not in stored_keys(minio)
     assert "wrong password" in repo("snapshots", env={"SHEAF_PASSWORD": "guest"}, code=1).stderr
+
+
+def test_a_change_of_the_password_never_hides_a_key_that_has_a_version(repo, minio, proxy, tmp_path):
+    hidden = []
+
+    def look(_, path):
+        if "delete" in path:
+            hidden.append(repo.own in stored_keys(minio) and repo.own not in ask(f"{minio.url}/versioned?list-type=2"))
+
+    proxy.spoil_path = look
+    repo("key", "passwd", "--new-password-file", write(tmp_path / "new", b"new", 0o600))
+    assert hidden and not any(hidden) and repo.own not in stored_keys(minio)
 
 
 def test_a_key_that_has_lost_its_twin_is_not_purged(repo, minio):

@@ -13,7 +13,7 @@ from programs import Sheaf, simfs
 from trees import write
 
 FIELDS = ["name", "seconds", "reads", "read_bytes", "writes", "written_bytes", "listings", "removals"]
-# What the command itself asks, around its run and to estimate the end, and the listing that cleans up.
+# What the command itself asks, after its run and to estimate the end, and the listing that cleans up.
 MOST_UNCOUNTED = {"reads": 14, "listings": 20}
 
 
@@ -21,18 +21,17 @@ def total(summary):
     return {field: sum(stage[field] for stage in summary["stages"]) for field in FIELDS[1:]}
 
 
-def seen(requests):
+def seen(requests, denied=()):
     """In the summary's units: an object is written once, however many requests its upload takes.
 
     Likewise a read that is denied includes the one listing of its key that confirms that."""
-    sums, read = Counter(), set()
+    sums, unconfirmed = Counter(), Counter(denied)
     for method, path, headers in requests:
         if "list-type=2" in path:
             key = "/sheaf/" + re.search(r"prefix=([^&]*)", unquote(path))[1]
-            sums["listings"] += key not in read
-            read.discard(key)
+            sums["listings"] += unconfirmed[key] <= 0
+            unconfirmed[key] -= 1
         elif method in ("GET", "HEAD"):
-            read.add(path)
             sums["reads"] += 1
             if span := re.fullmatch(r"bytes=(\d+)-(\d+)", headers.get("range", "")):
                 sums["read_bytes"] += int(span[2]) + 1 - int(span[1])
@@ -60,9 +59,10 @@ def test_the_stages_of_a_backup_sum_to_what_the_store_was_asked(proxied, simfs_u
     for seed, row in enumerate(("walk/tree", "catch-up/objects")):
         simfs("churn", source, "--files", 500, "--seed", seed)
         proxy.requests.clear()
+        proxy.denied.clear()
         summary = repo.backup(source, "--jobs", jobs, "--walkers", 2)
         counted = total(summary)
-        asked = seen(request for request in proxy.requests if "/history/" not in request[1])
+        asked = seen((request for request in proxy.requests if "/history/" not in request[1]), proxy.denied)
         for field in ("reads", "writes", "written_bytes", "listings"):
             assert (asked[field] - MOST_UNCOUNTED.get(field, 0)) * least_share <= counted[field] <= asked[field], field
         # The proxy knows the size only of what is read by range.

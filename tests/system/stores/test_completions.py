@@ -111,3 +111,39 @@ def test_an_erasure_aborts_no_young_upload_of_a_prune(saved, proxy, tmp_path):
     show_upload(proxy, re.sub(r"\w+\.bundle", "0" * 16 + ".bundle", joined), year=2999)
     saved("erase", "--source", source, "--path", "secret", "--reason", "a test", code=None)
     assert b"secret" not in saved.paths() and aborted(proxy) == []
+
+
+def test_a_backup_ends_though_every_bundle_comes_long_after_its_504(saved, proxy, tmp_path):
+    """A bundle comes at the seventh look for it, or else once the job has turned to another."""
+    looks, completions = collections.Counter(), []
+
+    def delay(method, path):
+        if "/packs/" not in path:
+            return None
+        looks[path] += method == "HEAD"
+        while proxy.late and (looks[path] == 7 or path.endswith("?uploads=")):
+            proxy.late.pop()()
+        if not is_completion(method, path):
+            return None
+        completions.append(path)
+        return "late" if len(completions) < 5 else None
+
+    new = write(tmp_path / "tree/new", os.urandom(1 << 20))
+    proxy.spoil_path = delay
+    assert saved.backup(tmp_path / "tree", *SMALL)["verdict"] == "complete"
+    assert len(completions) < 5 and saved("dump", "latest", "new").out == new.read_bytes()
+
+
+@pytest.mark.parametrize("command", ["restore", "small restore", "copy", "hold"])
+def test_a_late_completion_brings_no_hold_back(saved, proxy, tmp_path, command):
+    answers = iter(["late"])
+    proxy.spoil_path = lambda how, path: next(answers, None) if is_completion(how, path) and ".held" in path else None
+    if command == "copy":
+        saved.new_copy(tmp_path / "copy", *SMALL)
+    elif command == "hold":
+        saved("hold", "latest", "--reason", "a test")
+        saved("hold", "latest", "--release")
+    else:
+        saved("restore", "latest", tmp_path / "out", *SMALL * (command == "restore"))
+    proxy.late.pop()()
+    assert saved.json("hold") == []

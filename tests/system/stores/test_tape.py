@@ -275,6 +275,18 @@ def test_small_files_that_were_archived_by_mistake_are_listed_and_recalled(cold)
     assert "archive storage class" in cold("prune", code=1).stderr
 
 
+@pytest.mark.parametrize("cold", ["s3"], indirect=True)
+def test_one_read_tells_that_a_class_recalls_and_small_files_in_it_hold_up_no_night(cold):
+    cold.tape.shown, cold.tape.refusal = {"x-amz-storage-class": "CLOUD"}, (400, "RequestTimeout")
+    assert len(listed(cold)) == 3 and len(cold.tape.touched()) <= 1
+    cold.tape.archive("packs")
+    write(cold.tree / "new", os.urandom(9000))
+    assert cold.backup(cold.tree, *SMALL)["verdict"] == "complete"
+    assert any("/packs/" in name for name in listed(cold))
+    serve(cold, start(cold))
+    assert_identical(cold.tree, cold.out)
+
+
 @needs_root
 def test_a_share_that_shows_no_blocks_for_any_file_is_no_tape(cold, owned):
     for name in list(cold.tape.offline):
