@@ -7,6 +7,7 @@
 //
 //   traffic   Report, then Checkpoint      up to the instant that the checkpoint shows
 //             JobStatus::committed         what a shard's last checkpoint took to store; never in the ledger
+//             a Run without a plan         what the command has asked before it opened the run
 //   costs     StagePlan                    of the stages before
 //             the closed Run               of all
 
@@ -15,7 +16,7 @@
 
 namespace sheaf {
 
-// The lead's work between stages, and after the last.
+// The command's work before the first stage and the lead's between stages; and its work after the last.
 constexpr std::string_view kPlanning = "planning";
 constexpr std::string_view kConcluding = "concluding";
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/retry.h"
+#include "engine/costs.h"
 #include "engine/resume_points.h"
 
 namespace sheaf {
@@ -167,6 +168,7 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
   const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
   if (version != Ledger::kAbsent && latest.live()) return latest;
   follow(run, latest);
+  packTraffic(run.counters, takeTraffic());
   if (!plain) RunRecords(workspace, run).preparePut(run.stage_object, StagePlan{start})();
   const bool opened = run.parameters.size() > kMaxBytesInLedger
                           ? swapWithLongParameters(workspace, run, version)

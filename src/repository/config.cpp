@@ -81,7 +81,19 @@ std::optional<Config> readConfig(Store& store) {
 }
 
 bool createConfig(Store& store, const Config& config) {
+  const auto readTwin = [&] {
+    Bytes text;
+    const auto read = [&] { text = store.getUnlessStuck(twinKey(stored::kConfig.key())).value_or(Bytes()); };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, read); });
+    return text;
+  };
+  const Bytes earlier = readTwin();
   if (!store.putIfAbsent(stored::kConfig.key(), textOf(config))) return false;
+  // A MinIO in trouble drops the condition. Then the twin still has the config that this one has replaced.
+  if (const Bytes twin = readTwin(); !twin.empty() && twin != earlier && twin.find(config.id) == Bytes::npos) {
+    store.put(stored::kConfig.key(), twin);
+    return false;
+  }
   store.put(twinKey(stored::kConfig.key()), textOf(config));
   return true;
 }

@@ -148,6 +148,8 @@ void purgeRemovedKeys(Store& store) {
   for (const std::string& id : *ids) removeKey(store, id);
 }
 
+std::set<std::string> keysInOldVersions(Store& store) { return idsOfRemovedKeys(store).value_or(std::set<std::string>()); }
+
 void requireSoundKey(ByteView bytes) {
   const auto file = decode<KeyFile>(bytes);
   if (file.checksum.value_or(checksumOf(file)) != checksumOf(file)) Decoder::malformed();
@@ -194,7 +196,7 @@ std::string removeKeyByPrefix(Store& store, const std::string& prefix, std::vect
   std::set<std::string> removed;
   std::set<std::string> ids;
   awaitListed(store, "such a key", [&] {
-    ids = removed = idsOfRemovedKeys(store).value_or(std::set<std::string>());
+    ids = removed = keysInOldVersions(store);
     for (const KeyInfo& key : listPasswordKeys(store)) ids.insert(key.id);
     std::erase_if(ids, [&](const std::string& id) { return prefix.empty() || !id.starts_with(prefix); });
     return !ids.empty();

@@ -29,6 +29,8 @@ std::vector<KeyInfo> listPasswordKeys(Store& store);
 // Returns its id. Refuses the only key of the password in use, whose keys are `in_use`. It adds a spare key for that
 // password, which stays only if another command has removed the first meanwhile.
 std::string removeKeyByPrefix(Store& store, const std::string& prefix, std::vector<std::string> in_use);
+// Those that are no longer listed, but whose passwords still open an old version, as far as the store shows that.
+std::set<std::string> keysInOldVersions(Store& store);
 // Finishes what earlier commands have left, since they were cut short or lacked the rights, or a lock was in the way.
 void purgeRemovedKeys(Store& store);
 // To change a password: choose its keys, then add their successor, then remove each.

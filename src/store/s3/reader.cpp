@@ -57,14 +57,18 @@ S3Reader::Seen S3Reader::lookBeforeReading(const std::string& key) {
     return known->second;
   const HttpResponse shown = head(key);
   const std::string tier = shown.header("x-amz-storage-class");
-  const std::string recall = shown.header("x-amz-restore");
-  const Seen seen{now(), !tier.empty() && tier != "STANDARD"};
-  // A site may give a class on disk such a name, and a server may not tell that a recall has ended.
-  const bool is_named_so = (tier == "GLACIER" || tier == "DEEP_ARCHIVE") && recall.empty() && !may_recall_;
-  if (is_named_so || (seen.has_other_class && shown.header("content-length") == "0"))
+  const Seen seen{now(), tier == "STANDARD" ? "" : tier, !shown.header("x-amz-restore").empty()};
+  requireNoRecall(key, seen);
+  if (!seen.other_class.empty() && shown.header("content-length") == "0")
     fail(Fault::kArchived, "{} is in the storage class {}", key, printable(tier));
   if (seen_.size() >= kMostSeen) seen_.clear();
   return seen_[key] = seen;
+}
+
+// A site may give a class on disk such a name, and a server may not tell that a recall has ended.
+void S3Reader::requireNoRecall(const std::string& key, const Seen& seen) const {
+  if (archives_.contains(seen.other_class) && !seen.shows_recall && !may_recall_)
+    fail(Fault::kArchived, "{} is in the storage class {}", key, printable(seen.other_class));
 }
 
 uint64_t S3Reader::size(const std::string& key) {
@@ -146,9 +150,15 @@ UnreadableObjects::Server S3Reader::singleTries() {
 
 HttpResponse S3Reader::fetch(const HttpRequest& read, const std::string& key, uint64_t first,
                              std::optional<uint64_t> last, Patience patience) {
-  const bool has_other_class = stored::kLargeBundles.has(key) && lookBeforeReading(key).has_other_class;
+  const bool is_bundle = kindOfKey(key).holds_contents;
+  const bool looks = stored::kLargeBundles.has(key) || (is_bundle && looks_at_all_bundles_);
+  const Seen seen = looks ? lookBeforeReading(key) : Seen();
+  Budget::Lease trial;
+  if (!tried_classes_.contains(seen.other_class) && !seen.shows_recall) trial = trying_.take();
+  if (tried_classes_.contains(seen.other_class)) trial.release();
+  requireNoRecall(key, seen);
   const auto isOnItsWay = [&](const HttpResponse& failed) {
-    return has_other_class && S3Error(failed).code == "RequestTimeout";
+    return (looks ? !seen.other_class.empty() : is_bundle) && S3Error(failed).code == "RequestTimeout";
   };
   const Instant began = now();
   bool suspect = false;
@@ -170,7 +180,16 @@ HttpResponse S3Reader::fetch(const HttpRequest& read, const std::string& key, ui
     if (error.fault() != Fault::kUnavailable || !may_be_own) throw;
     outage = error;
   }
-  if (isOnItsWay(response)) fail(Fault::kArchived, "{} is being recalled", key);
+  if (!seen.shows_recall) tried_classes_.insert(seen.other_class);
+  trial.release();
+  if (isOnItsWay(response) && !looks) {
+    looks_at_all_bundles_ = true;
+    if (lookBeforeReading(key).other_class.empty()) return fetch(read, key, first, last, patience);
+  }
+  if (isOnItsWay(response)) {
+    archives_.insert(looks ? seen.other_class : seen_.at(key).other_class);
+    fail(Fault::kArchived, "{} is being recalled", key);
+  }
   if (suspect || outage) unreadable_.examine(key, first, last, patience);
   if (outage) throw Error(*outage);
   if (suspect) response = client_.send(read);

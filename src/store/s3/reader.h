@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "base/budget.h"
 #include "store/backends.h"
 #include "store/s3/client.h"
 #include "store/s3/unreadable.h"
@@ -24,15 +27,18 @@ class S3Reader {
  private:
   using Patience = UnreadableObjects::Patience;
 
-  // What HEAD has shown of a bundle under "large/" that may be online.
+  // What HEAD has shown of a bundle that may be online.
   struct Seen {
     Instant time;
-    bool has_other_class = false;
+    std::string other_class;  // empty for the usual one
+    bool shows_recall = false;
   };
 
   HttpResponse head(const std::string& key);
   // A read may start a recall, as with Ceph's read-through. So this throws Error(kArchived) where HEAD shows that.
   Seen lookBeforeReading(const std::string& key);
+  // Throws likewise if its class is known as an archive.
+  void requireNoRecall(const std::string& key, const Seen& seen) const;
   Bytes getWhole(const std::string& key, Patience patience);
   // A server may send more than was asked for, as one does that ignores ranges.
   static Bytes cut(HttpResponse& response, const std::string& key, uint64_t offset, uint64_t size);
@@ -47,7 +53,12 @@ class S3Reader {
   S3Client& client_;
   VersionChoice choice_;  // unset for the newest
   bool may_recall_ = false;
+  bool looks_at_all_bundles_ = false;  // and not only at those under "large/"
   std::map<std::string, Seen> seen_;
+  // Only a read tells what a class with a name of its own is. So one read goes first.
+  std::set<std::string> archives_{"GLACIER", "DEEP_ARCHIVE"};
+  std::set<std::string> tried_classes_{""};
+  Budget trying_{1};
   UnreadableObjects unreadable_{singleTries()};
 };
 
