@@ -60,6 +60,13 @@ bool isTableNeeded(Repository& repository, CheckFindings& findings, const std::s
   return root ? std::ranges::any_of(root->segments, hasNeededRow) : !removals.haveBothGone(key);
 }
 
+// A run that fails between a root and its twin writes the whole table anew.
+bool wasWrittenAgain(Store& store, const std::string& root) {
+  const auto hasItsTwin = [&](const std::string& key) { return isWhole(store, twinKey(key), 1); };
+  return isPackTableRoot(root) && !hasItsTwin(root) &&
+         std::ranges::any_of(listKeys(store, root.substr(0, root.rfind('/') + 1)), hasItsTwin);
+}
+
 bool hasFullerGraveyard(Store& store, const std::string& key) {
   const auto graveyards = readGraveyards(store, listKeys(store, key.substr(0, key.rfind('/') + 1)));
   return !graveyards.contains(key) || std::ranges::any_of(graveyards, [&](const auto& other) {
@@ -86,7 +93,7 @@ bool isLeftover(Repository& repository, CheckFindings& findings, const std::stri
 }
 
 bool isReliedOn(Repository& repository, CheckFindings& findings, const std::string& root) {
-  return isTableNeeded(repository, findings, root, Rival::kAnyThatExists);
+  return !wasWrittenAgain(repository.store(), root) && isTableNeeded(repository, findings, root, Rival::kAnyThatExists);
 }
 
 }  // namespace sheaf::check

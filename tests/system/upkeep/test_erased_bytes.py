@@ -21,9 +21,10 @@ def erase_and_prune(repo, *where):
     repo(*where, "prune", "--max-unused", 100)
 
 
-def stored_by(minio_folder):
+def in_minio(tmp_path):
     """Objects with all their versions, and the parts of uploads."""
-    return minio_folder / "data/sheaf", minio_folder / "data/.minio.sys/multipart"
+    data, = tmp_path.glob("minio-*/data")
+    return data / "sheaf", data / ".minio.sys/multipart"
 
 
 @pytest.mark.parametrize("kind", ["copy", "vault", "cold vault"])
@@ -86,7 +87,7 @@ def test_the_nights_of_a_view_keep_nothing(plain, owned, home, tmp_path):
 
 
 def test_a_bucket_and_its_ledger_keep_nothing(bucket, home, tmp_path):
-    places = *stored_by(tmp_path / "minio-0"), tmp_path / "ledger"
+    places = *in_minio(tmp_path), tmp_path / "ledger"
     back_up(bucket, home)
     assert holders(*places)
     erase_and_prune(bucket)
@@ -100,14 +101,14 @@ def test_old_versions_deny_the_exit_0_even_if_versioning_is_suspended(bucket, mi
         back_up(bucket, home)
     bucket(*ERASE, "--path", LEAVER, code=3)
     bucket("prune")
-    assert holders(*stored_by(tmp_path / "minio-0"))
+    assert holders(*in_minio(tmp_path))
 
     # As a lifecycle rule does.
     for entry in re.findall("<Version>(.*?)</Version>", ask(f"{minio.url}/sheaf?versions=")):
         fields = dict(re.findall(r"<(\w+)>([^<]*)</", entry))
         if fields["IsLatest"] == "false":
             ask("-X", "DELETE", f"{minio.url}/sheaf/{fields['Key']}?versionId={fields['VersionId']}")
-    assert holders(*stored_by(tmp_path / "minio-0"), tmp_path / "ledger") == []
+    assert holders(*in_minio(tmp_path), tmp_path / "ledger") == []
 
 
 def test_no_prune_ends_an_erasure_while_an_upload_may_hold_its_bytes(plain, bucket, minio, home, tmp_path):
@@ -115,16 +116,16 @@ def test_no_prune_ends_an_erasure_while_an_upload_may_hold_its_bytes(plain, buck
     answers = iter([(503, "ServiceUnavailable")])
     bucket.proxy.spoil_path = lambda how, path: (
         next(answers, None) if how == "POST" and re.search("/packs/.*uploadId", path) else None)
-    bucket("-r", plain.path, "copy", "--to", bucket.location, *SMALL)
+    bucket("-r", plain.path, "copy", "--to", bucket.location, "--jobs", 1, "--walkers", 1)
     bucket(*ERASE, "--path", LEAVER)
     key = re.search("<Key>(.*?)<", ask(f"{minio.url}/sheaf?uploads="))[1]
     for _ in range(2):
         assert key.removeprefix("site/") in bucket("prune", code=3).stderr
-    assert holders(*stored_by(tmp_path / "minio-0"))
+    assert holders(*in_minio(tmp_path))
 
     bucket.proxy.rewrite_body = lambda body: re.sub(rb"<Initiated>\d+", b"<Initiated>2020", body)
     bucket("prune")
-    assert holders(*stored_by(tmp_path / "minio-0"), tmp_path / "ledger") == []
+    assert holders(*in_minio(tmp_path), tmp_path / "ledger") == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: each snapshot records its exclude patterns")
