@@ -148,7 +148,9 @@ void purgeRemovedKeys(Store& store) {
   for (const std::string& id : *ids) removeKey(store, id);
 }
 
-std::set<std::string> keysInOldVersions(Store& store) { return idsOfRemovedKeys(store).value_or(std::set<std::string>()); }
+std::set<std::string> keysInOldVersions(Store& store) {
+  return idsOfRemovedKeys(store).value_or(std::set<std::string>());
+}
 
 void requireSoundKey(ByteView bytes) {
   const auto file = decode<KeyFile>(bytes);

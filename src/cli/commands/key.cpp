@@ -28,7 +28,9 @@ class Keyring {
 
   void list() {
     for (const std::string& id : keysInOldVersions(*store_))
-      warn(fmt::format("the bucket may keep an old version of key {0}, which its password still opens: run `sheaf key remove {0}`", id));
+      warn(fmt::format(
+          "the bucket may keep an old version of key {0}, which its password still opens: run `sheaf key remove {0}`",
+          id));
     if (!session_.json) fmt::print("  {:<16}  {:<{}}  Host\n", "ID", "Created", formatLocalTime(wallClock()).size());
     for (const KeyInfo& key : listPasswordKeys(*store_)) {
       if (key.weak)
