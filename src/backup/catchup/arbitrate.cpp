@@ -23,9 +23,10 @@ void giveName(CatchUpTools& tools, Step& step, const Place& place, const NameRow
   putName(step, place, row);
   markNamed(step, row.id);
   if (row.type == FileType::kDirectory) doubtPath(tools.walk, row.id, step);
-  // It has turned up too late to be read.
-  if (tools.walk.hasUnseenEntries(row.id) && !tools.walk.hasUnseenEntries(place.parent))
-    hideEntries(row.id, {Outcome::kHidden}, step);
+  if (!tools.walk.hasUnseenEntries(row.id) || tools.walk.hasUnseenEntries(place.parent)) return;
+  // It has turned up too late to be read. In a look, nothing but the lack of time need have kept it from view.
+  if (tools.walk.state.closing.look.marked) return putUnlisted(step, row.id, kPostponed.error);
+  hideEntries(row.id, {Outcome::kHidden}, step);
 }
 
 // Stores the object as name~id, and lists it.
