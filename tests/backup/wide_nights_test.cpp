@@ -183,5 +183,9 @@ TEST(WideNights, HandOnAllThatACutOrAnErrorLeaves) {
   }
 }
 
+TEST(WideNights, SaveNoPendingFileThatIsExcludedByThen) {
+  for (const uint64_t seed : {102'933, 107'083}) runWideSeason(seed);
+}
+
 }  // namespace
 }  // namespace sheaf

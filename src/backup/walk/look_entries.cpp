@@ -97,7 +97,8 @@ void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries
   const size_t postponed = std::erase_if(entries, [&](const Entry& entry) {
     const bool waits =
         entry.isUnheld() ? drop : isSmallAndOwed(walk, id, entry) && !isNew(entry) && !hasOtherNumber(walk, entry);
-    return waits && !urgencyBelow(walk, directory, entry.listed.name).any();
+    // A later night may take it by its id, to which no rule applies.
+    return waits && !urgencyBelow(walk, directory, entry.listed.name).any() && !ruleAgainstHeld(walk, directory, entry);
   });
   if (postponed == 0) return;
   Node rest = directory;
