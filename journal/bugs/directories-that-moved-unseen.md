@@ -8,6 +8,7 @@
 | A project was proved with none of its files, in a long rescan that followed a list. | The changed name disturbed the look, but no project. | Each such name marks its own project. | A scan of the names that changed |
 | By path, a long rescan was `complete` after two directories had changed places, between two nights or during one. | Each directory was asked only at its own listing, and nothing showed that the paths below it still led to the same ones afterwards. | Each directory is asked again after all that was read below it, from the deepest up. A carried table holds those that are left, and nothing is proved before it is empty. | A status for each directory that has subdirectories. On sshfs, one for each directory, and 21 s for each level. |
 | An unproved long rescan lacked a name that was being saved over, and listed only the root. | Only passes listed a directory that changed under its listing, and a long rescan has none. | The listing itself does so. | |
+| A directory that had moved during a long rescan with a log was `hidden`, and its project "unreadable". | Whatever got its name too late to be read was called so. | In a long rescan it is pending. | |
 | A cut night had 12 of 40 renamed projects, and the others only in `~lost`. | New names beyond a directory's first 64 wait, and the old names did not. | A name that a saved object has moved to never waits, and such names get tasks of their own. | A lookup in the table of arrivals for each move |
 
 **Rejected.** Giving moves a second allowance of 64 only moves the limit. Letting no moved name wait lets `rsync` through, which renames each file of a drop. With moves and new files in the same tasks, only 32 of the 40 projects were in place. Taking the proof from all projects after a list would leave a site with lists no proved project in any long rescan.

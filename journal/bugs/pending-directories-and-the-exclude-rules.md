@@ -12,6 +12,8 @@ The same search found that the survey of a night from a list began with no ancho
 
 **Too much was saved in silence** where a directory moved or got its tag during the run, or its tag failed to be read once. With lists, the last lasted until the directory changed. Dropping those entries at the end was rejected: a file may have left for a place that is backed up, and this may be its only copy. So each such doubt is noted, the seal judges those directories by the snapshot's own paths and tags, and lists the ones that hold too much as `not_excluded`. The note also makes the next list's night look there. In 4,000 seeds of `UnsureRules` none was missed, and one was listed needlessly, for a cause that was not traced. A night that closes does not look below a moved directory.
 
+**A sweep of new seeds** found one more, in about one of 1,600. A rescan set a pending file aside before it had applied new rules to it, and a later night saved it by its id. The rules now come first.
+
 **Not done.** The rolling rescan still passes over stubs. Judging them would take each directory's path, every night.
 
 **Costs.** With anchored rules, one more scan of the catalog below a moved directory.

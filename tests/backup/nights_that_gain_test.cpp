@@ -37,13 +37,13 @@ TEST(NightsThatGain, EndCompleteThoughOneListingTakesLongerThanANight) {
   Verdict verdict = Verdict::kIncomplete;
   onSite(1, {.logged = false, .cookies = Cookies::kSaved, .page_entries = 1, .width = 1},
          [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    makeFiles(filesystem, {kRoot, "wide"}, 100);
-    backUp(site);
-    for (int nights = 0; nights < 20 && verdict != Verdict::kComplete; ++nights) {
-      sleepFor(24h);
-      verdict = Night(site, {60, 60}).run([] { sleepFor(1s); }).verdict;
-    }
-  });
+           makeFiles(filesystem, {kRoot, "wide"}, 100);
+           backUp(site);
+           for (int nights = 0; nights < 20 && verdict != Verdict::kComplete; ++nights) {
+             sleepFor(24h);
+             verdict = Night(site, {60, 60}).run([] { sleepFor(1s); }).verdict;
+           }
+         });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, Verdict::kComplete), "kComplete");
 }
 

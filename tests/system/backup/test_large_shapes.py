@@ -58,6 +58,15 @@ def test_large_files_at_a_great_depth_are_saved(repo, tree):
     assert backup.lines("summary")[-1]["files"] == 1000
 
 
+def test_a_diff_tells_apart_paths_that_are_too_long_to_be_keys(repo, tree):
+    bottom = descend(tree, 20)
+    repo.backup(tree, *ONE)
+    make_files(bottom, 3, 0)
+    os.close(bottom)
+    added = [line["path"] for line in repo.json("diff", "latest", tree) if line["type"] == "difference"]
+    assert [os.path.basename(path) for path in added] == ["0", "1", "2"]
+
+
 def test_a_deep_tree_is_listed_in_little_memory(repo, tree):
     os.close(descend(tree, 2500, lambda directory: os.mknod("file", dir_fd=directory)))
     repo.backup(tree)

@@ -18,7 +18,7 @@ class Image:
 
     def __init__(self, folder, path, *names, size=0):
         require("mksquashfs", "it is in Debian's squashfs-tools")
-        self.path = path
+        self.path, self.file = path, folder / "image"
         for name in names:
             write(folder / "files" / name, name.encode().ljust(size))
         run("mksquashfs", folder / "files", folder / "image", "-all-time", 0, "-quiet")
@@ -49,6 +49,15 @@ def test_an_image_that_stays_mounted_is_not_read_again(repo, owned, tmp_path):
     repo.backup(image, *FEW)
     # At this rate it would take 17 minutes.
     assert repo.start("backup", image, *FEW, "--max-rate", "64K").wait(0, 60).summary["files_read"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: an image is not known after a new mount")
+def test_an_image_that_is_mounted_anew_is_not_read_again(repo, owned, tmp_path):
+    image = owned(Image, tmp_path / "image", "file", size=MIB)
+    repo.backup(image.path, *FEW)
+    image.stop()
+    run("mount", image.file, image.path)
+    assert repo.backup(image.path, *FEW)["files_read"] == 0
 
 
 def test_a_file_of_an_image_that_is_too_large_to_hash_keeps_its_version(repo, owned, tmp_path):
