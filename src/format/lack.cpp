@@ -125,6 +125,8 @@ void applyTag(const Note& note, Lack& lack) {
     lack.meaning = "was not found, and is kept as it was, since it may only have moved";
     lack.extent = Lack::kBelow;
     lack.kept_unproved = lack.is_lost = true;
+  } else if (is(Note::kUnproved, EBADMSG)) {
+    lack.meaning = "builds on a catalog that was found damaged during the backup; the next one reads everything";
   } else if (is(Note::kHidden, ENOMSG)) {
     lack.meaning = "had saved files, which a cache tag or a marker now leaves out";
     lack.extent = Lack::kItself;

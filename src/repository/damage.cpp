@@ -7,6 +7,7 @@
 #include "base/fiber.h"
 #include "base/retry.h"
 #include "format/catalog.h"
+#include "format/lost.h"
 #include "repository/contents.h"
 #include "repository/sealed_object.h"
 #include "table/buffered_sink.h"
@@ -114,25 +115,27 @@ Table Repository::damagedFiles(const std::string& source) {
   return all;
 }
 
+void carryReports(Repository& repository, SegmentCache& cache, const Snapshot& snapshot, const Table& damaged) {
+  TableReader objects(cache, withLost(snapshot).tables.at(kObjectsTable));
+  TableReader reported(cache, damaged);
+  Cursor ids = reported.scan({});
+  writeReports(repository, snapshot.info.source, [&]() -> std::optional<Reported> {
+    while (ids.row() != nullptr) {
+      const ObjectId id = keyId(ids.row()->key);
+      const Mending mending = mendingOf(objects, id, snapshot.info.id, ids.row()->value == kBeingMended);
+      ids.next();
+      if (mending != Mending::kDone && keepsOlderContents(objects, id, snapshot.info.id))
+        return Reported{id, mending == Mending::kBegun ? kBeingMended : kNewlyDamaged};
+    }
+    return std::nullopt;
+  });
+}
+
 void Repository::clearDamage(const Snapshot& published, const Table& seen) {
   const std::string& source = published.info.source;
   SegmentCache cache(store_, sealer_);
-  TableReader objects(cache, published.tables.at(kObjectsTable));
-  TableReader reported(cache, seen);
   // A repeated call has reported them already, before it removed the first of these rows.
-  tolerate(Fault::kDamaged, [&] {
-    Cursor ids = reported.scan({});
-    writeReports(*this, source, [&]() -> std::optional<Reported> {
-      while (ids.row() != nullptr) {
-        const ObjectId id = keyId(ids.row()->key);
-        const Mending mending = mendingOf(objects, id, published.info.id, ids.row()->value == kBeingMended);
-        ids.next();
-        if (mending != Mending::kDone && keepsOlderContents(objects, id, published.info.id))
-          return Reported{id, mending == Mending::kBegun ? kBeingMended : kNewlyDamaged};
-      }
-      return std::nullopt;
-    });
-  });
+  tolerate(Fault::kDamaged, [&] { carryReports(*this, cache, published, seen); });
   forEachReport(*this, source, [&](const std::string& key, const Table& rows) {
     std::vector<std::string> keys;
     for (const Segment& segment : rows) {

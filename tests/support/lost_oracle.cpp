@@ -85,12 +85,14 @@ std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& nigh
 }
 
 std::string LostOracle::checkLetGo(const SnapshotRows& rows, const Oracle& night, const std::vector<Doubt>& doubts) {
-  std::erase_if(let_go_,
-                [&](const auto& file) { return rows.contents.contains(file.first) || !night.stayedInside(file.first); });
+  std::erase_if(
+      let_go_, [&](const auto& file) { return rows.contents.contains(file.first) || !night.stayedInside(file.first); });
   // A night that has seen all has found it, unless it is really excluded. The night's own oracle sees to that.
   if (nights_.back().verdict == Verdict::kComplete) let_go_.clear();
   for (const auto& [id, snapshot] : let_go_) {
-    const auto keeps = [&](const Doubt& each) { return each.snapshot == snapshot && (each.is_unproved || each.hasPlaces()); };
+    const auto keeps = [&](const Doubt& each) {
+      return each.snapshot == snapshot && (each.is_unproved || each.hasPlaces());
+    };
     if (std::ranges::none_of(doubts, keeps))
       return fmt::format("object {} lives, and nothing keeps the last snapshot that has it", id.low);
   }

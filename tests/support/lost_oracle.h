@@ -23,7 +23,9 @@ class LostOracle {
   std::string checkCopies(const SnapshotRows& rows, const Oracle& night, const ExcludeRules& new_rules,
                           bool last_stays);
   std::string checkLetGo(const SnapshotRows& rows, const Oracle& night, const std::vector<Doubt>& doubts);
-  int64_t secondsSince(size_t night) const { return nights_.back().nightTime().seconds - nights_[night].nightTime().seconds; }
+  int64_t secondsSince(size_t night) const {
+    return nights_.back().nightTime().seconds - nights_[night].nightTime().seconds;
+  }
 
   std::vector<SnapshotInfo> nights_;
   std::optional<SnapshotRows> last_;

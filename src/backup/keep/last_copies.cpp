@@ -21,7 +21,7 @@ bool hasVanished(Walk& walk, ObjectId id) {
 // Whether `former` leaves its copy to the unread file that has taken its place.
 bool leavesCopy(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId former, const Place& before) {
   if (former == id) return true;
-  if (predecessors.hasMoved(former, before) || walk.isDamaged(former)) return false;
+  if (predecessors.hasMoved(former, before)) return false;
   // A name that is gone itself needs no second copy of a file that its other links keep.
   return !(walk.state.base && walk.catalog.record(former) && hasVanished(walk, id));
 }

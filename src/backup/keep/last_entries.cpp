@@ -38,7 +38,7 @@ void inheritEntry(Walk& walk, const Inheritance& task, const Place& before, cons
   if (row.excluded || walk.catalog.name(place) || walk.filter.match(heir, place.name, row.type, row.id)) return;
   Predecessors predecessors(walk);
   std::optional<ObjectRecord> copy = predecessors.copyOf(row.id);
-  if (!copy || walk.isDamaged(row.id) || predecessors.hasMoved(row.id, before)) return;
+  if (!copy || predecessors.hasMoved(row.id, before)) return;
   const ObjectId id = idOfCopy(walk, before, row.id);
   putName(step, place, {id, row.type});
   step.put(kUnseenTable, idKey(place.parent), {});

@@ -93,8 +93,7 @@ class LostWriter {
     if (type == FileType::kDirectory) return;
     const std::optional<ObjectRecord> met = walk_.catalog.record(id);
     if (met && met->data != ObjectRecord::kMissing && !mayBeAnother(walk_, id, record, *met)) return;
-    if (walk_.isDamaged(id) || (!met && isDeleted(id, type)) || !is_stored_(from.objects, id, step_))
-      return step_.count(kGivenUpCounter);
+    if ((!met && isDeleted(id, type)) || !is_stored_(from.objects, id, step_)) return step_.count(kGivenUpCounter);
     // What is met and gets no contents, as behind a guard, has its only copy here. So may what was replaced.
     const NameRow row{met ? newStandIn(walk_, idKey(id).append(kLostName)) : id, type};
     uint32_t names = 0;
@@ -297,7 +296,8 @@ void runChunks(Walk& walk, const LostChunks& task, Step& step) {
 
 void planLostFiles(Planner& run, std::vector<LostNight> nights) {
   run.state.lost = std::move(nights);
-  if (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || !allIdsLast(run.context.base(run.state))) planOverChangedObjects(run, BackupTask::kKeepDropped);
+  if (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || !allIdsLast(run.context.base(run.state)))
+    planOverChangedObjects(run, BackupTask::kKeepDropped);
   if (run.state.lost.size() == 1) return;
   const Table last = tableOf(run.context.base(run.state).tables, kLostObjectsTable);
   planPartitions(run.cache, last, carrying(run.width), run.stage.tasks);

@@ -1,5 +1,7 @@
 #include "backup/seal/damage.h"
 
+#include <ranges>
+
 #include "backup/keep/tidy.h"
 #include "backup/seal/stored_objects.h"
 #include "base/retry.h"
@@ -56,9 +58,9 @@ void runStoreAgain(Walk& walk, const KeyRange& range, Step& step) {
   }
 }
 
-bool sharesContentsWithBase(Walk& walk, ObjectId id) {
+bool sharesContentsWithBase(Walk& walk, ObjectId id, ObjectId former) {
   std::set<std::string> runs;
-  forEachContent(walk.base().objects, prefixRange(idKey(id)), [&](ByteView, const ContentRef& content, bool) {
+  forEachContent(walk.base().objects, prefixRange(idKey(former)), [&](ByteView, const ContentRef& content, bool) {
     runs.emplace(runOfPack(content.pack));
     return true;
   });
@@ -68,6 +70,22 @@ bool sharesContentsWithBase(Walk& walk, ObjectId id) {
     return !shares;
   });
   return shares;
+}
+
+// The file itself, and those that have its names or its paths now, and so may have taken over its contents.
+std::set<ObjectId> heirsOf(Walk& walk, ObjectId id) {
+  constexpr size_t kMostLinks = 1024;
+  std::set heirs{id};
+  for (const Place& place : walk.base().places(id, kMostLinks)) {
+    ObjectId at = walk.catalog.root;
+    const Bytes path = walk.base().path(place.parent).value_or("");
+    for (const auto name : std::views::split(path, '/'))
+      at = walk.catalog.name({at, Bytes(name.begin(), name.end())}).value_or(NameRow{}).id;
+    for (const ObjectId parent : {place.parent, at}) {
+      if (const std::optional<NameRow> row = walk.catalog.name({parent, place.name})) heirs.insert(row->id);
+    }
+  }
+  return heirs;
 }
 
 struct ReportedTask {
@@ -82,12 +100,18 @@ void runListDamaged(Walk& walk, const ReportedTask& task, Step& step) {
                       step))
     return;
   for (Cursor ids = reports.scan(task.range); ids.row(); ids.next()) {
-    const ObjectId id = keyId(ids.row()->key);
-    std::optional<ObjectRecord> record = walk.catalog.record(id);
-    if (!record || record->old || !sharesContentsWithBase(walk, id)) continue;
-    record->old = record->data != ObjectRecord::kMissing;
-    step.put(kObjectsTable, recordKey(id), encodeRecord(*record));
-    putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+    const ObjectId reported = keyId(ids.row()->key);
+    // The id zero stands for the base's catalog, which this one shares.
+    if (!reported) putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root, .error = EBADMSG});
+    for (const ObjectId id : heirsOf(walk, reported)) {
+      std::optional<ObjectRecord> record = walk.catalog.record(id);
+      if (!record || !sharesContentsWithBase(walk, id, reported)) continue;
+      if (id != reported) step.put(kDamagedTable, idKey(id), {});
+      if (record->old) continue;
+      record->old = record->data != ObjectRecord::kMissing;
+      step.put(kObjectsTable, recordKey(id), encodeRecord(*record));
+      putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+    }
   }
 }
 

@@ -24,6 +24,7 @@
 #include "base/fiber.h"
 #include "browse/projects.h"
 #include "engine/partition.h"
+#include "repository/damage.h"
 #include "table/lists.h"
 
 namespace sheaf {
@@ -257,9 +258,11 @@ void stageSnapshot(Planner& run) {
     storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                    tableOf(stage.tables, kPackPlacesTable));
   });
-  // What is left are the reports that the run has dealt with.
-  std::erase_if(stage.tables[kDamagedTable],
-                [&](const Segment& segment) { return wasWrittenBy(segment, snapshot.info.id); });
+  // Its own segments go before it concludes. What is left are the reports that the run has dealt with.
+  Table own;
+  const auto isOwn = [&](const Segment& segment) { return wasWrittenBy(segment, snapshot.info.id); };
+  std::ranges::copy_if(stage.tables[kDamagedTable], std::back_inserter(own), isOwn);
+  if (std::erase_if(stage.tables[kDamagedTable], isOwn) > 0) carryReports(context.repository, run.cache, snapshot, own);
   stage.last = true;
 }
 

@@ -89,6 +89,8 @@ std::optional<ObjectRecord> Predecessors::copyOf(ObjectId former) {
 
 void Predecessors::put(ObjectId id, ObjectId former, ObjectRecord copy, Step& step) {
   forgetVersion(copy);
+  // It may be mended, or be sound in part. Its report goes with it.
+  if (id != former && walk_.isDamaged(former)) step.put(kDamagedTable, idKey(id), {});
   step.put(kObjectsTable, recordKey(id), encodeRecord(copy));
   putChunks(id, former, copy, step);
 }

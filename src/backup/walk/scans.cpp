@@ -71,14 +71,16 @@ void planOverChangedObjects(Planner& run, AnyKind kind) {
                  overChangedObjects(kind, run.width), run.stage.tasks);
 }
 
-std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step, const IsReplaced& is_replaced) {
+std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step,
+                                     const IsReplaced& is_replaced) {
   TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), walk.state.base_stamp));
   if (spawnPartitions(changed, range, overChangedObjects(kind, walk.source.info().width), step)) return {};
   std::vector<ObjectId> dropped;
   Cursor before = walk.base().objects.scan(range);
   for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
     const Row& row = *rows.row();
-    if ((!row.deleted && !is_replaced) || !isTonights(walk, row) || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
+    if ((!row.deleted && !is_replaced) || !isTonights(walk, row) || parseObjectKey(row.key).part != ObjectPart::kRecord)
+      continue;
     before.seek(row.key);
     if (!before.row() || before.row()->key != row.key) continue;
     if (!row.deleted && !is_replaced(keyId(row.key), before.row()->value, row.value)) continue;

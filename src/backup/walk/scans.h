@@ -43,7 +43,8 @@ inline bool isTonights(const Walk& walk, const Row& row) { return row.stamp > wa
 // By its encoded records: whether an object counts as dropped, though its id is still in use.
 using IsReplaced = std::function<bool(ObjectId, ByteView was, ByteView now)>;
 // The directories of the last snapshot that the run has dropped, unless the range must be divided first.
-std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step, const IsReplaced& is_replaced = {});
+std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step,
+                                     const IsReplaced& is_replaced = {});
 void planOverChangedObjects(Planner& run, AnyKind kind);
 
 }  // namespace sheaf

@@ -58,7 +58,8 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
   } catch (const Error& error) {
     if (error.fault() != Fault::kDamaged || isUnserved(error)) throw;
     DamageMet damage;
-    top.isDirectory() ? damage.addUntraced() : damage.add(open.reader, [&] { return options.path; });
+    top.isDirectory() ? damage.addBelow(session.repository(), open.reader, options.path)
+                      : damage.add(open.reader, [&] { return options.path; });
     damage.tell(session.repository());
     throw;
   }

@@ -221,7 +221,8 @@ class PosixDirectory : public Directory {
     const Outcome outcome =
         unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
     if (outcome.gone() && request.known_id && !provesAbsence()) return kNotMounted;
-    if (outcome.code == Outcome::kMountPoint || (outcome.ok() && isForeign(capture.handle.id) && !isForeign(found_.handle.id))) {
+    if (outcome.code == Outcome::kMountPoint ||
+        (outcome.ok() && isForeign(capture.handle.id) && !isForeign(found_.handle.id))) {
       std::ignore = source_.run(*tree_, pace_, [&] { capture.covered = tree_->coveredAt(found_, entry); });
     }
     return entry.number != 0 ? source_.ofListed(outcome) : outcome;

@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "engine/merge.h"
 #include "format/lost.h"
+#include "repository/sealed_object.h"
 #include "upkeep/check/audit.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/check/records.h"
@@ -175,6 +176,7 @@ class Check final : public Program {
 
   void conclude(const Stage& last) override {
     CheckFindings findings(repository_, services_.cache, last.state);
+    const std::vector<std::string> reports = listKeys(repository_.store(), stored::kDamageReports.folder());
     const bool noted = tryWriting("the damage", [&] { findings.tellBackups(); });
     if (noted && parameters_.isInstalment()) {
       tryWriting("where to go on", [&] { saveCheckPlace(repository_, parameters_.read_from + parameters_.read_size); });
@@ -198,6 +200,8 @@ class Check final : public Program {
     }
     record.damaged_packs.assign(suspects.begin(), suspects.end());
     tryWriting("the result", [&] { saveCheckRecord(repository_, record); });
+    if (noted && !record.is_cut && record.untraced_packs.empty())
+      tryWriting("what is mended", [&] { findings.endEarlierReports(reports, parameters_.suspects); });
   }
 
  private:

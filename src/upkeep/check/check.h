@@ -103,6 +103,8 @@ class CheckFindings {
   void describeSnapshots(CheckRecord& record);
   // Has each source's next backup store its damaged files again, or everything if the catalog is damaged.
   void tellBackups();
+  // After that, if it has read all packs that are noted as damaged: see endReports().
+  void endEarlierReports(const std::vector<std::string>& keys, const std::set<PackId>& suspects);
 
  private:
   struct State;

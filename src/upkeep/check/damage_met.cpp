@@ -1,13 +1,18 @@
 #include "upkeep/check/damage_met.h"
 
 #include "base/warnings.h"
+#include "browse/damage.h"
 #include "browse/file_reader.h"
+#include "browse/tree_walk.h"
 #include "upkeep/check/notes.h"
+#include "upkeep/check/reports.h"
+#include "upkeep/scratch.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMostPacks = 100'000;
+constexpr size_t kMostFiles = 100'000;
 
 }  // namespace
 
@@ -17,6 +22,8 @@ void DamageMet::add(SnapshotReader& snapshot, const std::function<Bytes()>& path
   try {
     const std::optional<SnapshotEntry> file = snapshot.find(path());
     if (!file || file->record.attributes.type != FileType::kRegular) return;
+    if (files_.empty()) snapshot_ = snapshot.snapshot();
+    if (files_.size() < kMostFiles) files_.insert(file->id);
     forEachPiece(snapshot, file->id, file->record, {0, file->record.attributes.size}, [&](const FilePiece& piece) {
       if (piece.chunk.content.size > 0) packs_.insert(piece.chunk.content.pack);
       return packs_.size() < kMostPacks;
@@ -27,11 +34,29 @@ void DamageMet::add(SnapshotReader& snapshot, const std::function<Bytes()>& path
   }
 }
 
+void DamageMet::addBelow(Repository& repository, SnapshotReader& snapshot, const Bytes& path) {
+  untraced_ = met_ = true;
+  const std::vector<PackId> noted = loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs;
+  DamageSearch search(repository, noted);
+  const auto visit = [&](const Bytes& each, const SnapshotEntry& entry) {
+    if (search.isDamaged(snapshot, entry.id, entry.record)) add(snapshot, [&] { return each; });
+    return files_.empty();
+  };
+  if (!noted.empty()) damageIn([&] { walkTree(snapshot, snapshot.resolve(path).id, path, {}, visit); });
+}
+
 void DamageMet::tell(Repository& repository) const {
   if (!met_) return;
   bool noted = !untraced_ && packs_.size() < kMostPacks;
   try {
+    // The reading itself has noted those.
+    const std::vector<PackId> known = loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs;
+    const std::set failed(known.begin(), known.end());
     if (!packs_.empty()) addSuspects(repository, {packs_.begin(), packs_.end()});
+    auto file = files_.begin();
+    const auto next = [&] { return file == files_.end() ? std::nullopt : std::optional(*file++); };
+    if (!files_.empty())
+      reportHeirs(repository, snapshot_, [&](const PackId& pack) { return failed.contains(pack); }, next);
   } catch (const Error&) {
     // A reader need not be able to write.
     noted = false;

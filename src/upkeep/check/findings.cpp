@@ -5,6 +5,7 @@
 #include "format/lost.h"
 #include "repository/damage.h"
 #include "repository/listing.h"
+#include "upkeep/check/reports.h"
 #include "upkeep/check/state.h"
 #include "upkeep/pack_uses.h"
 #include "upkeep/scratch.h"
@@ -227,6 +228,17 @@ void CheckFindings::describeSnapshots(CheckRecord& record) {
   };
   for (const auto& [first, last] : last_from) addStretch(first, last);
   for (const auto& [last, first] : first_to) addStretch(first, last);
+}
+
+void CheckFindings::endEarlierReports(const std::vector<std::string>& keys, const std::set<PackId>& suspects) {
+  State& state = *state_;
+  for (const auto& [source, newest] : state.newest) {
+    std::vector<std::string> own = keys;
+    std::erase_if(own, [&](const std::string& key) { return !key.starts_with(stored::kDamageReports.folder(source)); });
+    if (own.empty() || state.run.unsound.contains(newest) || !state.isKept(newest)) continue;
+    if (missed(state.repository.listing(source)).empty())
+      endReports(state.repository, state.run.snapshots[newest], suspects, own);
+  }
 }
 
 void CheckFindings::tellBackups() {

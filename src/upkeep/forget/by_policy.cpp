@@ -8,6 +8,7 @@
 #include "base/retry.h"
 #include "catalog/lineage.h"
 #include "catalog/view.h"
+#include "format/lost.h"
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
@@ -74,7 +75,7 @@ bool mayLoseSoundCopy(Repository& repository, const std::vector<Decision>& decis
   bool may = rowCount(reports) > kMostDamagedAsked;
   SegmentCache cache(repository.store(), repository.sealer());
   const auto objectsOf = [&](const Decision& each) {
-    return tableOf(repository.load(each.info).tables, kObjectsTable);
+    return tableOf(withLost(repository.load(each.info)).tables, kObjectsTable);
   };
   const auto compare = [&] {
     TableReader damaged(cache, reports);
@@ -102,9 +103,11 @@ bool askAboutDamage(Repository& repository, const std::vector<Decision>& decisio
   // No backup ends the reports of extracts or of a copy.
   const bool is_backed_up = newest.extract_of.empty() && !newest.arrival;
   if (const auto check = is_backed_up ? std::nullopt : loadCheckRecord(repository)) {
-    if (check->problems + check->damaged_files == 0) return false;
-    // A pull publishes nothing that needs what the last check has found damaged.
-    if (newest.arrival && newest.arrival->pulled > check->started) return false;
+    // A later pull has published nothing that needs what the check had found damaged.
+    const auto has_it = [&](const DamagedStretch& each) { return each.has(newest.source, newest.sequence); };
+    const bool is_later = check->checked.contains(newest.source) && newest.sequence > check->checked.at(newest.source);
+    if (newest.arrival && is_later && check->untraced_packs.empty() && std::ranges::none_of(check->stretches, has_it))
+      return false;
   }
   questions.push_back(
       {Question::kStops, newest.source, "may have a last sound copy",

@@ -13,6 +13,7 @@
 #include "table/lists.h"
 #include "table/loading_cache.h"
 #include "upkeep/check/notes.h"
+#include "upkeep/check/reports.h"
 #include "upkeep/scratch.h"
 #include "upkeep/superseded.h"
 #include "upkeep/verify/ways.h"
@@ -258,8 +259,8 @@ class Verify final : public Program {
   }
 
   void conclude(const Stage& last) override {
-    if (hasRows(last.tables, kFailures)) tryWriting("the damage", [&] { tellBackups(last); });
     if (hasRows(last.tables, kFailedPacks)) tryWriting("the damaged packs", [&] { tellChecks(last); });
+    if (hasRows(last.tables, kFailures)) tryWriting("the damage", [&] { tellBackups(last); });
     const std::optional<DrillRecord> drill = drillRecordOf(parameters_, services_.cache, last.state, last.counters);
     if (drill) tryWriting("the drill", [&] { saveDrillRecord(repository_, parameters_.snapshot.source, *drill); });
   }
@@ -298,7 +299,12 @@ class Verify final : public Program {
     Cursor rows = failed.scan({});
     reportDamage(repository_, parameters_.snapshot.source, [&]() -> std::optional<ObjectId> {
       // The zero id stands for the catalog.
-      if (std::exchange(catalog, false)) return ObjectId{};
+      return std::exchange(catalog, false) ? std::optional(ObjectId{}) : std::nullopt;
+    });
+    if (rows.row() == nullptr) return;
+    TableReader packs(services_.cache, tableOf(last.tables, kFailedPacks));
+    const auto has_failed = [&](const PackId& pack) { return packs.get(encode(pack)).has_value(); };
+    reportHeirs(repository_, repository_.load(parameters_.snapshot), has_failed, [&]() -> std::optional<ObjectId> {
       if (rows.row() == nullptr) return std::nullopt;
       const ObjectId id = keyId(rows.row()->key);
       rows.next();

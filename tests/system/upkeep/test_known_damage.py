@@ -1,12 +1,13 @@
 """Whoever meets damage notes it, and it counts in every answer and in what `forget` keeps."""
 
+import os
 import random
 import shutil
 import signal
 
 import pytest
 
-from mounts import needs_root
+from mounts import NOBODY, needs_root
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 1)
@@ -88,3 +89,93 @@ def test_a_damaged_project_is_neither_called_backed_up_nor_the_last_proved(repo,
         told = repo("restore", "last-proved", tmp_path / project, "--project", project, *SMALL).stderr
         assert next((tmp_path / project).rglob("thesis")).read_bytes() == night * 4096
         assert ("passed over" in told) == (project == "ann")
+
+
+class Home:
+    """Two nights with a thesis each, which is saved by a rename."""
+
+    def __init__(self, repo, folder):
+        self.repo, self.folder, self.path = repo, folder, folder / "home"
+        self.ids = []
+        for text in (b"1", b"2"):
+            self.save(text)
+            self.ids.append(self.night())
+
+    def save(self, text):
+        return write(self.path / "ann/new", text * 4096).rename(self.path / "ann/thesis")
+
+    def night(self, code=0):
+        return self.repo.backup(self.path, "--name", "home", *SMALL, code=code)["snapshot"]
+
+    def lose(self, night):
+        """Returns what brings its packs back."""
+        packs = self.repo.path / "packs" / self.ids[night]
+        away = packs.rename(self.folder / "away")
+        return lambda: away.rename(packs)
+
+
+@pytest.fixture
+def home(repo, tmp_path):
+    return Home(repo, tmp_path)
+
+
+@pytest.mark.parametrize("finder", ["check", "verify", "restore", "dump"])
+def test_whoever_meets_damage_it_counts_until_the_next_backup(repo, home, tmp_path, finder):
+    home.lose(1)
+    more = {"check": SMALL, "verify": ("latest", *SMALL), "restore": ("latest", tmp_path / "out", *SMALL)}
+    repo(finder, *more.get(finder, ("latest", "ann")), code=None)
+    repo("projects", code=3)
+    repo("forget", "--keep-last", 1, code=None)
+    assert repo("dump", home.ids[0], "ann/thesis").out == b"1" * 4096
+    home.night()
+    assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096
+    repo("projects")
+
+
+def test_a_drill_of_an_old_version_says_nothing_of_the_newest(repo, home):
+    write(home.path / "ann/thesis", b"3" * 4096)
+    home.night()
+    home.lose(1)
+    repo("verify", home.ids[1], *SMALL, code=1)
+    repo("projects")
+    repo("forget", "--keep-last", 1)
+
+
+def test_a_drill_of_an_extract_tells_the_backups_of_its_source(repo, home, tmp_path):
+    home.night()
+    rules = (f'[[source]]\nname = "home"\npath = "{home.path}"\nkeep-last = 1\n'
+             '[[source.class]]\nname = "long"\nprojects = ["/ann"]\nkeep-last = 2\n')
+    repo("-c", write(tmp_path / "sheaf.toml", rules.encode()), "forget", *SMALL)
+    with next((repo.path / "packs" / home.ids[1]).iterdir()).open("r+b") as bundle:
+        bundle.write(bytes(os.path.getsize(bundle.name)))
+    repo("verify", "latest", "--source", "home.long", *SMALL, code=1)
+    repo("projects", code=3)
+    home.night()
+    assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096
+
+
+@pytest.mark.parametrize("in_copy", [False, True])
+def test_a_check_that_finds_the_bytes_sound_again_ends_their_reports(repo, home, tmp_path, in_copy):
+    store = tmp_path / "copy" if in_copy else repo.path
+    if in_copy:
+        repo.new_copy(store, *SMALL)
+    for was, now, codes in (("packs", "../away", (1, 3)), ("../away", "packs", (0, 0))):
+        (store / was).rename(store / now)
+        repo("-r", store, "check", *SMALL, code=codes[0])
+        repo("-r", store, "projects", code=codes[1])
+
+
+@needs_root
+def test_a_report_alone_takes_no_last_version_and_goes_with_it(repo, home):
+    repo.prefix = ["setpriv", "--bounding-set=-dac_read_search,-dac_override,-sys_admin"]
+    bring_back = home.lose(1)
+    repo("check", *SMALL, code=1)
+    bring_back()
+    shutil.chown(thesis := home.save(b"2"), NOBODY)
+    thesis.chmod(0o600)
+    home.night(code=3)
+    assert repo("dump", "latest", "ann/thesis", code=3).out == b"2" * 4096
+    thesis.chmod(0o644)
+    home.night()
+    home.lose(1)
+    assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096
