@@ -35,6 +35,8 @@ class Session : public Caller {
   std::map<std::string, std::string> configured_paths;  // of those, by their names
   // `forget` is run for each source of the configuration, and then once more for what concerns them all.
   enum class Slot : uint8_t { kOnly, kOneOfSeveral, kAfterAll } slot = Slot::kOnly;
+  // The names of all heads, once one of the slots has passed beginDeleting().
+  std::optional<std::set<std::string>> sources_of_slots;
   std::vector<std::string> arguments;
   Configuration configuration;
   std::string only_source;  // in the process of one source among several (cli/side_by_side.h)

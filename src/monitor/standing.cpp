@@ -51,6 +51,9 @@ std::vector<std::string> unsavedSources(const ExpectedSources& expected, const s
 
 std::vector<SourceStanding> sourceStandings(Repository& repository, const ExpectedSources& expected) {
   std::vector<SnapshotInfo> heads = repository.heads();
+  for (SnapshotInfo& head : heads) {
+    if (head.removed) head = repository.newestLeft(head.source).value_or(head);
+  }
   std::erase_if(heads, [](const SnapshotInfo& head) { return head.removed || !head.extract_of.empty(); });
   std::map<std::string, SourceStanding> by_name;
   for (const std::string& name : unsavedSources(expected, heads)) by_name[name] = {name};

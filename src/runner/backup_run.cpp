@@ -19,6 +19,8 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
     fail(Fault::kUsage, "{} holds the extracts of {}: give the source another --name", head->source, head->extract_of);
   if (finishErasure(runner, parameters.name)) head = caller.repository().head(parameters.name);
   const auto prepare = [&](NewRun& run) {
+    if (!head && caller.repository().nextSequence(parameters.name) > 1)
+      head = caller.repository().newestLeft(parameters.name);
     if (head) requireKinship(caller.repository(), source, parameters, *head);
     parameters.changes = fetchChangeList(changes, caller.repository(), parameters);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.

@@ -34,5 +34,14 @@ TEST(ReportedDamage, ARunThatIsOpenMeanwhileIsNotComplete) {
   });
 }
 
+TEST(ReportedDamage, ALateReportOfTheCatalogForbidsComplete) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    backUp(site);
+    filesystem.make({kRoot, "new"}, FileType::kRegular);
+    beforeRow(site, "catch-up", [&] { report(site, ObjectId{}); });
+    EXPECT_EQ(site.backUp().info.verdict, Verdict::kPartial);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -152,7 +152,15 @@ Exit forgetChosen(Session& session, const Options& options) {
   const std::string source = chosen.source = chosenSource(session, options);
   if (chosen.all && !session.hasSnapshotsOf(source)) fail(Fault::kNotFound, "there is no snapshot of {}", source);
   chooseRules(session, chosen);
-  if (!chosen.dry_run) beginDeleting(session.repository());
+  if (!chosen.dry_run && !session.sources_of_slots) beginDeleting(session.repository());
+  if (session.slot == Session::Slot::kOneOfSeveral && !session.sources_of_slots) {
+    std::set<std::string> names;
+    for (const SnapshotInfo& head : session.repository().heads()) names.insert(head.source);
+    session.sources_of_slots = std::move(names);
+  } else if (session.sources_of_slots && !chosen.dry_run) {
+    admit(session.repository(), source);
+  }
+  if (session.sources_of_slots) chosen.all_sources = &*session.sources_of_slots;
   Extractor extractor(session, options.pruning.runner);
   chosen.extract = std::bind_front(&Extractor::make, &extractor);
   ForgetReport report;

@@ -40,13 +40,18 @@ bool isNewest(const std::vector<Listed>& listing, const Listed& listed) {
 void requireDispensable(Repository& repository, const std::vector<SnapshotInfo>& heads, const Listed& newest,
                         bool force) {
   const auto head = std::ranges::find(heads, newest.id, &SnapshotInfo::id);
-  const bool may_go = head != heads.end() && (!head->extract_of.empty() || lossIn([&] { repository.load(*head); }));
+  const auto isDamaged = [&] {
+    const auto has = [&](const DamagedStretch& each) { return each.has(newest.source, newest.sequence); };
+    return lossIn([&] { repository.load(*head); }) ||
+           std::ranges::any_of(loadCheckRecord(repository).value_or(CheckRecord{}).stretches, has);
+  };
+  const bool may_go = head != heads.end() && (!head->extract_of.empty() || isDamaged());
   if (may_go && force) return;
   if (may_go) {
     fail(Fault::kFailed, "snapshot {} is the newest of {}, so it stays unless --force is given{}", newest.id,
          newest.source,
-         head->extract_of.empty() ? ". The source then counts as new: nothing reports it as late, and its next backup "
-                                    "accepts any filesystem. Unless it is retired, back it up with --full first"
+         head->extract_of.empty() ? ". What only that one has is then lost, and the next backup stores everything "
+                                    "again. Unless the source is retired, back it up first"
                                   : "");
   }
   fail(Fault::kFailed,
@@ -104,6 +109,8 @@ void removeHead(Repository& repository, const std::vector<SnapshotInfo>& heads, 
   bool removed = head == heads.end();
   if (!removed) withReserve(repository.store(), [&] { removed = repository.removeHead(*head); });
   if (!removed) fail(Fault::kFailed, "{} has just got another snapshot, so nothing was forgotten", source);
+  // They were of that snapshot.
+  removeWithTwins(repository.store(), listKeys(repository.store(), stored::kDamageReports.folder(source)));
 }
 
 // An older release would take the gathered ones for lost.
@@ -144,6 +151,27 @@ bool covers(const ForgetOptions& options, const std::vector<SnapshotInfo>& heads
   return head != heads.end() && (head->removed || head->extract_of == options.source);
 }
 
+// A configuration may have thousands of sources, and each is forgotten by itself.
+void readSources(Repository& repository, const ForgetOptions& options, std::vector<SnapshotInfo>& heads,
+                 std::vector<Listed>& listing) {
+  if (options.source.empty() || options.all_sources == nullptr) {
+    heads = repository.heads();
+    listing = repository.listingUpTo(heads);
+    return;
+  }
+  const std::string prefix = extractSource(options.source, "");
+  std::set<std::string> sources(options.all_sources->lower_bound(prefix),
+                                options.all_sources->lower_bound(prefix + '\xff'));
+  sources.insert(options.source);
+  for (const RetentionClass& each : options.classes.value_or(std::vector<RetentionClass>()))
+    sources.insert(each.sourceFor(options.source));
+  for (const std::string& source : sources) {
+    const std::vector<SnapshotInfo> own = repository.headsOf(source);
+    std::ranges::copy(own, std::back_inserter(heads));
+    std::ranges::move(repository.listingUpTo(own, source), std::back_inserter(listing));
+  }
+}
+
 // It only plans while the report has extracts to make.
 // Nothing, and nothing is forgotten, if a snapshot that it went by has been forgotten or written anew meanwhile. What
 // prune has taken of that one may have held the reason to keep another.
@@ -156,8 +184,9 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
   ForgetReport report;
   const std::vector<std::string> names =
       options.names.empty() ? options.names : removeStrays(repository, options, report);
-  const std::vector<SnapshotInfo> heads = repository.heads();
-  std::vector<Listed> listing = repository.listingUpTo(heads);
+  std::vector<SnapshotInfo> heads;
+  std::vector<Listed> listing;
+  readSources(repository, options, heads, listing);
   std::erase_if(listing, [&](const Listed& listed) { return !covers(options, heads, listed.source); });
   repository.addUnlistedTombstones(listing);
   for (Listed& listed : listing) {

@@ -19,6 +19,8 @@ struct ForgetOptions {
   std::optional<std::vector<RetentionClass>> classes;  // of `source`, if a configuration describes it
   // Makes extracts of those. Once it has returned false, the snapshots that owe one stay.
   std::function<bool(const ExtractParameters&)> extract;
+  // The names of all heads, if the caller has read them. Then no other source's records are read.
+  const std::set<std::string>* all_sources = nullptr;
 };
 
 struct ForgetReport {

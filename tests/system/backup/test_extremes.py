@@ -64,15 +64,14 @@ def test_a_chain_of_directories_costs_a_drill_and_an_erasure_no_more_than_as_man
     assert all(deep < 8 * flat + 2 for flat, deep in zip(*costs)), costs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: forget reads all sources' records for each")
-def test_forgetting_for_one_source_reads_no_more_beside_many(repo, tmp_path):
-    """With a configuration, `forget` does this once for each."""
-    reads = []
+def test_forget_reads_no_more_for_each_configured_source_beside_many(repo, tmp_path):
+    reads, tables = [], ""
     for number in range(1, 17):
         repo.backup(path := write(tmp_path / f"s{number}/file").parent, "--name", path.name, *ONE)
-        if number in (1, 16):
+        tables += f'[[source]]\nname = "{path.name}"\npath = "{path}"\nkeep-last = 1\n'
+        if number in (4, 16):
             repo.prefix = ["sh", "-c", '"$@" && grep syscr /proc/$$/io; true', "sh"]
-            told = repo("forget", "--source", "s1", "--keep-last", 1).stdout
+            told = repo("-c", write(tmp_path / "sheaf.toml", tables.encode()), "forget").stdout
             reads.append(int(re.search(r"syscr: (\d+)", told)[1]))
             repo.prefix = []
-    assert reads[1] < reads[0] + 15
+    assert reads[1] < 4 * reads[0]

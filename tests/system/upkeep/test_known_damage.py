@@ -179,3 +179,18 @@ def test_a_report_alone_takes_no_last_version_and_goes_with_it(repo, home):
     home.night()
     home.lose(1)
     assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096
+
+
+def test_an_open_backup_is_not_complete_over_the_heir_of_a_damaged_file(repo, home):
+    home.save(b"2")
+    write(home.path / "bob/large", os.urandom(9 << 20))
+    backup = repo.start("backup", home.path, "--name", "home", *SMALL, "--max-rate", "10K")
+    backup.wait_for("progress", lambda line: line["phase"] == "walk")
+    with next((repo.path / "packs" / home.ids[1]).iterdir()).open("r+b") as bundle:
+        bundle.seek(-8, os.SEEK_END)
+        bundle.write(bytes(8))
+    repo("check", "--read-data", *SMALL, code=1)
+    repo("limit", "--max-rate", 0)
+    backup.wait(3)
+    home.night()
+    assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096

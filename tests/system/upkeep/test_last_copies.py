@@ -134,7 +134,7 @@ def test_a_sound_version_outlasts_a_night_that_cannot_read_the_damaged_file(repo
     damaged = night(repo, tree, "--full")
     shutil.rmtree(repo.path / "packs" / damaged)
     repo("check", *SMALL, code=1)
-    repo("forget", damaged, "--force", code=1)
+    repo("forget", damaged, code=1)
     shutil.chown(file, NOBODY)
     file.chmod(0o600)
     night(repo, tree, code=3)
@@ -144,10 +144,17 @@ def test_a_sound_version_outlasts_a_night_that_cannot_read_the_damaged_file(repo
     kept(repo)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a lost manifest lets the newest go")
 def test_the_damaged_newest_snapshot_of_a_retired_source_can_be_given_up(repo, tree):
-    night(repo, tree)
+    repo("forget", night(repo, tree), "--force", code=1)
     damaged = night(repo, tree, "--full")
     shutil.rmtree(repo.path / "packs" / damaged)
     repo("check", *SMALL, code=None)
     repo("forget", damaged, "--force")
+    repo("check", *SMALL)
+    # The one before stands for it.
+    assert "home" in repo("status").stdout
+    repo("projects")
+    assert "not the same" in repo("backup", tree / "files", "--name", "home", *SMALL, code=1).stderr
+    night(repo, tree)
+    assert kept(repo, "--prune", *SMALL) == []
+    repo("check", "--read-data", *SMALL)
