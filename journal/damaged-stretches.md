@@ -18,4 +18,12 @@ Three things are younger than the check, and count on the safe side until the ne
 - A stretch that reaches the newest goes on through the backups that ended during the check, and through later ones that left any file unread.
 - A pack that only a reader has met is a stretch from the snapshot whose run wrote it, with no end. The same holds for the records of release 0.5.0. A question was the first idea here. But a mount that reads a snapshot while it is pruned notes packs too, and would have stopped `forget`.
 
+A tester found three holes in the first version.
+
+| Hole | Now |
+|---|---|
+| The check usually comes after the extract, and extracts are made in order, so the sound day could get none. | That day's snapshot stays for as long as the damaged extract. |
+| Two nights were lost, and the file had a new id in each. The neighbour was damaged too. | A neighbour keeps its own neighbours. |
+| A copy never had the snapshot whose run wrote the pack that a restore had met. | `restore`, `dump` and drills note their snapshot, and all before it stay until a check. |
+
 **Cost.** Up to two more snapshots or extracts for each stretch, until it expires or is mended. The neighbour stays even if it does not have the file: looking that up by id would miss a file that an editor has replaced.

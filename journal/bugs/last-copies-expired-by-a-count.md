@@ -13,6 +13,9 @@
 | The newest manifest is lost | The newest that can be read hands its doubts on, and is in doubt if it has a `~lost` |
 | A later night of a rescan forgot that a crossed mount's ids go by path | The [lineage](../lineage.md) hands that on |
 | A closed directory that changed daily kept every snapshot | No doubt is opened for what `~lost` holds |
+| Where ids go by path, or in an image, a new file took the id of one that had moved out of sight | A file that has changed there counts as dropped, and its old copy waits in `~lost` under a stand-in |
+| A plain user's backup dropped a directory that was renamed and then covered by a mount | A listing shows the covered inode's number to anybody. The saved directory with that number is kept as hidden. |
+| A crossed mount with a stray file came over a saved directory, and `forget` took the last copy | A doubt |
 
 | Option | Why not, or why |
 |---|---|
@@ -27,6 +30,10 @@
 
 **Two wrong steps,** which a tester found. The doubt about an expired file ended once its directory was listed, though the file was unreadable or a mount covered it: it now takes on each new blind place. And counting a crossed image among the ids that recur stopped all thinning beside an unreadable directory, so that was undone.
 
-**Still open.** A directory that is renamed and then covered by a mount is dropped under `complete`, though `forget` keeps the snapshot before. Where ids go by path and a new file takes a moved one's name, the snapshot before still stays only for two rounds.
+**What those last three cost.** Where ids do not last and no night is whole, every version of a file stays for a month or two. A plain user cannot see an inode's generation. So if a new mount point gets the number of a directory that was deleted that day, the old files are kept as hidden, and nights are `partial` until the mount is excluded or crossed.
 
-**Tests.** `Seasons.*`, `Lost.StayForAMonthAndThenKeepOneSnapshot`, `Lost.CostABusySourceOneSnapshotAMonth`, `LostBehindErrors.*`, `test_last_copies.py`, `test_blind_places.py`. `LostOracle`, the oracle of mounts and the storms' checker now demand a copy for as long as the file lives.
+**What cannot be mended.** Where ids go by path, a listing has no numbers. `mv a b` and `rm -r a; mkdir b` then answer every call alike once `b` is covered, so the night is `complete`, and only the doubt keeps the snapshot before. The same doubt serves a plain user on Lustre, whose listed numbers are folded from the ids, and nights from a list.
+
+**A simulation found another way.** After a clock had fallen back, a round that ended before a short night counted as one after it, and `forget` took the snapshot before that night. A round now settles no night with a higher sequence.
+
+**Tests.** `Seasons.*`, `Lost.StayForAMonthAndThenKeepOneSnapshot`, `Lost.CostABusySourceOneSnapshotAMonth`, `LostBehindErrors.*`, `test_last_copies.py`, `test_reused_names.py`, `test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version`, `test_blind_places.py`. `LostOracle`, the oracle of mounts and the storms' checker now demand a copy for as long as the file lives. `LostOracle` lets one leave `~lost` only after 30 days or an exclusion, and then demands the doubt on every night.

@@ -11,6 +11,8 @@
 | An ACL on an overlay of XFS never restored cleanly | XFS's own copy of it was dropped only on XFS | It is dropped everywhere |
 | `--map-uid` read a pipe without end | Only a file's size was checked | The bytes are counted |
 
-**Left.** The turned chain still takes quadratic time, presumably in `wayUp`. So does `forget` in the number of configured sources. Reading the ledger once for all of them would let it delete by an older view.
+**Left.** The turned chain still takes quadratic time, presumably in `wayUp`.
+
+**`forget` took quadratic time in the configured sources,** since it read all sources' records for each. Reading them once for all would let it delete by an older view. So it passes the whole gate once, keeps only the sources' names, and reads each source and its extracts afresh in their turn (`test_forget_reads_no_more_for_each_configured_source_beside_many`).
 
 **Tests.** `test_extremes.py`.

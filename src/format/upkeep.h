@@ -29,7 +29,7 @@ struct Hold {
 // The snapshots of a source, by their sequence, in all of which one file is damaged, or the catalog.
 struct DamagedStretch {
   std::string source;
-  uint64_t first = 0;
+  uint64_t first = 0;  // zero if only a reader has met it
   uint64_t last = 0;
 
   bool has(const std::string& of, uint64_t sequence) const {

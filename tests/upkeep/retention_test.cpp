@@ -10,13 +10,14 @@ constexpr int64_t kStart = 1704110400;
 // One snapshot for each letter, `step` apart: c is complete, p partial, u unproved, i incomplete, and s one that
 // supersedes the last. Those that go come back as dots.
 std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t step = kDay,
-                 int64_t now = kStart + 9999 * kDay, Time settled = {}) {
+                 int64_t now = kStart + 9999 * kDay, Time settled = {}, uint64_t settled_by = UINT64_MAX) {
   setenv("TZ", "UTC", 1);
   tzset();
   std::vector<SnapshotInfo> snapshots;
   snapshots.reserve(verdicts.size());
   for (size_t i = 0; i < verdicts.size(); ++i) {
     snapshots.push_back({.id = std::to_string(i),
+                         .sequence = i + 1,
                          .started = {kStart + static_cast<int64_t>(i) * step},
                          .finished = {kStart + static_cast<int64_t>(i) * step},
                          .verdict = verdicts[i] == 'c'                         ? Verdict::kComplete
@@ -25,7 +26,7 @@ std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t st
                          .supersedes = verdicts[i] == 's',
                          .unproved = verdicts[i] == 'u' ? 1U : 0U});
   }
-  const auto reasons = applyPolicy(policy, snapshots, {now}, settled);
+  const auto reasons = applyPolicy(policy, snapshots, {now}, {settled, settled_by});
   for (size_t i = 0; i < verdicts.size(); ++i) {
     if (reasons[i].empty()) verdicts[i] = '.';
   }
@@ -174,6 +175,10 @@ TEST(Retention, ARunThatReadOnAfterMidnightDoesNotTakeTheDayOfItsStart) {
   snapshots.back().proof = Proof::kRelisting;
   snapshots.erase(snapshots.begin() + 2);
   EXPECT_THAT(reasons(Period::kWeek)[1], testing::ElementsAre("finished weekly"));
+}
+
+TEST(Retention, ARoundSettlesNoLaterNightWhoseClockIsBehind) {
+  EXPECT_EQ(kept({{1}}, "ciii", kDay, kStart + 99 * kDay, {kStart + 9 * kDay}, 2), ".iii");
 }
 
 }  // namespace

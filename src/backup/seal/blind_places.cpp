@@ -78,18 +78,17 @@ class Comparison {
     return !now || !before || now->attributes.ctime != before->attributes.ctime || now->attributes.ctime >= last_began_;
   }
 
-  // Each has those before it too.
-  enum Kinds : uint8_t { kMounts, kDirectories, kFiles };
+  enum Kinds : uint8_t { kMounts = 1, kDirectories = 2, kFiles = 4, kAll = 7 };
 
   // Those that are new or have changed, until there are too many. A file that was never read may be a moved one too.
-  std::vector<ObjectId> stirred(Kinds kinds, bool still_ones_too = false) {
+  std::vector<ObjectId> stirred(int kinds, bool still_ones_too = false) {
     std::vector<ObjectId> places;
     for (Cursor rows = blind_.scan({}); rows.row() && places.size() <= kMostPlaces; rows.next(), yieldIfBusy()) {
       const ObjectId id = keyId(rows.row()->key);
       const auto note = decode<Note>(rows.row()->value);
       const bool is_mount = note.reason == Note::kMountPoint || note.reason == Note::kHidden;
       const Kinds kind = is_mount ? kMounts : note.reason == Note::kUnreadable ? kFiles : kDirectories;
-      if ((!places.empty() && places.back() == id) || kind > kinds) continue;
+      if ((!places.empty() && places.back() == id) || (kind & kinds) == 0) continue;
       if (still_ones_too || isNew(note) || (note.reason == Note::kUnlisted && hasChanged(id))) places.push_back(id);
     }
     return places;
@@ -165,7 +164,7 @@ std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
     const std::set<std::string> forgotten = forgottenIds(run.context.repository, run.context.parameters.name);
     std::erase_if(doubts, [&](const Doubt& doubt) { return forgotten.contains(doubt.snapshot); });
   }
-  const std::vector<ObjectId> stirred = doubts.empty() ? std::vector<ObjectId>() : places.stirred(Comparison::kFiles);
+  const std::vector<ObjectId> stirred = doubts.empty() ? std::vector<ObjectId>() : places.stirred(Comparison::kAll);
   const auto isListed = [&](ObjectId id) { return !cut && !places.isBlind(id); };
   const auto mayHaveLetGo = [&](ObjectId id) { return !places.isBlind(id) || places.hasChanged(id); };
   for (Doubt& doubt : doubts) {
@@ -180,14 +179,15 @@ std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
   const bool dropped =
       by_path || counter(counters, kDroppedObjectsCounter) > 0 || hasRows(last.tables, kLostObjectsTable);
   // `~lost` has all that for as long as a directory cannot be listed. It does not wait for a mount to go.
-  const bool is_in_lost = !by_path && mayHaveMissedMoves(run) && keepsAllItDropped(run);
+  const bool is_in_lost = mayHaveMissedMoves(run) && keepsAllItDropped(run);
   // Without the last catalog nothing tells what had links.
   const bool linked = counter(counters, kLinkedDropsCounter) > 0 || (!run.state.base && !run.state.former);
   // A night that is cut short or unproved may leave the dropping to a later one, which sees no change any more.
   if (!last.info.id.empty() && (dropped || linked || cut || tonight.unproved > 0)) {
     doubts.push_back(
         {.snapshot = last.info.id, .since = tonight.nightTime(), .awaits_look = cut && dropped && !is_in_lost});
-    const auto kinds = is_in_lost ? Comparison::kMounts : by_path ? Comparison::kFiles : Comparison::kDirectories;
+    const int kinds =
+        Comparison::kMounts | (is_in_lost ? 0 : Comparison::kDirectories) | (by_path ? Comparison::kFiles : 0);
     addPlaces(doubts.back(), places.stirred(kinds, /*still_ones_too=*/linked));
   }
   updateUnprovedDrops(run, last, tonight, doubts);

@@ -52,7 +52,7 @@ void DamageMet::tell(Repository& repository) const {
     // The reading itself has noted those.
     const std::vector<PackId> known = loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs;
     const std::set failed(known.begin(), known.end());
-    if (!packs_.empty()) addSuspects(repository, {packs_.begin(), packs_.end()});
+    if (!packs_.empty()) addSuspects(repository, snapshot_.info, {packs_.begin(), packs_.end()});
     auto file = files_.begin();
     const auto next = [&] { return file == files_.end() ? std::nullopt : std::optional(*file++); };
     if (!files_.empty())

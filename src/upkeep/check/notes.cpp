@@ -76,9 +76,9 @@ void saveCheckRecord(Repository& repository, const CheckRecord& record) {
   replaceNotes(repository, stored::kFindings.folder(), record);
 }
 
-void addSuspects(Repository& repository, std::vector<PackId> packs) {
+void addSuspects(Repository& repository, const SnapshotInfo& met_in, std::vector<PackId> packs) {
   putSealed(repository.store(), repository.sealer(), stored::kFindings.key(randomName()),
-            CheckRecord{.damaged_packs = std::move(packs)});
+            CheckRecord{.damaged_packs = std::move(packs), .stretches = {{met_in.source, 0, met_in.sequence}}});
 }
 
 std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& read) {

@@ -21,7 +21,7 @@ void saveCheckPlace(Repository& repository, uint64_t place);
 std::optional<CheckRecord> loadCheckRecord(Repository& repository);
 void saveCheckRecord(Repository& repository, const CheckRecord& record);
 // For the next check to read, and to mend if it can.
-void addSuspects(Repository& repository, std::vector<PackId> packs);
+void addSuspects(Repository& repository, const SnapshotInfo& met_in, std::vector<PackId> packs);
 
 // The packs that another check has found damaged, and that a run which began with the suspects `read` has not read.
 std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& read);

@@ -95,8 +95,11 @@ void endReports(Repository& repository, const SnapshotInfo& newest, const std::s
     lossIn([&] {
       const Table rows = loadDamageReport(repository, key);
       if (is_backed_up && !isExplained(rows)) return;
-      // Its rows stay, since an open backup may be reading them.
       removeWithTwins(repository.store(), {key});
+      // An open backup may be reading its rows.
+      for (const Segment& segment : is_backed_up ? Table() : rows) {
+        if (!segment.object.empty()) removeWithTwins(repository.store(), {segment.object});
+      }
     });
   }
 }

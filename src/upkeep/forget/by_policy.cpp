@@ -100,14 +100,13 @@ bool mayLoseSoundCopy(Repository& repository, const std::vector<Decision>& decis
 bool askAboutDamage(Repository& repository, const std::vector<Decision>& decisions, std::vector<Question>& questions) {
   const SnapshotInfo& newest = decisions.back().info;
   if (std::ranges::none_of(decisions, goes) || !mayLoseSoundCopy(repository, decisions)) return false;
-  // No backup ends the reports of extracts or of a copy.
-  const bool is_backed_up = newest.extract_of.empty() && !newest.arrival;
+  // No backup ends the reports of a copy.
+  const bool is_backed_up = !newest.arrival;
   if (const auto check = is_backed_up ? std::nullopt : loadCheckRecord(repository)) {
     // A later pull has published nothing that needs what the check had found damaged.
     const auto has_it = [&](const DamagedStretch& each) { return each.has(newest.source, newest.sequence); };
     const bool is_later = check->checked.contains(newest.source) && newest.sequence > check->checked.at(newest.source);
-    if (newest.arrival && is_later && check->untraced_packs.empty() && std::ranges::none_of(check->stretches, has_it))
-      return false;
+    if (is_later && check->untraced_packs.empty() && std::ranges::none_of(check->stretches, has_it)) return false;
   }
   questions.push_back(
       {Question::kStops, newest.source, "may have a last sound copy",
@@ -127,9 +126,8 @@ void heedDamage(Repository& repository, const KnownDamage& damage, const std::ve
     if (i >= decisions.size() || !goes(decisions[i])) stays.insert(i);
   }
   // The answer decides what stays for the newest. But an extract may be that for a year, and no backup mends it.
-  const size_t newest = decisions.size() - 1;
-  const bool is_covered = !series.back().extract_of.empty() && !damage.neighbours(series, {newest}).empty();
-  if (!is_covered && askAboutDamage(repository, decisions, questions)) stays.erase(newest);
+  if (series.back().extract_of.empty() && askAboutDamage(repository, decisions, questions))
+    stays.erase(decisions.size() - 1);
   for (const size_t i : damage.neighbours(series, stays)) {
     if (i < decisions.size() && goes(decisions[i])) decisions[i].reasons.emplace_back("next to a damaged one");
   }
@@ -228,7 +226,7 @@ void keepRecentArrivals(std::vector<Decision>& decisions) {
 // Of one source, or of the extracts of one class. Those that are yet to be made count, and get no decision.
 std::vector<Decision> applyRules(Repository& repository, const SnapshotList& list, const RetentionPolicy& policy,
                                  const std::vector<SnapshotInfo>& infos, ForgetReport& report) {
-  const Time settled = infos.back().extract_of.empty() ? twoRoundsAgo(repository, infos) : Time{};
+  const Settled settled = infos.back().extract_of.empty() ? twoRoundsAgo(repository, infos) : Settled{};
   const auto reasons = applyPolicy(policy, infos, wallClock(), settled);
   std::vector<Decision> decisions;
   for (size_t i = 0; i < infos.size(); ++i) {
@@ -274,15 +272,22 @@ bool planSource(Repository& repository, const SnapshotList& list, const ForgetOp
   std::vector<Decision> decisions = applyRules(repository, list, options.policy, infos, report);
   const std::vector<PlannedExtracts> classes = planClasses(repository, list, options, decisions, questions, report);
   keepWhatIsInDoubt(repository, decisions, options.force, questions);
-  heedDamage(repository, list.damage, infos, decisions, questions);
-  askAboutFall(repository.store(), decisions, infos.back(), questions);
+  std::vector<Decision> of_extracts;
   for (const auto& [policy, snapshots] : classes) {
     std::vector<Decision> extracts = applyRules(repository, list, policy, snapshots, report);
     if (extracts.empty()) continue;
     heedDamage(repository, list.damage, snapshots, extracts, questions);
     askAboutFall(repository.store(), extracts, snapshots.back(), questions);
-    decisions.insert(decisions.end(), extracts.begin(), extracts.end());
+    of_extracts.insert(of_extracts.end(), extracts.begin(), extracts.end());
+    const std::set<std::string> before = list.damage.lastBefore(snapshots, infos);
+    for (Decision& decision : decisions) {
+      if (goes(decision) && before.contains(decision.info.id))
+        decision.reasons.emplace_back("before a damaged extract");
+    }
   }
+  heedDamage(repository, list.damage, infos, decisions, questions);
+  askAboutFall(repository.store(), decisions, infos.back(), questions);
+  decisions.insert(decisions.end(), of_extracts.begin(), of_extracts.end());
   settle(questions, options.force, decisions, report);
   for (auto first = decisions.begin(); first != decisions.end();) {
     const auto end = std::find_if(first, decisions.end(),

@@ -42,10 +42,10 @@ bool hasSaved(const Rows& rows, const Bytes& path) {
 
 }  // namespace
 
-Time twoRoundsAgo(Repository& repository, const std::vector<SnapshotInfo>& snapshots) {
+Settled twoRoundsAgo(Repository& repository, const std::vector<SnapshotInfo>& snapshots) {
   const Time last_round = allSavedSince(repository, snapshots.back());
   for (const SnapshotInfo& info : snapshots | std::views::reverse) {
-    if (info.finished < last_round) return allSavedSince(repository, info);
+    if (info.finished < last_round) return {allSavedSince(repository, info), info.sequence};
   }
   return {};
 }

@@ -7,7 +7,7 @@
 namespace sheaf {
 
 // The latest time since which every project has been saved, and then saved again.
-Time twoRoundsAgo(Repository& repository, const std::vector<SnapshotInfo>& snapshots);
+Settled twoRoundsAgo(Repository& repository, const std::vector<SnapshotInfo>& snapshots);
 
 // A snapshot has all that its base had saved. But after a damaged catalog, or a new filesystem, a project has no time
 // until a night has got to it. Nor has what cannot be read a last version. So the last snapshot that has it saved stays

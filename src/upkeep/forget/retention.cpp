@@ -185,12 +185,13 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
 
 // A night that was cut short cannot tell a move from a removal. What it has dropped may have no other copy until a look
 // at the whole tree has ended. The night itself stays too, or the next `forget` would not know.
-void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots, Time settled,
+void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots, Settled settled,
                              std::vector<std::vector<std::string>>& reasons) {
   // A look that is unproved may have missed what moved behind it, which the next one finds.
   for (size_t i = snapshots.size(), looks = 0; i-- > 1;) {
     if (snapshots[i].verdict != Verdict::kIncomplete && (snapshots[i].unproved == 0 || ++looks == 2)) break;
-    if (snapshots[i].supersedes || snapshots[i].finished < settled) continue;
+    if (snapshots[i].supersedes || (snapshots[i].finished < settled.time && snapshots[i].sequence <= settled.sequence))
+      continue;
     if (reasons[i - 1].empty()) reasons[i - 1] = {"has what the next may lack"};
     if (reasons[i].empty()) reasons[i] = {"may lack what the last has"};
   }
@@ -283,7 +284,8 @@ const char* periodName(Period period) {
 }
 
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
-                                                  const std::vector<SnapshotInfo>& snapshots, Time now, Time settled) {
+                                                  const std::vector<SnapshotInfo>& snapshots, Time now,
+                                                  Settled settled) {
   std::vector<std::vector<std::string>> reasons = applyByTime(policy, snapshots, now);
   if (!reasons.empty() && reasons.back().empty()) reasons.back() = {"newest"};
   keepWhatShortNightsLack(snapshots, settled, reasons);

@@ -37,13 +37,18 @@ struct RetentionPolicy {
 // "last" or "daily", and so on.
 const char* periodName(Period period);
 
+// Every project has been saved twice since then, so what had moved by then has been found.
+struct Settled {
+  Time time;
+  uint64_t sequence = UINT64_MAX;  // of the snapshot that ended the first round: a later one's clock may be behind
+};
+
 // For the snapshots of one source, oldest first: why each is kept, or nothing. Each counts, whatever its verdict, since
 // what a night cannot read or reach keeps its last version. The newest always stays. If the times fall back, it is
 // unknown which clock was right, so the policy is also applied without the snapshots of the one, and without those of
-// the other, and the last N that were made stay. Every project has been saved twice since `settled`, so what had moved
-// by then has been found.
+// the other, and the last N that were made stay.
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now,
-                                                  Time settled = {});
+                                                  Settled settled = {});
 
 }  // namespace sheaf

@@ -290,7 +290,7 @@ class Verify final : public Program {
     for (Cursor rows = failed.scan({}); rows.row() != nullptr; rows.next()) {
       packs.push_back(decode<PackId>(rows.row()->key));
     }
-    addSuspects(repository_, std::move(packs));
+    addSuspects(repository_, parameters_.snapshot, std::move(packs));
   }
 
   void tellBackups(const Stage& last) {

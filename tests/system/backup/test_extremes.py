@@ -3,8 +3,6 @@
 import os
 import re
 
-import pytest
-
 from mounts import Local, Overlay, needs_root
 from programs import run
 from trees import write, write_sparse

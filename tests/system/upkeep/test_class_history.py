@@ -177,3 +177,15 @@ def test_a_snapshot_that_is_known_to_be_damaged_does_not_stand_for_its_month(sit
         site.forget()
         site.repo("check", *SMALL, code=1)
         assert site.days() == ["01-31", "02-27"]
+
+
+def test_an_extract_that_is_found_damaged_later_keeps_the_sound_snapshot_before(site):
+    site.nights("01-31", "02-25", "02-26", "02-27", "02-28", "03-01")
+    ids = [line["id"] for line in site.repo.json("snapshots")]
+    site.forget("--keep-daily", 9)
+    shutil.rmtree(site.repo.path / "packs" / ids[4])
+    for day in ("04-01", "05-01"):
+        site.repo("check", *SMALL, code=1)
+        site.nights(day)
+        site.forget()
+        assert site.days(source="site") == ["02-27", day]

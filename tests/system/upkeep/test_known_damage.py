@@ -194,3 +194,26 @@ def test_an_open_backup_is_not_complete_over_the_heir_of_a_damaged_file(repo, ho
     backup.wait(3)
     home.night()
     assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096
+
+
+def test_a_damaged_neighbour_keeps_its_own(repo, home):
+    for text in (b"3", b"4"):
+        home.save(text)
+        home.ids.append(home.night())
+    for night in (1, 2):
+        shutil.rmtree(repo.path / "packs" / home.ids[night])
+    repo("check", *SMALL, code=1)
+    repo("forget", "--keep-last", 2)
+    assert repo("dump", home.ids[0], "ann/thesis").out == b"1" * 4096
+
+
+def test_a_copy_heeds_a_reader_though_it_never_had_the_night_that_stored_the_bytes(repo, home, tmp_path):
+    damaged = home.night()
+    home.save(b"3")
+    home.night()
+    repo("forget", home.ids[1])
+    repo.new_copy(copy := tmp_path / "copy", *SMALL)
+    (copy / "packs").rename(tmp_path / "away")
+    repo("-r", copy, "dump", damaged, "ann/thesis", code=1)
+    repo("-r", copy, "forget", "--keep-last", 2)
+    assert repo.json("-r", copy, "snapshots")[0]["id"] == home.ids[0]

@@ -37,15 +37,17 @@ def test_where_ids_go_by_path(repo, owned, tmp_path, nights_between):
     (tree / "remote").mkdir()
     owned(Bound, mock.path, tree / "remote")
     close(tree / "closed")
+    write(mock.shown / "still")  # or it would look like a bare mount point
     thesis = write(mock.shown / "thesis", b"years of work")
-    for _ in range(2):
-        night(repo, tree, 3)
+    night(repo, tree, 3)
     shutil.move(thesis, tree / "closed/deep")
     for _ in range(nights_between):
         night(repo, tree, 3)
     write(thesis, b"another")
     for _ in range(2):
-        assert b"years of work" in night(repo, tree, 3)[-1]
+        (tree / "closed").touch()
+        [archive] = night(repo, tree, 3)
+        assert b"years of work" in archive
     (tree / "closed").chmod(0o755)
     [archive] = night(repo, tree, 0)
     assert archive.count(b"years of work") == 1
