@@ -16,11 +16,13 @@
 #include "backup/list/lost_links.h"
 #include "backup/list/spellings.h"
 #include "backup/list/unsaved_links.h"
+#include "backup/list/wrong_root.h"
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
 #include "backup/night/turns.h"
+#include "backup/night/unconfirmed.h"
 #include "backup/open.h"
 #include "backup/projects/rows.h"
 #include "backup/relist/passes.h"
@@ -38,6 +40,7 @@
 #include "backup/walk/rounds.h"
 #include "backup/walk/shared_ids.h"
 #include "backup/walk/unseen.h"
+#include "backup/walk/unsure_rules.h"
 
 namespace sheaf {
 namespace {
@@ -58,6 +61,7 @@ bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.inf
 bool isRepairing(Planner& run) { return run.state.repairs > 0; }
 bool hasDamagedBase(Planner& run) { return run.state.base && foundBaseDamaged(run); }
 bool hasTimeToFold(Planner& run) { return run.state.base && !isClosing(run); }
+bool hasLog(Planner& run) { return run.state.logged; }
 bool lacksLog(Planner& run) { return !run.state.logged; }
 // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
 bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk() && run.has(kOrphanTable); }
@@ -107,6 +111,16 @@ const Row kSummingWriters[] = {
   {.id = "sum", .due = has<kDirtyObjects>, .drains = {kKnownWriters, kDirtyObjects}, .plan = planSummingWriters},
 };
 
+const Row kPlacingHanging[] = {
+  {.id = "hanging", .due = has<kHangingTable>, .reads = {kCatalog}, .drains = {kHangingTable},
+                    .plan = planPlacingHanging},
+};
+
+const Row kListingUnexcluded[] = {
+  {.id = "unexcluded", .due = has<kUnsureRulesTable>, .reads = {kCatalog}, .drains = {kUnsureRulesTable},
+                       .plan = planListingUnexcluded},
+};
+
 const Row kStages[] = {
   {.id = "open",                .shown = "open", .plan = openBackupRun},
   {.id = "open/verify",         .shown = "open", .due = buildsFullOnBase, .plan = planVerifyingBase,
@@ -141,9 +155,13 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying, .finish = endWalking,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {goesOnDisturbed, "relist/unproved"},
-                                          {isFrozen, "reread"}, {goesOn, "reread"},
-                                          {lacksLog, "relist/owed files"}}},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {hasLog, "catch-up/new rules"}}},
+  {.id = "confirm/rank",        .shown = "list again", .due = confirmsTonight, .reads = {kCatalog, kUnconfirmedTable},
+                                .plan = planRankingUnconfirmed},
+  {.id = "confirm/level",       .shown = "list again", .due = confirmsTonight, .reads = {kWaysTable, kUnconfirmedTable},
+                                .plan = planConfirming, .repeats = true, .finish = endConfirming,
+                                .jumps = {{goesOnDisturbed, "relist/unproved"}, {isFrozen, "reread"},
+                                          {goesOn, "reread"}, {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
   {.id = "catch-up/new rules",  .shown = "excluding", .due = followsLogWithNewRules, .plan = planNewRules},
@@ -192,7 +210,8 @@ const Row kStages[] = {
   {.id = "catch-up/read again", .shown = "reading logs", .plan = readMovesSinceRanking,
                                 .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/first places", .shown = "settling", .due = hasManyContestedDirectories, .reads = {kCatalog},
-                                .drains = {kContestedDirectories}, .plan = planGivingFirstPlaces, .repeats = true},
+                                .drains = {kContestedDirectories}, .plan = planGivingFirstPlaces,
+                                .chores = kPlacingHanging, .repeats = true},
   {.id = "catch-up/places",     .shown = "settling", .due = has<kContestedDirectories>, .reads = {kCatalog},
                                 .drains = {kContestedDirectories}, .plan = planJoin<BackupTask::kCheckPlaces>},
   {.id = "catch-up/directories", .shown = "settling", .due = has<kCheckedDirectories>,
@@ -213,6 +232,8 @@ const Row kStages[] = {
                                 .plan = planHintedNames, .chores = kReading},
   {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
                                 .plan = planHintedDirectories, .chores = kReading},
+  {.id = "list/root",           .shown = "walk", .due = owesCheckOfRoot, .reads = {kCatalog}, .plan = planCheckingRoot,
+                                .finish = endCheckingRoot},
   {.id = "list/spellings",      .shown = "walk", .due = has<kUnknownNamesTable>, .reads = {kCatalog},
                                 .drains = {kUnknownNamesTable}, .plan = planFindingSpellings},
   {.id = "list/doubt",          .shown = "walk", .due = mayHaveFailedHints, .plan = planDoubtingHints},
@@ -306,7 +327,8 @@ const Row kStages[] = {
   {.id = "seal/date view",      .shown = "seal", .due = readsViewOfUnknownAge, .reads = {kCatalog},
                                 .plan = planDatingView, .finish = endDatingView},
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
-  {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook},
+  {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook,
+                                .chores = kListingUnexcluded},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
                                 .plan = planLastCopies},
   {.id = "seal/new damage",     .shown = "seal", .due = hasBase, .plan = planListingNewDamage},
