@@ -8,7 +8,7 @@
 
 | How it showed | Fix |
 |---|---|
-| After a repair, a stale report made a night drop the sound last version of a file that it could not read. `forget` then took the only copy. | The copy is kept, also in `~lost`, and its report goes with it to the new id. |
+| After a repair, a stale report made a night drop the sound last version of a file that it could not read. `forget` then took the only copy. | The copy is kept, and its report goes with it to the new id. |
 | A drill of an old version failed the morning check for a sound new one, and cost that one in the same way. A drill of an extract told no backup. | `reportHeirs` reports the files of the newest snapshot that share the failed packs, by id or by path, also in an extract's source. |
 | What a restore had met counted nowhere until a check. | `restore` and `dump` report as a drill does. |
 | A mended vault failed the morning check for ever. A repair beside a backup made it `partial`. | A check that has read all noted packs ends the earlier reports. |
@@ -16,6 +16,8 @@
 | An open backup was `complete` over a damaged file's successor, or over a damaged catalog. | The seal also looks at a reported file's paths, and a late report of the catalog makes the night `partial`. |
 
 **Not chosen.** Packs in the reports themselves. Release 0.5.0 would misread them, and `projects` would have to scan a catalog to find their files.
+
+**A wrong step** kept reported files in `~lost` too. An old test showed why not: a deleted, rotten file would be in every snapshot for a month, and stop every copy. The snapshot before is in doubt instead.
 
 **Cost.** A drill or a restore that fails looks each failed file up in the newest snapshot. The rows of a large report that a check ends stay in the store if a backup might be reading them.
 

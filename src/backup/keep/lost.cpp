@@ -16,7 +16,7 @@ namespace {
 constexpr std::string_view kNewlyLostCounter = "lost_tonight";
 constexpr std::string_view kGivenUpCounter = "lost_given_up";
 constexpr std::string_view kExpiredCounter = "lost_expired";
-constexpr std::string_view kExcludedCounter = "lost_excluded";
+constexpr std::string_view kLetGoCounter = "lost_excluded";
 constexpr int64_t kSecondsHeld = 30 * (24h / 1s);
 constexpr size_t kChunksPerTask = 16384;
 constexpr size_t kAtOnce = 32;
@@ -94,6 +94,8 @@ class LostWriter {
     const std::optional<ObjectRecord> met = walk_.catalog.record(id);
     if (met && met->data != ObjectRecord::kMissing && !mayBeAnother(walk_, id, record, *met)) return;
     if ((!met && isDeleted(id, type)) || !is_stored_(from.objects, id, step_)) return step_.count(kGivenUpCounter);
+    // It would fail every check and copy for a month. But it may be mended, so the snapshot before stays.
+    if (walk_.isDamaged(id)) return step_.count(kLetGoCounter);
     // What is met and gets no contents, as behind a guard, has its only copy here. So may what was replaced.
     const NameRow row{met ? newStandIn(walk_, idKey(id).append(kLostName)) : id, type};
     uint32_t names = 0;
@@ -109,7 +111,7 @@ class LostWriter {
     // A pending file that has moved may have had both names.
     record.attributes.links = std::max(record.attributes.links, names);
     if (names > 0) putFile(id, row.id, std::move(record));
-    if (names == 0) step_.count(carried_ ? kExcludedCounter : kGivenUpCounter);
+    if (names == 0) step_.count(carried_ ? kLetGoCounter : kGivenUpCounter);
   }
 
   CatalogView from;
@@ -315,7 +317,7 @@ std::vector<LostNight> nightsInLost(const Planner& run) {
 
 std::optional<Time> lostFilesLetGoSince(const Planner& run) {
   const std::vector<LostNight>& nights = run.state.lost;
-  if (counter(run.stage.counters, kExcludedCounter) > 0) return nights.back().since;
+  if (counter(run.stage.counters, kLetGoCounter) > 0) return nights.back().since;
   if (counter(run.stage.counters, kExpiredCounter) == 0) return std::nullopt;
   Time since = nights.front().since;
   for (const LostNight& night : nights) {

@@ -2,7 +2,7 @@
 
 // Some files leave a snapshot with no proof that they are gone, and `~lost` cannot hold them until there is one:
 //
-// - It has held them for a month, or the rules now exclude their old paths.
+// - It has held them for a month, the rules now exclude their old paths, or they are reported as damaged.
 // - They were hidden, so that even a night which sees the whole tree does not find them.
 // - Their mount has gone from its place, or a crossed one has come that may cover them.
 //
