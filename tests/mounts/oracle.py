@@ -33,12 +33,14 @@ import collections
 import enum
 import errno
 from dataclasses import dataclass, replace
+from datetime import datetime
 from typing import Any, Iterator, NamedTuple
 
 from stored import Entry, Snapshot
 from truth import FIRST_GROUP, Night, Node, Place, first_version_with, held
 
 PASSES = 3
+MOST_DAYS_IN_LOST = 62
 # The reasons that say that the run could not look at something.
 FAILURES = {"unreadable", "unlisted", "lookup_failed", "pending"}
 
@@ -115,6 +117,7 @@ class Judgement:
         self.lost_before: set[Node] = last.lost if last else set()
         self.last_owners: dict[str, list[Node]] = last.owners if last else {}
         self.lost_owners: dict[str, list[Node]] = dict(last.lost_owners) if last else {}
+        self.lost_since: dict[str, datetime] = dict(last.lost_since) if last else {}
         self.lost: set[Node] = set()
         self.old: set[Node] = set()  # listed as having an earlier version
         self.closed: set[Node] = set()
@@ -358,6 +361,9 @@ class Judgement:
             if path not in self.last_lost:
                 self.lost_owners[path] = self.last_owners.get(old_path, [])
             self.lost.update(self.lost_owners[path])
+            now = datetime.fromisoformat(self.snapshot.summary["time"])
+            if (now - self.lost_since.setdefault(path, now)).days > MOST_DAYS_IN_LOST:
+                yield Fault("misplaced", f"~lost/{path} stays after two months")
         for node in self.lost_before:
             if not self.has_copy(node) and self.is_owed_its_copy(node):
                 yield Fault("deleted", f"the last snapshot's ~lost had {self.describe(node)}")
