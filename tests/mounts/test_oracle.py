@@ -156,6 +156,7 @@ def test_a_removed_tree_is_kept_only_in_lost(scene):
         assert scene.kinds(scene.look(), lost={"monday/b/deep": before["a/inner/deep"]}, **UNPROVED) == {"misplaced"}
         assert scene.kinds(scene.look(), lost=lost, **UNPROVED) == set()
         scene.last = scene.judge(scene.look(), lost=lost, **UNPROVED)
+    assert scene.kinds(scene.look(), lost=lost, time="2999-01-01T00:00:00Z", **UNPROVED) == {"misplaced"}
 
 
 def test_a_file_that_hides_stays_in_lost(scene):

@@ -8,6 +8,7 @@
 #include "cli/guarded.h"
 #include "cli/output/snapshot_output.h"
 #include "cli/upkeep_run.h"
+#include "repository/reserve.h"
 #include "runner/extract_run.h"
 #include "upkeep/writing.h"
 
@@ -152,7 +153,15 @@ Exit forgetChosen(Session& session, const Options& options) {
   const std::string source = chosen.source = chosenSource(session, options);
   if (chosen.all && !session.hasSnapshotsOf(source)) fail(Fault::kNotFound, "there is no snapshot of {}", source);
   chooseRules(session, chosen);
-  if (!chosen.dry_run) beginDeleting(session.repository());
+  if (!chosen.dry_run && !session.sources_of_slots) beginDeleting(session.repository());
+  if (session.slot == Session::Slot::kOneOfSeveral && !session.sources_of_slots) {
+    std::set<std::string> names;
+    for (const SnapshotInfo& head : session.repository().heads()) names.insert(head.source);
+    session.sources_of_slots = std::move(names);
+  } else if (session.sources_of_slots && !chosen.dry_run) {
+    admit(session.repository(), source);
+  }
+  if (session.sources_of_slots) chosen.all_sources = &*session.sources_of_slots;
   Extractor extractor(session, options.pruning.runner);
   chosen.extract = std::bind_front(&Extractor::make, &extractor);
   ForgetReport report;
@@ -172,6 +181,7 @@ Exit run(Session& session, const Options& options) {
   const Exit forgot = session.slot == Session::Slot::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
   const bool prunes = options.prune && !options.forget.dry_run && !session.stop_requested &&
                       session.slot != Session::Slot::kOneOfSeveral;
+  if (!prunes && !options.forget.dry_run) regainReserve(session.repository().store());
   const Exit pruned = prunes ? pruneAndTell(session, options.pruning) : Exit::kComplete;
   return forgot == Exit::kFailed || forgot == Exit::kIncomplete || pruned == Exit::kComplete ? forgot : pruned;
 }

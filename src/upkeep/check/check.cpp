@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "engine/merge.h"
 #include "format/lost.h"
+#include "repository/sealed_object.h"
 #include "upkeep/check/audit.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/check/records.h"
@@ -186,6 +187,7 @@ class Check final : public Program {
 
   void conclude(const Stage& last) override {
     CheckFindings findings(repository_, services_.cache, last.state);
+    const std::vector<std::string> reports = listKeys(repository_.store(), stored::kDamageReports.folder());
     const bool noted = tryWriting("the damage", [&] { findings.tellBackups(); });
     if (noted && parameters_.isInstalment()) {
       tryWriting("where to go on", [&] { saveCheckPlace(repository_, parameters_.read_from + parameters_.read_size); });
@@ -197,24 +199,32 @@ class Check final : public Program {
     findings.visitDoubt(count);
     findings.forEachFile([&](const DamagedFile&) { ++record.damaged_files; });
     std::set<PackId> suspects = findings.damagedPacks();
-    record.is_cut = suspects.size() == kMostSuspects || leavesSuspects();
-    if (leavesSuspects()) {
+    // Then a block that no catalog has led to may yet be in use.
+    const bool is_blind =
+        record.problems > 0 && (counter(last.counters, kUnaudited) > 0 || !decode<State>(last.state).problems.empty());
+    const std::set<PackId> read = is_blind ? std::set<PackId>() : parameters_.suspects;
+    const bool stays_cut = leavesSuspects(is_blind);
+    record.is_cut = suspects.size() == kMostSuspects || stays_cut;
+    if (stays_cut || read != parameters_.suspects) {
       CheckRecord last = loadCheckRecord(repository_).value_or(CheckRecord{});
       record.stretches = std::move(last.stretches);
       record.sequences = std::move(last.sequences);
     }
     findings.describeSnapshots(record);
-    for (const PackId& pack : unreadSuspects(repository_, parameters_.suspects)) {
+    for (const PackId& pack : unreadSuspects(repository_, read)) {
       if (suspects.insert(pack).second) record.untraced_packs.insert(pack);
     }
     record.damaged_packs.assign(suspects.begin(), suspects.end());
     tryWriting("the result", [&] { saveCheckRecord(repository_, record); });
+    if (noted && !record.is_cut && record.untraced_packs.empty())
+      tryWriting("what is mended", [&] { findings.endEarlierReports(reports, parameters_.suspects); });
   }
 
  private:
   // Another check may have cut its list meanwhile.
-  bool leavesSuspects() {
-    return parameters_.read_size < kRingSize && loadCheckRecord(repository_).value_or(CheckRecord{}).is_cut;
+  bool leavesSuspects(bool is_blind = false) {
+    return (is_blind || parameters_.read_size < kRingSize) &&
+           loadCheckRecord(repository_).value_or(CheckRecord{}).is_cut;
   }
 
   Repository& repository_;
