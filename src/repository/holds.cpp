@@ -6,7 +6,6 @@
 #include "base/process.h"
 #include "base/retry.h"
 #include "base/warnings.h"
-#include "repository/config.h"
 #include "repository/removals.h"
 #include "repository/sealed_object.h"
 #include "store/approach.h"
@@ -81,11 +80,8 @@ std::string holderOf(std::string run) {
 }
 
 void writeRunsHold(Repository& repository, const std::string& key, Hold hold) {
-  Store& store = repository.store();
   hold.of_a_run = true;
-  const Bytes sealed = repository.sealer().seal(key, encode(hold));
-  if (!hasOnlyTwinsOfHolds(store)) store.put(key, sealed);
-  store.put(twinKey(key), sealed);
+  putSealed(repository.store(), repository.sealer(), key, hold);
 }
 
 void requireInTime(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
@@ -103,8 +99,6 @@ bool succeeds(const std::function<void()>& call) {
 }
 
 }  // namespace
-
-bool hasOnlyTwinsOfHolds(Store& store) { return readConfig(store).value_or(Config{}).format < kRepositoryFormat; }
 
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason, bool is_alarm) {
   const std::string key = holdKey(snapshot, randomName());
@@ -137,12 +131,7 @@ void releaseHolds(Repository& repository, const Listed& listed) { removeHolds(re
 std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
   std::vector<Hold> holds;
   for (const std::string& key : listed.holds) {
-    const auto read = [&] {
-      Store& store = repository.store();
-      Sealer& sealer = repository.sealer();
-      holds.push_back(hasOnlyTwinsOfHolds(store) ? decode<Hold>(sealer.open(key, store.get(twinKey(key))))
-                                                 : getSealed<Hold>(store, sealer, key));
-    };
+    const auto read = [&] { holds.push_back(getSealed<Hold>(repository.store(), repository.sealer(), key)); };
     if (!tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, read); })) {
       holds.push_back({.reason = key + " is damaged"});
     }

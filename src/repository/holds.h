@@ -8,9 +8,6 @@
 
 namespace sheaf {
 
-// So it is in format 1. Release 0.2.0 would take a hold for a damaged entry, but it reads no twins.
-bool hasOnlyTwinsOfHolds(Store& store);
-
 // Throws Error(kNotFound) if the snapshot has been forgotten.
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason, bool is_alarm = false);
 // Whether the hold with that key has been placed in full, and no release of it has begun.

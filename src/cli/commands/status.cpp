@@ -130,9 +130,10 @@ void printAsText(const Status& status) {
   fmt::print("{}: the {} is {}. It began at {}.\n", run.name, status.subject,
              status.running ? "running, and still incomplete" : "stopped and incomplete", formatLocalTime(run.started));
   if (!run.legible()) {
-    return fmt::print("  Sheaf {} began it, and only that can finish it{}. `sheaf abort {}` gives it up.\n",
-                      run.release, run.kind == kBackupKind ? ", or publish its work with `sheaf abort --keep`" : "",
-                      run.name);
+    return fmt::print(
+        "  Sheaf {} began it, and only that can finish it{}, unless the repository has been upgraded since. `sheaf "
+        "abort {}` gives it up.\n",
+        run.release, run.kind == kBackupKind ? ", or publish its work with `sheaf abort --keep`" : "", run.name);
   }
   const bool has_files = run.kind == kBackupKind || run.kind == kRestoreKind;
   fmt::print("  Phase: {}. {}{} read{}.\n", survey.phase,

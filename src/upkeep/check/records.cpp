@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/retry.h"
-#include "engine/run.h"
 #include "repository/bundles.h"
 #include "repository/config.h"
 #include "repository/damage.h"
@@ -15,9 +14,8 @@
 #include "repository/sealed_object.h"
 #include "store/approach.h"
 #include "store/listing_lag.h"
-#include "store/paths.h"
+#include "upkeep/check/ledger.h"
 #include "upkeep/check/leftovers.h"
-#include "upkeep/copy/copy.h"
 #include "upkeep/scratch.h"
 #include "upkeep/superseded.h"
 
@@ -47,13 +45,13 @@ class RecordCheck {
     checkOtherPairs();
     store_.readFromDisk(false);
     checkKeys();
-    checkLedger();
+    runs_ = check::checkLedger(repository_, [this](const Problem& found) { tell(found); });
     checkLostTwins();
     checkListing();
     checkLostHolds();
     for (const ObjectKind& kind : {stored::kRunStates, stored::kLogCopies}) {
       forEachDamaged(kind.folder(), [&](const std::string& damage, const std::string& key) {
-        if (!live_.contains(ownerOf(key))) return warning(damage, "its run has ended, and prune removes it");
+        if (!runs_.live.contains(ownerOf(key))) return warning(damage, "its run has ended, and prune removes it");
         problem(damage, "if the open run fails on it, `sheaf abort` gives that up");
       });
     }
@@ -180,6 +178,7 @@ class RecordCheck {
     };
     if (!std::ranges::all_of(parseKeys(keys), isShown)) listing = readListing(repository_);
     for (const Listed& listed : listing) {
+      // In format 1, older releases gave a hold only its twin.
       for (const std::string& key : has_twins ? listed.holds : std::vector<std::string>()) checkHold(listed, key);
       if (!listed.forgotten() || listed.graveyard.empty()) add(listed.forgotten() ? listed.tombstones : listed.entries);
     }
@@ -306,7 +305,7 @@ class RecordCheck {
     const std::set<std::string> forgotten = forgottenIds(repository_);
     for (const auto& [key, snapshot, pair] : entries_without_twin_) {
       const bool has_ended =
-          knows_runs_ && !copy_publishes_ && !live_.contains(snapshot) && !forgotten.contains(snapshot);
+          runs_.are_known && !runs_.copy_publishes && !runs_.live.contains(snapshot) && !forgotten.contains(snapshot);
       (has_ended && isAsSeen(key, pair)) ? noteHadTwin(key, pair) : note(pair);
     }
   }
@@ -363,70 +362,6 @@ class RecordCheck {
     }
   }
 
-  // Snapshots are whole without the ledger, so one that is lost, stale or out of reach is only a warning.
-  // One on a bad medium is damage, and so is whatever the store lacks.
-  void checkLedger(bool is_repeat = false) {
-    if (isReadThroughInventory(repository_.access().location)) return;
-    std::vector<SnapshotInfo> heads;
-    bool is_sound = false;
-    try {
-      repository_.ledger().list("");
-      bool sound = checkLedgerFolder("heads/", "`sheaf rebuild-ledger` mends it");
-      sound &= checkLedgerFolder("runs/", "`sheaf rebuild-ledger` mends it, and gives the run up");
-      checkLedgerFolder("limits/", "the next backup replaces it");
-      for (const char* folder : {"leads/", "shards/"}) checkLedgerFolder(folder, "`sheaf abort` gives the run up");
-      if (!sound) return;
-      is_sound = true;
-      Workspace workspace = workspaceOf(repository_);
-      heads = repository_.heads();
-      for (const Run& run : listRuns(workspace)) {
-        if (run.live()) live_.insert(run.id);
-        copy_publishes_ |= run.kind == kCopyKind && run.state == Run::kDecided;
-      }
-      knows_runs_ = true;
-    } catch (const Error& error) {
-      const auto* of_file = dynamic_cast<const FileError*>(&error);
-      if (of_file != nullptr && isBadMedium(*of_file)) return problem(error.what(), "until then backups may fail");
-      // The heads are held against a listing, whose failure is not the ledger's.
-      readListing(repository_);
-      if (!is_repeat && is_sound) return checkLedger(/*is_repeat=*/true);
-      return warning(error.what(), "until then no backup can run, and the loss of a newest snapshot would not show");
-    }
-    checkListed(heads);
-  }
-
-  // A run ends only after it has listed its snapshot. Those of a copy have other ids than its run.
-  void checkListed(const std::vector<SnapshotInfo>& heads) {
-    std::vector<Listed> unlisted;
-    const auto look = [&] {
-      unlisted = repository_.listingUpTo(heads);
-      std::erase_if(unlisted, [&](const Listed& listed) {
-        return !listed.unlisted || listed.unlisted->removed || live_.contains(listed.id) || copy_publishes_;
-      });
-      return unlisted.empty();
-    };
-    try {
-      awaitListed(store_, "every snapshot", look);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kFailed) throw;
-      return tell({error.what()});
-    }
-    for (const Listed& listed : unlisted) {
-      problem(fmt::format("snapshot {} is missing from the store's list, and only the ledger knows it", listed.id),
-              "`sheaf rebuild-ledger` lists it again");
-    }
-  }
-
-  bool checkLedgerFolder(const std::string& folder, std::string_view remedy) {
-    bool sound = true;
-    for (const auto& [key, value] : repository_.ledger().list(folder)) {
-      const auto damage = damageIn([&] { repository_.sealer().open(key, value.bytes); });
-      if (damage) problem(fmt::format("{} in the ledger: {}", key, *damage), remedy);
-      sound &= !damage;
-    }
-    return sound;
-  }
-
   // For a folder of sealed records, which may come and go meanwhile.
   void forEachDamaged(const std::string& folder,
                       const std::function<void(const std::string& damage, const std::string& key)>& found) {
@@ -457,9 +392,7 @@ class RecordCheck {
   bool has_problem_ = false;
   std::map<std::string, std::string> unread_;  // what is wrong with each
   uint64_t without_twin_ = 0;
-  std::set<std::string> live_;
-  bool knows_runs_ = false;
-  bool copy_publishes_ = false;
+  check::LedgerRuns runs_;
   std::vector<Entry> entries_without_twin_;
 };
 

@@ -54,7 +54,7 @@ def test_status_shows_what_an_older_release_has_left_pending(sheaf, expected):
 def test_a_run_holds_its_snapshot_in_the_old_format_too(sheaf, expected, tmp_path):
     oldest = next(iter(expected))
     sheaf.new_copy(tmp_path / "second", "--jobs", 1, "--stop-at", "0s", code=4)
-    assert format_of(sheaf) == 1 and not list(sheaf.path.glob("snapshots/*/*.held"))
+    assert format_of(sheaf) == 1
     sheaf("check")
     listed = sheaf("hold")
     assert oldest in listed.stdout and not listed.stderr
