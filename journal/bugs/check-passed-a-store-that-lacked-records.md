@@ -22,7 +22,7 @@ A killed command also leaves an object without its twin, and a release leaves no
 | A pack table | some pack in use is found through no other. Prune and copy give a layer its twin before they rely on it. |
 | A hold | an empty object under `held/` says that it was placed and not released |
 
-**Wrong guess.** At first `check` failed if no key had its twin. Seed 15 of `simulate nights` showed that to be a false alarm: nothing finished an upgrade from format 1 that was cut short before the twins. Keeping the evidence of holds in the ledger was dropped, since an older ledger would bring released holds back.
+**Wrong guess.** At first `check` failed if no key had its twin. Seed 15 of `simulate nights` showed that to be a false alarm: nothing finished an upgrade from format 1 that was cut short before the twins. A tester found the same after a first copy into an unused repository of format 1, which now writes that twin. Keeping the evidence of holds in the ledger was dropped, since an older ledger would bring released holds back.
 
 **Cost.** One more small object for each hold, two requests for each change of a key, and one for each layer in a prune or copy. Holds of older releases have no such evidence. Tombstones and records of erasures without a twin stay a warning.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/retry.h"
+#include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
 #include "runner/erase_run.h"
@@ -28,6 +29,29 @@ void requireNoOwnBackups(Repository& copy) {
 }
 
 std::string pulledWith(const SnapshotInfo& info) { return info.extract_of.empty() ? info.source : info.extract_of; }
+
+// `due` is what the run was to copy.
+void findWhatIsLeft(Repository& origin, Repository& copy, const std::string& source,
+                    const std::vector<SnapshotInfo>& due, CopyOutcome& outcome) {
+  DueSnapshots left = admitSnapshots(origin, copy, source);
+  for (const SnapshotInfo& info : left.snapshots) {
+    if (outcome.damaged.contains(info.id)) {
+      outcome.is_behind = true;
+      const auto first = std::ranges::find(due, info.source, &SnapshotInfo::source);
+      if (first != due.end() && first->id == info.id)
+        left.refusals.try_emplace(info.source, "all of its new snapshots are damaged");
+      continue;
+    }
+    if (std::ranges::count(due, info) == 0 || outcome.refusals.contains(pulledWith(info))) continue;
+    fail(Fault::kFailed,
+         "snapshot {} was not published, since a backup of {} into the copy has begun, or the copy has just lost "
+         "contents",
+         info.id, info.source);
+  }
+  outcome.refusals.merge(left.refusals);
+  outcome.passed_over = snapshotsPassedOver(origin, copy, source);
+  if (isSet(copy.store(), kVaultSetting)) outcome.alarms = standingAlarms(copy, copy.listing(source));
+}
 
 class Pull {
  public:
@@ -133,28 +157,8 @@ class Pull {
 
   void review(const std::vector<SnapshotInfo>& due, size_t holds_before) {
     bringTrails();
-    DueSnapshots left = admitSnapshots(origin_, copy_, request_.source);
-    for (const SnapshotInfo& info : left.snapshots) {
-      if (outcome_.damaged.contains(info.id)) {
-        outcome_.is_behind = true;
-        const auto first = std::ranges::find(due, info.source, &SnapshotInfo::source);
-        if (first != due.end() && first->id == info.id)
-          left.refusals.try_emplace(info.source, "all of its new snapshots are damaged");
-        continue;
-      }
-      if (std::ranges::count(due, info) == 0 || outcome_.refusals.contains(pulledWith(info))) continue;
-      fail(Fault::kFailed,
-           "snapshot {} was not published, since a backup of {} into the copy has begun, or the copy has just lost "
-           "contents",
-           info.id, info.source);
-    }
-    outcome_.refusals.merge(left.refusals);
-    outcome_.passed_over = snapshotsPassedOver(origin_, copy_, request_.source);
-    if (request_.guards.vault) {
-      outcome_.alarms = standingAlarms(copy_, copy_.listing(request_.source));
-    } else {
-      outcome_.holds = std::max(countLastingHolds(copy_), holds_before) - holds_before;
-    }
+    findWhatIsLeft(origin_, copy_, request_.source, due, outcome_);
+    if (!request_.guards.vault) outcome_.holds = std::max(countLastingHolds(copy_), holds_before) - holds_before;
   }
 
   Repository& origin_;
@@ -179,6 +183,20 @@ CopyOutcome runCopy(Repository& origin, Caller& destination, CopyRequest request
   if (!request.guards.vault) noteCopy(origin, copy.access());
   outwaitListingLag(origin.store(), "since a copy does not ask its origin's ledger");
   return Pull(origin, destination, request).run();
+}
+
+CopyOutcome reviewJoinedCopy(Repository& copy, const RunReport& report) {
+  const auto parameters = decode<CopyParameters>(report.run.parameters);
+  const std::unique_ptr<Repository> origin = openOrigin(parameters, copy.access().key);
+  CopyOutcome outcome{report};
+  for (const DamagedSnapshot& each : damagedSnapshotsIn(report.run.result)) outcome.damaged[each.info.id] = each;
+  std::vector<SnapshotInfo> due = admitSnapshots(*origin, copy, parameters.source).snapshots;
+  if (counter(report.run.counters, kTooMuchNew) > 0) {
+    for (const SnapshotInfo& info : due) outcome.refusals[pulledWith(info)] = "this run has more than --max-new allows";
+  }
+  std::erase_if(due, [&](const SnapshotInfo& info) { return info.finished > report.run.started; });
+  findWhatIsLeft(*origin, copy, parameters.source, due, outcome);
+  return outcome;
 }
 
 }  // namespace sheaf

@@ -28,5 +28,7 @@ struct CopyOutcome {
 
 // `origin` does without its ledger.
 CopyOutcome runCopy(Repository& origin, Caller& destination, CopyRequest request);
+// Of a closed run that another command began.
+CopyOutcome reviewJoinedCopy(Repository& copy, const RunReport& report);
 
 }  // namespace sheaf

@@ -17,7 +17,7 @@ namespace sheaf {
 namespace {
 
 // A restore in order has left one for each path.
-void removeReceipts(Repository& repository, const std::string& source, ByteView path) {
+void removeReceipts(Repository& repository, const std::string& source, const std::vector<Bytes>& path) {
   std::set<std::string> sources{source};
   for (const SnapshotInfo& head : repository.heads()) {
     if (head.extract_of == source) sources.insert(head.source);
@@ -29,7 +29,8 @@ void removeReceipts(Repository& repository, const std::string& source, ByteView 
   for (const std::string& key : listKeys(repository.store(), stored::kReceipts.folder())) {
     Receipt receipt;
     damageIn([&] { receipt = getSealed<Receipt>(repository.store(), repository.sealer(), key); });
-    if (snapshots.contains(receipt.snapshot) && pathWithin(receipt.path, path))
+    if (!snapshots.contains(receipt.snapshot) || splitPath(receipt.path).size() < path.size()) continue;
+    if (std::equal(path.begin(), path.end(), selectionOfPath(repository.sealer(), receipt.path).path.begin()))
       removeWithTwins(repository.store(), {key});
   }
 }
@@ -81,7 +82,7 @@ void tellHowFar(Repository& repository, const std::string& source, const std::st
 
 }  // namespace
 
-RunReport runErase(Caller& caller, const EraseParameters& parameters, ByteView path, const RunnerOptions& options) {
+RunReport runErase(Caller& caller, const EraseParameters& parameters, const RunnerOptions& options) {
   Repository& repository = caller.repository();
   if (parameters.dry_run)
     return ScratchRun(caller, options, isSmallRepository(repository))
@@ -98,18 +99,25 @@ RunReport runErase(Caller& caller, const EraseParameters& parameters, ByteView p
   } while (opened.outdated && report.exit == Exit::kComplete);
   if (report.run.state == Run::kAborted || report.exit == Exit::kFailed)
     tellHowFar(repository, parameters.source, opened.run.id, report);
-  if (report.exit != Exit::kComplete) return report;
+  return report;
+}
 
-  // An earlier command may have been killed just here.
+// Also for an earlier erasure of the same, whose command may have been killed just before.
+void tidyAfterErasure(Repository& repository, const RunReport& report) {
+  const auto parameters = decode<EraseParameters>(report.run.parameters);
   const auto result = decode<EraseResult>(report.run.result);
   if (std::ranges::count(listErasures(repository, parameters.source), result.erasure.subject, &Erasure::subject) > 0) {
-    if (!path.empty()) removeReceipts(repository, parameters.source, path);
-    removeLeftList(repository, parameters.source);
-    removePathsOfLastBackup(repository, parameters.source);
+    if (const auto& path = parameters.selection.path; !path.empty())
+      removeReceipts(repository, parameters.source, path);
+    const auto clearLastBackup = [&] {
+      removeLeftList(repository, parameters.source);
+      removePathsOfLastBackup(repository, parameters.source);
+    };
+    // Another machine of the run may have replaced its parameters meanwhile.
+    if (!tolerate(Fault::kNotFound, clearLastBackup)) clearLastBackup();
     eraseMessageOfFailure(repository, parameters.source);
     dropAbandonedUploads(repository, /*after_erasure=*/true);
   }
-  return report;
 }
 
 bool finishErasure(Runner& runner, const std::string& source) {

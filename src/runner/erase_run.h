@@ -5,8 +5,9 @@
 
 namespace sheaf {
 
-// `path` is that of the selection, if it has one.
-RunReport runErase(Caller& caller, const EraseParameters& parameters, ByteView path, const RunnerOptions& options);
+RunReport runErase(Caller& caller, const EraseParameters& parameters, const RunnerOptions& options);
+// Removes the erased names from outside the snapshots. It comes before any verdict of a closed run.
+void tidyAfterErasure(Repository& repository, const RunReport& report);
 
 // For a command that will build on the source's snapshots: finishes an erasure that was stopped while it published.
 // False if there is none.

@@ -4,6 +4,7 @@
 #include "cli/arguments/criteria.h"
 #include "cli/output/costs_output.h"
 #include "cli/output/snapshot_output.h"
+#include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
 #include "runner/copy_run.h"
 
@@ -62,11 +63,7 @@ void tellOfAlarm(Session& session, const RepositoryAccess& vault, const Hold& al
                    held.id, sheaf::quoted(held.source), alarm.reason, sheaf::quoted(vault.location)));
 }
 
-Exit run(Session& session, Options options) {
-  session.repository().doWithoutLedger();
-  options.request.source = session.sourceNamed(options.request.source);
-  OtherRepository to(session, openDestination(session, options));
-  const CopyOutcome outcome = runCopy(session.repository(), to, options.request);
+Exit tell(Session& session, const RepositoryAccess& to, const CopyOutcome& outcome) {
   for (const auto& [name, why] : outcome.refusals)
     warn(fmt::format("nothing of {} is copied: {}", sheaf::quoted(name), why));
   if (outcome.report.exit != Exit::kComplete) return reportUnfinished(session, outcome.report);
@@ -80,10 +77,18 @@ Exit run(Session& session, Options options) {
         "snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
         listed.id, listed.source));
   }
-  for (const Hold& alarm : outcome.alarms) tellOfAlarm(session, to.access(), alarm);
-  printSummary(session, to.access(), outcome);
+  for (const Hold& alarm : outcome.alarms) tellOfAlarm(session, to, alarm);
+  printSummary(session, to, outcome);
   if (!outcome.refusals.empty() || outcome.is_behind) return Exit::kFailed;
   return isComplete(outcome) ? Exit::kComplete : Exit::kPartial;
+}
+
+Exit run(Session& session, Options options) {
+  session.repository().doWithoutLedger();
+  options.request.source = session.sourceNamed(options.request.source);
+  OtherRepository to(session, openDestination(session, options));
+  const CopyOutcome outcome = runCopy(session.repository(), to, options.request);
+  return tell(session, to.access(), outcome);
 }
 
 const Command kCommand("copy", "Bring another repository up to date with this one", [](CLI::App& app) -> Action {
@@ -115,4 +120,9 @@ const Command kCommand("copy", "Bring another repository up to date with this on
 });
 
 }  // namespace
+
+Exit tellOfCopy(Session& session, const RunReport& report) {
+  return tell(session, session.access(), reviewJoinedCopy(session.repository(), report));
+}
+
 }  // namespace sheaf

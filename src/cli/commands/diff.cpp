@@ -13,6 +13,7 @@
 #include "catalog/lineage.h"
 #include "cli/arguments/runner_options.h"
 #include "cli/output/browsing.h"
+#include "cli/output/verdicts.h"
 #include "repository/contents.h"
 #include "runner/scratch_run.h"
 
@@ -165,10 +166,7 @@ Exit diffWithSource(Session& session, const DiffOptions& options) {
     scratch.abandon();
     throw Error(Fault::kFailed, report.failure);
   }
-  DifferencePrinter printer(session);
-  forEachDifference(scratch.cache(), report.run.result,
-                    [&](const Difference& difference) { printer.print(difference); });
-  return printer.finish(counter(report.run.counters, kUnreadCounter));
+  return tellOfDiff(session, scratch.cache(), report);
 }
 
 const Command kCommand("diff", "Compare a snapshot with another, or with a live tree", [](CLI::App& app) -> Action {
@@ -183,4 +181,11 @@ const Command kCommand("diff", "Compare a snapshot with another, or with a live 
 });
 
 }  // namespace
+
+Exit tellOfDiff(Session& session, SegmentCache& scratch, const RunReport& report) {
+  DifferencePrinter printer(session);
+  forEachDifference(scratch, report.run.result, [&](const Difference& difference) { printer.print(difference); });
+  return printer.finish(counter(report.run.counters, kUnreadCounter));
+}
+
 }  // namespace sheaf

@@ -12,6 +12,7 @@
 #include "cli/command.h"
 #include "cli/output/erase_output.h"
 #include "cli/output/output.h"
+#include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
 #include "runner/erase_run.h"
 
@@ -94,16 +95,9 @@ EraseParameters parametersOf(Session& session, const Options& options) {
   return parameters;
 }
 
-Exit run(Session& session, Options options) {
-  std::string& source = options.parameters.source;
-  if (!source.empty() && !couldBeName(source)) source = session.sourceToRemoveFrom(source);
-  if (options.list) return printErasures(session, listErasures(session.repository(), options.parameters.source));
-  const EraseParameters parameters = parametersOf(session, options);
-  const Bytes path = normalPath(splitAscent(options.path).second);
-  const std::string what = path.empty() ? "what " + sheaf::quoted(options.owner) + " owns" : sheaf::quoted('/' + path);
-
-  RunReport report = runErase(session, parameters, path, options.runner);
-  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+Exit tell(Session& session, const RunReport& report, const std::string& what, const std::string& what_is_sought) {
+  const auto parameters = decode<EraseParameters>(report.run.parameters);
+  if (!parameters.dry_run) tidyAfterErasure(session.repository(), report);
   const auto result = decode<EraseResult>(report.run.result);
   if (result.outcome == EraseResult::kRefused) fail(Fault::kFailed, "nothing was erased: {}", result.refusal);
   if (result.outcome == EraseResult::kElsewhere || parameters.dry_run) printNamesElsewhere(session, result);
@@ -125,11 +119,24 @@ Exit run(Session& session, Options options) {
   if (last == receipts.rend()) {
     fail(Fault::kNotFound,
          "no snapshot of {} has {}{}. If forgotten snapshots had it, --even-if-absent removes what they have left",
-         parameters.source, path.empty() ? "anything of " + sheaf::quoted(options.owner) : what,
-         path.empty() ? "" : "; a path starts at the source's root");
+         parameters.source, what_is_sought,
+         parameters.selection.path.empty() ? "" : "; a path starts at the source's root");
   }
   warn(fmt::format("{} has been erased before, and this is the receipt", what));
   return printErasure(session, *last, what);
+}
+
+Exit run(Session& session, Options options) {
+  std::string& source = options.parameters.source;
+  if (!source.empty() && !couldBeName(source)) source = session.sourceToRemoveFrom(source);
+  if (options.list) return printErasures(session, listErasures(session.repository(), options.parameters.source));
+  const EraseParameters parameters = parametersOf(session, options);
+  const Bytes path = normalPath(splitAscent(options.path).second);
+  const std::string what = path.empty() ? "what " + sheaf::quoted(options.owner) + " owns" : sheaf::quoted('/' + path);
+
+  RunReport report = runErase(session, parameters, options.runner);
+  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+  return tell(session, report, what, path.empty() ? "anything of " + sheaf::quoted(options.owner) : what);
 }
 
 const Command kCommand(
@@ -152,4 +159,9 @@ const Command kCommand(
     });
 
 }  // namespace
+
+Exit tellOfErasure(Session& session, const RunReport& report) {
+  return tell(session, report, "what was chosen", "what was chosen");
+}
+
 }  // namespace sheaf

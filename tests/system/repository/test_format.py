@@ -166,3 +166,18 @@ def test_a_file_is_erased_from_it(sheaf, expected, tmp_path):
     sheaf("check", "--read-data")
     del contents[path]
     assert restored(sheaf, snapshot, tmp_path / "out") == contents
+
+
+@pytest.mark.parametrize("expected", ["release-0.2.0"], indirect=True)
+def test_a_copy_into_an_unused_one_has_all_its_twins(sheaf, expected, tmp_path):
+    for key in sheaf.json("key", "list"):
+        sheaf("key", "remove", key["id"], code=None)  # All but the one in use.
+    for folder in sheaf.path.iterdir():
+        if folder.name not in ("config", "keys", "ledgers", "ledger"):
+            shutil.rmtree(folder)
+    for key in sheaf.path.glob("ledger/*/*"):
+        if key.name != "repository@":
+            shutil.rmtree(key)
+    sheaf("-r", tmp_path / "origin", "init")
+    sheaf("-r", tmp_path / "origin", "copy", "--to", sheaf.path, "--jobs", 1)
+    sheaf("check")

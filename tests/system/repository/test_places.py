@@ -100,8 +100,10 @@ def test_a_copy_at_the_same_path_is_noticed_without_birth_times(owned, tree, tmp
 
 
 @needs_root
-def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path):
-    disk = owned(Local, "ext4", size="32M")
+@pytest.mark.parametrize("kind, size", [("ext4", "32M"), pytest.param("btrfs", "128M", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a btrfs shows no device, so its clone is not noticed"))])
+def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path, kind, size):
+    disk = owned(Local, kind, size=size)
     repo = owned(Sheaf, disk.path / "repo")
     repo("init", "--ledger", tmp_path / "ledger")
     unmount(disk.path)

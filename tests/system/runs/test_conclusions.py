@@ -130,3 +130,19 @@ def test_a_copy_that_join_ends_has_its_holds(repo, tree, tmp_path):
     repo(*copy, "forget", "--keep-last", 1)
     assert [line["id"] for line in repo(*copy, "snapshots", "--json").lines("snapshot")] == [held, later[-1]]
     assert repo(*copy, "dump", held, "0").out == evidence
+
+
+def test_join_tells_of_a_vaults_alarm(repo, tree, tmp_path):
+    repo.new_copy(tmp_path / "vault", "--vault", *ONE)
+    for path in tree.iterdir():
+        path.write_bytes(os.urandom(100000))
+    repo.backup(tree, *ONE)
+    repo("copy", "--to", tmp_path / "vault", *ONE, "--stop-at", "0s", code=4)
+    assert repo("-r", tmp_path / "vault", "join", *ONE, "--json", code=3).summary["alarms"] == 1
+
+
+def test_join_tells_that_a_hold_keeps_what_was_to_be_erased(repo, tree):
+    repo("hold", "latest")
+    repo.backup(tree, *ONE)
+    repo("erase", "--source", tree, "--path", "0", "--reason", "asked", *ONE, "--stop-at", "0s", code=4)
+    assert repo("join", *ONE, "--json", code=3).summary["verdict"] == "partial"

@@ -137,3 +137,12 @@ def test_rot_stays_known_while_its_manifest_is_away(repo, tree):
     for path, contents in manifests.items():
         path.write_bytes(contents)
     assert repo("check", "--json", code=1).summary["damaged_files"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a killed forget leaves the same")
+def test_a_tombstone_that_has_lost_its_twin(repo, tree):
+    for _ in range(2):
+        repo.backup(tree, *ONE)
+    repo("forget", "--keep-last", 1)
+    next(repo.path.glob("twin/snapshots/*/*.forgotten")).unlink()
+    repo("check", code=1)
