@@ -124,7 +124,6 @@ def test_a_copy_that_is_refused_leaves_its_target_as_it_was(owned, repo, tmp_pat
     other("snapshots")
 
 
-<<<<<<< HEAD
 @pytest.mark.parametrize("command", ["snapshots", "status", "check"])
 def test_a_command_that_the_first_pull_overtakes_starts_again(repo, direct, minio, start_held, tmp_path, command):
     snapshot = repo.backup(write(tmp_path / "tree" / "file", b"saved").parent, *SMALL)["snapshot"]
@@ -133,7 +132,8 @@ def test_a_command_that_the_first_pull_overtakes_starts_again(repo, direct, mini
     repo("copy", "--to", minio.location(), *SMALL, env={**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
     assert finish(overtaken) == [0], overtaken[0].err.read_text()
     assert command != "snapshots" or snapshot[:8] in overtaken[0].out.read_text()
-=======
+
+
 def test_an_init_whose_condition_was_dropped_puts_the_config_back(direct, start_held, minio, tmp_path):
     """The condition is signed, so the config is taken out of its way, which comes to the same."""
     late = start_held("config", "init", "--ledger", tmp_path / "late-ledger")
@@ -144,4 +144,3 @@ def test_an_init_whose_condition_was_dropped_puts_the_config_back(direct, start_
     assert direct("dump", "latest", "file").out == b"saved"
     direct.backup(tmp_path / "tree", *SMALL)
     direct("check")
->>>>>>> main
