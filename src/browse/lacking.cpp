@@ -2,14 +2,9 @@
 
 #include <set>
 
-namespace sheaf {
+#include "browse/gaps.h"
 
-bool isGap(const SkippedName& skipped) {
-  const Lack lack = lackOf(skipped.note);
-  if (lack.why == Lack::kUnproved && lack.extent == Lack::kAnywhere) return false;
-  return lack.why != Lack::kSkipped || skipped.leaves_gap || skipped.kept == "old" || lack.leaves_tree_stale ||
-         lack.copy != Lack::kFaithful;
-}
+namespace sheaf {
 
 bool holdsOnlyMounts(SnapshotReader& snapshot, ObjectId directory) {
   constexpr size_t kMostDirectories = 1000;
@@ -32,8 +27,8 @@ Lacking lackingBelow(SnapshotReader& snapshot, ByteView directory) {
   forEachSkipped(snapshot, [&](const SkippedName& skipped) {
     const Lack lack = lackOf(skipped.note);
     if (lack.why == Lack::kUnproved && lack.extent == Lack::kAnywhere) lacking.unproved = skipped;
-    const bool is_lacking = isGap(skipped) || lack.why == Lack::kUnproved || skipped.note.reason == Note::kMountPoint;
-    if (skipped.path != directory && pathWithin(skipped.path, directory) && is_lacking) {
+    if (skipped.path == directory || !pathWithin(skipped.path, directory)) return true;
+    if (isGap(snapshot, skipped) || lack.why == Lack::kUnproved || skipped.note.reason == Note::kMountPoint) {
       lacking.names.add(lack.why, 1);
       if (!lacking.example || skipped.path < lacking.example->path) lacking.example = skipped;
     }

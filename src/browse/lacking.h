@@ -6,11 +6,7 @@
 
 namespace sheaf {
 
-// Whether a copy of that name, or of a directory above it, is not what the source had. What was deleted during the run
-// is no gap. Nor is a doubt about the whole tree, which is of no one name, or a mount that the site has not had
-// crossed.
-bool isGap(const SkippedName& skipped);
-// Whether the directory is such a mount, or has one, no file, and at most a thousand directories. Whoever
+// Whether the directory is a mount that was not crossed, or has one, no file, and at most a thousand directories. Whoever
 // asks for that very directory does not get what they asked for.
 bool holdsOnlyMounts(SnapshotReader& snapshot, ObjectId directory);
 

@@ -35,6 +35,30 @@ std::multimap<ObjectId, Bytes> lostPathsOf(SnapshotReader& snapshot, const std::
   return paths;
 }
 
+std::vector<Bytes> lostNightsOutside(SnapshotReader& snapshot, const std::set<Bytes>& paths, const std::set<Bytes>& parts) {
+  const auto has_none = [&](const Bytes& night) {
+    for (std::vector<std::pair<ObjectId, Bytes>> left{{snapshot.resolve(night).id, ""}}; !left.empty();) {
+      const auto [directory, above] = std::move(left.back());
+      left.pop_back();
+      for (Cursor rows = snapshot.names().scan(prefixRange(idKey(directory))); rows.row() != nullptr; rows.next()) {
+        const Bytes path = joinPath(above, rows.row()->key.substr(kIdBytes));
+        const auto leads_on = [](const std::set<Bytes>& all, const Bytes& way) {
+          const auto next = all.lower_bound(way + '/');
+          return next != all.end() && pathWithin(*next, way);
+        };
+        if (paths.contains(path) || parts.contains(joinPath(night, path))) continue;
+        // It holds no empty directories.
+        if (!leads_on(paths, path) && !leads_on(parts, joinPath(night, path))) return false;
+        left.emplace_back(decodeName(rows.row()->value).id, path);
+      }
+    }
+    return true;
+  };
+  std::vector<Bytes> nights = lostNights(snapshot);
+  std::erase_if(nights, has_none);
+  return nights;
+}
+
 std::optional<Bytes> findInLost(Repository& repository, const SnapshotInfo& info, ByteView path) {
   if (info.verdict == Verdict::kComplete && info.extract_of.empty()) return std::nullopt;
   SegmentCache cache(repository.store(), repository.sealer());

@@ -64,8 +64,8 @@ CensusEntry CensusEntry::ofPlace(ObjectId parent, ByteView name, const TargetObj
   return entryOf(parent, Bytes(name) + '/', directory, {});
 }
 
-CensusEntry CensusEntry::ofDirectory(const TargetObject& directory, const Attributes& status) {
-  return entryOf(directory.handle().id, "", directory, Sighting::of(status));
+CensusEntry CensusEntry::ofObject(const TargetObject& object, const Attributes& status) {
+  return entryOf(object.handle().id, "", object, Sighting::of(status));
 }
 
 void CensusEntry::doubt() { value = kDoubt; }

@@ -21,8 +21,8 @@ struct CensusEntry {
   static CensusEntry ofFreeName(ObjectId directory, ByteView name);
   // That the stamps showed a directory to have had this name since the beginning.
   static CensusEntry ofPlace(ObjectId parent, ByteView name, const TargetObject& directory);
-  // A directory as it looks.
-  static CensusEntry ofDirectory(const TargetObject& directory, const Attributes& status);
+  // A directory, or a file with several names, as it looks.
+  static CensusEntry ofObject(const TargetObject& object, const Attributes& status);
   // For a holder that may have come between the beginning and the look.
   void doubt();
 

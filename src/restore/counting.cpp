@@ -88,8 +88,10 @@ class Counter {
     const Attributes status = holder->status();
     name.entries.push_back(CensusEntry::ofName(opened.handle().id, spelled, *holder, status));
     const auto& [whole, row] = name.chosen;
+    if (status.type != FileType::kDirectory && status.links > 1 && holder->hasLastingId())
+ name.entries.push_back(CensusEntry::ofObject(*holder, status));
     if (status.type != FileType::kDirectory || row.type != FileType::kDirectory) return;
-    if (whole) name.entries.push_back(CensusEntry::ofDirectory(*holder, status));
+    if (whole) name.entries.push_back(CensusEntry::ofObject(*holder, status));
     TargetDirectory target =
         withSharedBeginning(directory.target, context_.parameters, name.key).value_or(directory.target);
     target.handle = holder->handle();
@@ -142,7 +144,7 @@ void countRoot(Context& context, DirectoryTask root, Step& step) {
     is_whole = context.originals.census().isWhole();
     const std::unique_ptr<TargetObject> opened = openObject(context.target, root.target.handle, FileType::kDirectory);
     if (!is_whole && root.whole) {
-      const CensusEntry entry = CensusEntry::ofDirectory(*opened, opened->status());
+      const CensusEntry entry = CensusEntry::ofObject(*opened, opened->status());
       step.put(kCensus, entry.key, entry.value);
     }
     root.target.has_ctime = is_whole || opened->hasLastingId() || context.staging.showsCtime();

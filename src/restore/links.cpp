@@ -276,7 +276,7 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
       const ByteView key = group.rows.front().key;
       const Place place = parseNameKey(key.substr(kIdBytes));
       records.push_back(group.continued ? std::nullopt : joinRecord(objects, keyId(key), place, step));
-      if (records.back()) remarkOnNotes(notes, keyId(key), place, step);
+      if (records.back()) remarkOnNotes(notes, keyId(key), *records.back(), place, step);
       bytes += records.back() ? records.back()->size() : 0;
     }
     groups = groups.first(records.size());

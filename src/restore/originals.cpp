@@ -137,9 +137,8 @@ void Originals::addNote(Bytes note) {
   unwritten_.insert(std::move(note));
 }
 
-bool Originals::isAsAtFirst(const TargetDirectory& in, TargetObject& directory, const Attributes& status) {
-  return isUnchanged(in, directory, status) &&
-         census_.find(CensusEntry::ofDirectory(directory, status)) <= Census::kSame;
+bool Originals::isAsAtFirst(const TargetDirectory& in, TargetObject& object, const Attributes& status) {
+  return isUnchanged(in, object, status) && census_.find(CensusEntry::ofObject(object, status)) <= Census::kSame;
 }
 
 bool Originals::hasDirectory(const TargetDirectory& in, TargetObject& directory, const Attributes& status) {
@@ -262,6 +261,26 @@ void Originals::noteQuiet(const TargetDirectory& in, TargetObject& directory) {
 
 void Originals::note(const TargetObject& object, const Attributes& attributes) { addNote(noteOn(object, attributes)); }
 
+// False if it has changed while it was read.
+bool Originals::noteFile(TargetObject& file, const Attributes& attributes) {
+  const Bytes looks = noteOn(file, attributes);
+  const std::optional<Bytes> digest = digestOf(file, attributes);
+  if (file.status().ctime != attributes.ctime) return false;
+  if (digest) addNote(noteOnContents(looks, *digest));
+  addNote(digest ? noteOnContents(looks) : looks);
+  return true;
+}
+
+// One of its other names may have yet to be replaced.
+void Originals::noteBeforeLinking(const TargetDirectory& in, TargetObject& file) {
+  if (parameters_.overwrite == Overwrite::kNever || parameters_.root.origin == Origin::kNew) return;
+  const Attributes status = file.status();
+  if (status.links < 2 || !isAsAtFirst(in, file, status)) return;
+  Attributes attributes = file.attributes();
+  attributes.ctime = status.ctime;
+  noteFile(file, attributes);
+}
+
 int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
                       absl::FunctionRef<int()> call) {
   if (status.links < 2 || status.type == FileType::kDirectory) return call();
@@ -270,12 +289,7 @@ int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& fi
   const Proof proof = proofOf(in, name, file, before);
   if (proof == Proof::kNone) return EEXIST;
   const Bytes looks = noteOn(file, before);
-  if (proof == Proof::kUntouched) {
-    const std::optional<Bytes> digest = digestOf(file, before);
-    if (file.status().ctime != before.ctime) return EEXIST;
-    if (digest) addNote(noteOnContents(looks, *digest));
-    addNote(digest ? noteOnContents(looks) : looks);
-  }
+  if (proof == Proof::kUntouched && !noteFile(file, before)) return EEXIST;
   if (const int error = call()) return error;
   if (!file.hasLastingId() || (before.size <= kMostBytesReadAgain / before.links && hasNote(noteOnContents(looks))))
     return 0;

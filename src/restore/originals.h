@@ -59,6 +59,8 @@ class Originals {
   void noteQuiet(const TargetDirectory& in, TargetObject& directory);
   // For an original.
   void note(const TargetObject& object, const Attributes& attributes);
+  // Before a file gets another name.
+  void noteBeforeLinking(const TargetDirectory& in, TargetObject& file);
   // Around the removal of one of its names. Returns what `call` does.
   int unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
              absl::FunctionRef<int()> call);
@@ -81,11 +83,12 @@ class Originals {
   std::optional<Time> beginningIn(const TargetDirectory& in) const;
   bool isLater(const TargetDirectory& in, Time time) const;
   bool isUnchanged(const TargetDirectory& in, TargetObject& object, const Attributes& status) const;
-  bool isAsAtFirst(const TargetDirectory& in, TargetObject& directory, const Attributes& status);
+  bool isAsAtFirst(const TargetDirectory& in, TargetObject& object, const Attributes& status);
   bool hasDirectory(const TargetDirectory& in, TargetObject& directory, const Attributes& status);
   // How a file is known to be an original.
   enum class Proof : uint8_t { kNone, kUntouched, kNoted };
   Proof proofOf(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status);
+  bool noteFile(TargetObject& file, const Attributes& attributes);
   bool isAsNoted(TargetObject& file);
   bool hasAnyToken(TargetObject& directory);
   bool hasNote(const Bytes& note);

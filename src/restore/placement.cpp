@@ -6,7 +6,6 @@
 
 #include "browse/difference.h"
 #include "browse/file_reader.h"
-#include "browse/skipped.h"
 #include "restore/entering.h"
 #include "restore/replacing.h"
 
@@ -42,11 +41,7 @@ bool isToBeRestored(Context& context, const FileWork& work, const Bytes& name) {
 
 void countName(Context& context, const FileWork& work, const ObjectRecord& record, Step& step) {
   step.count("files");
-  if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, work.id, work.place)) {
-    remark(step, {RestoreRemark::kPending, work.place});
-  } else if (record.old) {
-    remark(step, {RestoreRemark::kOld, work.place});
-  }
+  remarkOnGap(step, work.place, gapOfFile(context.snapshot, work.id, work.place, record));
   if (work.beside) remark(step, {RestoreRemark::kBeside, work.place, work.name()});
 }
 
@@ -253,6 +248,7 @@ bool Placement::linkName(TargetObject& file, const Sighting& seen) {
     restoreNow({"link"});
     return false;
   }
+  context_.originals.noteBeforeLinking(directory_.directory(), file);
   // By way of the staging area, so that a late walker cannot bring back a name that a user has removed.
   const Staging::Slot slot = directory_.stage(name());
   int error = acrossProjects(file, slot.directory(), [&] { return slot.directory().link(file, slot.name()); });

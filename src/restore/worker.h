@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/budget.h"
+#include "browse/gaps.h"
 #include "repository/contents.h"
 #include "restore/comparing.h"
 #include "restore/originals.h"
@@ -229,8 +230,9 @@ void linkNames(Context& context, const RangeTask& task, Step& step);
 // For a restored file whose names a wave does not all see: how its links differ from the saved ones, if they do.
 std::optional<std::string> differenceInLinks(Context& context, ObjectId id, TargetObject& file);
 
+void remarkOnGap(Step& step, const Place& place, const std::optional<Gap>& gap);
 // What the snapshot's notes say is amiss with a file, or with these directories, which are in id order.
-void remarkOnNotes(JoinCursor& notes, ObjectId file, const Place& place, Step& step);
+void remarkOnNotes(JoinCursor& notes, ObjectId file, ByteView record, const Place& place, Step& step);
 void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step);
 
 void checkDirectories(Context& context, const RangeTask& task, Step& step);

@@ -83,12 +83,12 @@ struct Scene {
     for (const Bytes& path : paths) selection.add(path);
     RestoreParameters parameters{.snapshot = info, .overwrite = overwrite, .selective = !paths.empty()};
     parameters.wishes = wishes;
-    SegmentCache catalog(*site.store, sealer);
-    SnapshotReader snapshot(catalog, site.repository.load(info));
+    SegmentCache catalog(repository->store(), sealer);
+    SnapshotReader snapshot(catalog, repository->load(info));
     parameters.places = findPlaces(snapshot, wishes);
-    prepareTarget(site.repository, *target, parameters);
+    prepareTarget(*repository, *target, parameters);
     removeEarlierStaging(*target, parameters);
-    Repeating program(makeRestoreProgram(site.repository, parameters, services, [&] { return target; }));
+    Repeating program(makeRestoreProgram(*repository, parameters, services, [&] { return target; }));
     program.before_stage = [&](const std::string& name) { before_stage(program, name); };
     const Stage last = runLocally(program, selection.startStage(), services, *scratch);
     counters = last.counters;
@@ -142,6 +142,7 @@ struct Scene {
   }
 
   MemorySite site;
+  Repository* repository = &site.repository;  // that it restores from
   SnapshotInfo info;
   std::shared_ptr<MemoryTarget> target = std::make_shared<MemoryTarget>();
   RestoreWishes wishes;

@@ -4,10 +4,8 @@
 #include "base/retry.h"
 #include "browse/file_parts.h"
 #include "browse/file_reader.h"
-#include "browse/lacking.h"
+#include "browse/gaps.h"
 #include "browse/lost.h"
-#include "browse/projects.h"
-#include "browse/skipped.h"
 #include "browse/tar.h"
 #include "cli/output/browsing.h"
 #include "cli/output/output_file.h"
@@ -67,38 +65,22 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
 // As a restore would remark on them.
 Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes& path) {
   constexpr uint64_t kShown = 20;
-  const size_t slash = path.rfind('/');
-  const Place place{snapshot.resolve(slash == path.npos ? "" : path.substr(0, slash)).id, path.substr(slash + 1)};
-  const bool is_proved = isProvedAt(snapshot, path);
-  std::optional<Note> above = staleNoteAbove(snapshot, place.parent);
-  if (above && is_proved && lackOf(*above).extent == Lack::kAnywhere) above.reset();
-  const bool pending = isPending(snapshot, top.id, place) || above;
-  if (pending) warn("this is what was last saved: the backup did not get there. `sheaf explain` tells why");
-  if (!top.isDirectory()) {
-    const std::optional<SkippedName> note = firstNoteOn(snapshot, top.id, {});
-    const bool differs = note && isGap(*note);
-    if (differs && !pending) {
-      warn(fmt::format("this is {}: the file {}", top.record.old ? "an earlier version" : "not as it was in the source",
-                       note->meaning));
-    }
-    return pending || differs ? Exit::kPartial : Exit::kComplete;
-  }
-  if (holdsOnlyMounts(snapshot, top.id)) {
-    warn("nothing in it is saved: it lies on another filesystem, which the backup did not cross");
-    return Exit::kPartial;
-  }
+  constexpr std::array kLeads{"this is an earlier version", "this is what was last saved: the backup did not get there",
+                              "this is not whole, and lacks", "this is not as it was in the source, and differs in"};
+  const std::vector<Gap> own = gapsAt(snapshot, path);
+  for (const auto& [kind, cause] : own)
+    warn(fmt::format("{}{}{}. `sheaf explain` tells why", kLeads.at(kind), cause.empty() ? "" : ": ", cause));
+  if (!top.isDirectory()) return own.empty() ? Exit::kComplete : Exit::kPartial;
   uint64_t gaps = 0;
   forEachSkipped(snapshot, [&](const SkippedName& skipped) {
-    if (isGap(skipped) && pathWithin(skipped.path, path) && ++gaps <= kShown) {
+    if (skipped.path != path && pathWithin(skipped.path, path) && isGap(snapshot, skipped) && ++gaps <= kShown) {
       warn(fmt::format("{} is not in the archive, or not as it is in the source: it {}", shownPath(skipped.path),
                        skipped.meaning));
     }
     return true;
   });
   if (gaps > kShown) warn(fmt::format("{} more: `sheaf skipped` lists them", gaps - kShown));
-  const bool unproved = snapshot.snapshot().info.unproved > 0 && !is_proved;
-  if (unproved) warn("files that moved during the backup may be missing from the archive (the snapshot is unproved)");
-  return gaps == 0 && !pending && !unproved ? Exit::kComplete : Exit::kPartial;
+  return gaps == 0 && own.empty() ? Exit::kComplete : Exit::kPartial;
 }
 
 // Only an archive of the whole snapshot has a place for `~lost`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "browse/lost.h"
 #include "cli/arguments/criteria.h"
 #include "cli/output/browsing.h"
 #include "cli/output/project_output.h"
@@ -52,8 +53,8 @@ void printTable(const Options& options, const std::vector<Project>& projects, Ti
           row.files, formatBytes(row.bytes), lacks);
   }
   if (!in_lost.empty())
-    out.print(std::string(
-        "Files in ~lost may only have been renamed. `restore --project` brings them back below TARGET/~lost."));
+    out.print(fmt::format("Files in ~lost may only have been renamed. `restore {}` brings them back below TARGET/~lost.",
+                          in_lost.contains("") ? "--with-lost" : "--project"));
   out.flush();
 }
 
@@ -101,9 +102,26 @@ bool isNewlyLost(ByteView part, const SnapshotInfo& info, const std::vector<List
       listing, [&](const Listed& each) { return night.ends_with(each.id) != (each.sequence + 1 == info.sequence); });
 }
 
+// The nights of `~lost` that have files of no project.
+std::vector<Bytes> lostOfTheRest(Session& session, const SnapshotInfo& info, const std::vector<Project>& projects) {
+  if (info.verdict == Verdict::kComplete) return {};
+  OpenSnapshot open(session.repository(), info, /*with_lost=*/true);
+  std::set<Bytes> paths;
+  std::set<ObjectId> tops;
+  for (const auto& [path, row] : projects) {
+    if (path.empty()) continue;
+    paths.insert(path);
+    tops.insert(row.id);
+  }
+  std::set<Bytes> parts;
+  for (const auto& [top, part] : lostPathsOf(open.reader, tops)) parts.insert(part);
+  return lostNightsOutside(open.reader, paths, parts);
+}
+
 // Those of which `~lost` has files that are new there, or that matter since the project is unfinished or empty.
 std::set<Bytes> waitingInLost(Session& session, const SnapshotInfo& info, const std::vector<Project>& projects) {
-  const LostParts parts = lostPartsOf(session.repository(), info, projects);
+  LostParts parts = lostPartsOf(session.repository(), info, projects);
+  for (Bytes& night : lostOfTheRest(session, info, projects)) parts[""].insert(std::move(night));
   if (parts.empty()) return {};
   const std::vector<Listed> listing = session.repository().listing(info.source);
   const auto is_new = [&](const Bytes& part) { return isNewlyLost(part, info, listing); };

@@ -148,3 +148,14 @@ def test_machines_with_other_mount_points_share_a_beginning(repo, home, owned, t
     elsewhere = {"XDG_CACHE_HOME": str(tmp_path / "other cache")}
     result = repo("restore", *forms[not whole_first], *OVER, "--json", env=elsewhere, code=None)
     assert draft.read_bytes() == b"new work" and kept(result) == [PATHS[0]]
+
+
+@pytest.mark.parametrize("rule", ["if-changed", "always"])
+def test_a_link_that_the_restore_makes_is_no_new_work(repo, tmp_path, rule):
+    home = tree(tree(tmp_path / "home", b"old", "v1/f"), b"new", "v2/f")
+    for number in "12":
+        shutil.copytree(home / f"v{number}", home / f"env{number}", copy_function=os.link)
+    repo.backup(home, *ONE)
+    (home / "env1/f").rename(home / "env2/f")
+    repo("restore", "latest", home, "--overwrite", rule)
+    assert all((home / f"env{number}/f").samefile(home / f"v{number}/f") for number in "12")
