@@ -91,6 +91,12 @@ void ChainCursor::load() {
   if (row_ == rows_end_) leaveBlock();
 }
 
+void ChainCursor::shed() {
+  if (row_ != nullptr) bound_ = std::exchange(row_, nullptr)->key;
+  block_ = nullptr;
+  if (window_.size() > kHeavyBytes) Bytes().swap(window_);
+}
+
 void ChainCursor::enterSegment(const Segment& segment) {
   if (segment_ == &segment) return;
   const bool covered = bound_ <= segment.first_key && (plan_->to.empty() || plan_->to > segment.last_key);

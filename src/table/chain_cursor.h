@@ -35,6 +35,10 @@ class ChainCursor {
   void skipTo(ByteView key);
   // Reads the block of the bound. Afterwards the cursor is on a row, on a later bound, or at its end.
   void load();
+  // A row may have megabytes, and a cursor a thousand chains. One that has shed its block stands before the same key.
+  static constexpr size_t kHeavyBytes = 256 * kKiB;
+  bool isHeavy() const { return block_ && block_->memoryBytes() > kHeavyBytes; }
+  void shed();
 
  private:
   void leaveBlock();

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kCursorReadahead = 4 * kMiB;
 constexpr uint64_t kLeastReadahead = 32 * kKiB;
 constexpr uint64_t kMostReadahead = 2 * kMiB;
+constexpr size_t kMostHeavyChains = 4;
 
 // A chain in the heap, with enough of its key to settle most comparisons.
 struct Contender {
@@ -45,14 +46,27 @@ struct Cursor::State {
     advance();
   }
 
+  // `winner` holds the row that is being taken.
+  void load(ChainCursor& chain, const ChainCursor* winner = nullptr) {
+    std::erase(heavy, &chain);
+    chain.load();
+    if (!chain.isHeavy()) return;
+    if (heavy.size() == kMostHeavyChains) {
+      const auto oldest = heavy.begin() + (heavy.front() == winner ? 1 : 0);
+      (*oldest)->shed();
+      heavy.erase(oldest);
+    }
+    heavy.push_back(&chain);
+  }
+
   // Chains that stand on a guess all have to be read before any row is known, so they wait as one.
   void loadTogether(const auto& also) {
     std::vector<ChainCursor*> waiting;
     for (ChainCursor& chain : chains) {
       if (!chain.ended() && !chain.loaded() && (chain.guessing() || also(chain))) waiting.push_back(&chain);
     }
-    if (waiting.size() == 1) waiting[0]->load();
-    if (waiting.size() > 1) plan.cache.loadSideBySide(waiting.size(), [&](size_t i) { waiting[i]->load(); });
+    if (waiting.size() == 1) load(*waiting[0]);
+    if (waiting.size() > 1) plan.cache.loadSideBySide(waiting.size(), [&](size_t i) { load(*waiting[i]); });
     heap.clear();
     for (ChainCursor& chain : chains) {
       if (!chain.ended()) heap.emplace_back(&chain);
@@ -79,20 +93,19 @@ struct Cursor::State {
   // Moves every chain past the least key, and keeps its winner. The row's block stays, because a chain
   // has each key once and so does not load again here.
   bool takeLeast() {
-    bool found = false;
+    const ChainCursor* winner = nullptr;
     while (!heap.empty()) {
       ChainCursor& first = *heap[0].chain;
-      if (found ? first.key() != row.key : !plan.to.empty() && first.key() >= plan.to) break;
+      if (winner != nullptr ? first.key() != row.key : !plan.to.empty() && first.key() >= plan.to) break;
       if (!first.loaded()) {
-        first.load();
+        load(first, winner);
       } else {
-        if (!found || beats(first.row(), row)) row = first.row();
-        found = true;
+        if (winner == nullptr || beats(first.row(), row)) row = (winner = &first)->row();
         first.step();
       }
       reorder();
     }
-    return found;
+    return winner != nullptr;
   }
 
   void advance() {
@@ -119,6 +132,7 @@ struct Cursor::State {
   Deletions deletions;
   std::vector<ChainCursor> chains;
   std::vector<Contender> heap;
+  std::vector<ChainCursor*> heavy;
   Row row;
   bool valid = false;
 };

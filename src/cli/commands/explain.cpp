@@ -9,6 +9,7 @@
 #include "base/blocking.h"
 #include "base/retry.h"
 #include "browse/file_reader.h"
+#include "browse/gaps.h"
 #include "browse/lacking.h"
 #include "cli/arguments/source_roots.h"
 #include "cli/last_seen.h"
@@ -76,7 +77,7 @@ Explanation skippedAs(std::string_view state, const std::string& lead, const Ski
 
 // What says that the run did not look at all that lies below the directory.
 std::optional<SkippedName> staleAbove(SnapshotReader& snapshot, ObjectId directory) {
-  const std::optional<Note> note = staleNoteAbove(snapshot, directory);
+  const std::optional<Note> note = staleNoteFor(snapshot, directory);
   return note ? firstNoteOn(snapshot, note->id, note->place) : std::nullopt;
 }
 
