@@ -32,6 +32,9 @@ An open restore of 0.5.0 must be given up with `abort`, and then keeps its begin
 | Two machines with nested targets at other mount points did not share a beginning. | Each looks for the other's record above and below its own target. One whose mount ends before it could see that record takes it to be there. |
 | On a server, a write just before the rename was lost. | The file is kept open across the rename. If it has changed, it is copied back. |
 | The seeded test, widened again: after another directory had come to an overlay's TARGET and the restore had been resumed, one with other options overwrote it. | A hold is written once, so only the record knew. The second restore now reads that too. |
+| A tester's fuzzer: the restore linked a missing name to a file that was there, took the new ctime for a user's, and left that file's other names wrong. | The file is noted before it is linked too. |
+| The probes of clocks stopped every overwriting restore to a simfs with one dead data server. | A server that does not answer is left out, and the census goes to the others. |
+| A small restore's hold that had lapsed was never written again. | It is removed first. |
 
 A hard link would have kept the replaced file on simfs too. It was not built: it moves the ctime, so after each kill either some damage would stay or every replaced file would need a digest.
 

@@ -93,7 +93,7 @@ bool Census::hasNote(ByteView note) {
 
 void Census::noteGap() { addNote(kGap); }
 
-void Census::write(Area area, CensusPage page, Bytes entries) {
+void Census::write(Area area, CensusPage page, Bytes entries, const Clocks& clocks) {
   if (unwritten_ != nullptr) {
     for (size_t at = 0; at < entries.size(); at += kEntryBytes)
       addNote(Bytes(kEntry) + entries.substr(at, kEntryBytes));
@@ -103,8 +103,12 @@ void Census::write(Area area, CensusPage page, Bytes entries) {
   const Bytes name = std::to_string(page.number);
   const uint64_t size = entries.size();
   const Staging::Slot slot = own().take(area, {directory.get(), name}, Staging::Tenure::kThisCall, {});
-  const Attributes attributes{.type = FileType::kRegular, .mode = S_IRUSR | S_IWUSR, .size = size};
-  const std::unique_ptr<TargetObject> file = slot.directory().create(slot.name(), attributes, {directory.get(), name});
+  Attributes attributes{.type = FileType::kRegular, .mode = S_IRUSR | S_IWUSR, .size = size};
+  if (!clocks.data.empty()) {
+    const uint32_t server = std::next(clocks.data.begin(), static_cast<int>(page.number % clocks.data.size()))->first;
+    attributes.layout.extents = {{.end = UINT64_MAX, .stripe_size = kMiB, .stripe_count = 1, .servers = {server}}};
+  }
+  const std::unique_ptr<TargetObject> file = slot.directory().create(slot.name(), attributes, {.directory = directory.get(), .name = name, .needs_its_servers = true});
   requireSuccess(file ? 0 : EEXIST);
   file->write({{{0, size}}, std::move(entries)}, size);
   file->close();

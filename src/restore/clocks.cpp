@@ -11,6 +11,7 @@ namespace {
 // A target cuts a count of stripes to the servers that it has.
 constexpr uint32_t kAllServers = 256;
 constexpr int kMostRounds = 5;
+constexpr Duration kPatience = 20s;
 
 Attributes probeOn(uint32_t stripes, std::vector<uint32_t> servers = {}) {
   const LayoutExtent extent{
@@ -26,18 +27,25 @@ std::unique_ptr<TargetObject> make(TargetObject* directory, ByteView name, const
 }
 
 // The seconds that each clock shows. In a striped directory, the number that a name starts with picks the server.
-Clocks readClocks(TargetObject& striped, uint32_t stripes, const std::vector<uint32_t>& data_servers, int round) {
+Clocks readClocks(TargetObject& striped, uint32_t stripes, std::vector<uint32_t>& data_servers, int round) {
   Clocks shown;
   parallelFor(stripes, kAllServers, [&](size_t i) {
-    const std::unique_ptr<TargetObject> file = make(&striped, fmt::format("{}-{}", i, round), probeOn(1));
-    file->close();
+    const std::unique_ptr<TargetObject> file = make(&striped, fmt::format("{}-{}", i, round), {.type = FileType::kSymlink, .mode = 0777, .link_target = "."});
     shown.metadata[file->metadataServer()] = file->status().ctime.seconds;
   });
   parallelFor(data_servers.size(), kAllServers, [&](size_t i) {
     const uint32_t server = data_servers[i];
-    shown.data[server] =
-        make(&striped, fmt::format("{}-{}-data", i, round), probeOn(1, {server}))->stampOfWrite().seconds;
+    const auto probe = [&] {
+      const Time stamp = make(&striped, fmt::format("{}-{}-data", i, round), probeOn(1, {server}))->stampOfWrite();
+      shown.data[server] = stamp.seconds;
+    };
+    try {
+      within(kPatience, [&] { tolerate(Fault::kUnavailable, probe); });
+    } catch (const TargetError&) {  // NOLINT(bugprone-empty-catch): see below
+    }
   });
+  // One that is down or full takes no user's write either, and what it takes later the census shows.
+  std::erase_if(data_servers, [&](uint32_t server) { return !shown.data.contains(server); });
   return shown;
 }
 
@@ -68,8 +76,9 @@ Clocks measureClocks(const std::string& location, const Handle& directory, ByteV
       make(target->open(directory, FileType::kDirectory).get(), name,
            {.type = FileType::kDirectory, .mode = 0700, .layout = {.directory_stripes = kAllServers}});
   const uint32_t stripes = std::max(striped->attributes().layout.directory_stripes, 1U);
-  const std::vector<uint32_t> data_servers =
-      make(striped.get(), "wide", probeOn(kAllServers))->attributes().layout.extents.at(0).servers;
+  const Attributes wide = probeOn(kAllServers);
+  std::vector<uint32_t> data_servers =
+      make(striped.get(), "wide", wide)->setAttributes(wide).attributes.layout.extents.at(0).servers;
   // Stamps are whole seconds. Two equal rounds show that no clock has ticked between them.
   Clocks clocks = readClocks(*striped, stripes, data_servers, 0);
   for (int round = 1; round < kMostRounds; ++round) {

@@ -188,7 +188,7 @@ void writeCensus(Context& context, const PagesTask& task, Step& step) {
     const Area area = context.moment.area(Area::kFiles);
     // Once its area has gone, this attempt replaces nothing.
     insist(context.parameters, "prepare", [&] {
-      unlessGone([&] { context.originals.census().write(area, {task.bits, task.from + i}, std::move(pages[i])); });
+      unlessGone([&] { context.originals.census().write(area, {task.bits, task.from + i}, std::move(pages[i]), context.parameters.clocks); });
     });
   });
 }

@@ -13,7 +13,7 @@ constexpr int kMostMergedLevels = 64;
 
 // The way through a directory that has taken the name of a hidden one, if that one's entries may go into it as they
 // are. One of this user's that is too open was made beside this restore, as by `mkdir -p`, and becomes the restore's
-// own.
+// own, unless it holds other work.
 std::optional<Way> wayThrough(Context& context, TargetObject& holder, ObjectId id, const Way& way) {
   const uint32_t own_user = context.parameters.own_user;
   const Attributes saved = context.scope.wanted(context.snapshot.requireRecord(id).attributes);
@@ -22,7 +22,11 @@ std::optional<Way> wayThrough(Context& context, TargetObject& holder, ObjectId i
   Way planned = way.through(way.fit(saved), saved, own_user);
   if (hasUnfinishedMode(found)) return planned;
   if (Way as_it_is = way.through(found, saved, own_user); !as_it_is.isExposed()) return as_it_is;
-  return found.uid == own_user && adopt(holder, found, context.parameters) ? std::optional(planned) : std::nullopt;
+  bool has_only_saved_names = true;
+  holder.list([&](ByteView name) {
+    return has_only_saved_names = name.starts_with(kStagingPrefix) || context.snapshot.lookUp(id, name);
+  });
+  return found.uid == own_user && has_only_saved_names && adopt(holder, found, context.parameters) ? std::optional(planned) : std::nullopt;
 }
 
 // Moves what `made` holds into the directory that has taken its name, as one does that an urgent restore of one file

@@ -247,6 +247,9 @@ class RestoreRun {
   // The holds of earlier attempts go once this one has its own.
   void hold(bool is_small) {
     const std::string& source = parameters_.snapshot.source;
+    // One that has lapsed would not be written again.
+    if (is_small && overwrites() && earlier_holds_.empty())
+      releaseForRestore(repository_, parameters_.holder, source, is_small);
     if (!is_small || overwrites()) holdForRestore(repository_, parameters_, is_small);
     if (is_small && overwrites() && std::ranges::count(restoresWithHolds(repository_), name(), &OpenRestore::name) == 0)
       NotedBeginning(caller_, parameters_).writeAsUnheld(parameters_);

@@ -57,6 +57,7 @@ struct Destination {
   ByteView name;
   bool may_have_defaults = false;
   bool made_alone = false;  // nobody else makes files in the directory that it is made in
+  bool needs_its_servers = false;  // whatever TargetOptions::any_servers says
 };
 
 // An open object of any type. One fiber at a time may use a file; a directory may be shared.

@@ -26,11 +26,11 @@ struct Shared {
 
 // A layout that simfs refuses is left out, which reading back shows.
 Errno createLaidOut(Shared& shared, Id parent, ByteView name, const Attributes& attributes, Access access,
-                    simfs::File& made) {
+                    simfs::File& made, bool needs_its_servers = false) {
   const auto create = [&](const Attributes& with) {
     return shared.connection.create(parent, name, with, /*set_mtime=*/true, access, made);
   };
-  Errno error = shared.options.any_servers ? EINVAL : create(attributes);
+  Errno error = shared.options.any_servers && !needs_its_servers ? EINVAL : create(attributes);
   if (error != EINVAL) return error;
   Attributes looser = attributes;
   for (LayoutExtent& extent : looser.layout.extents) extent.servers.clear();
@@ -201,7 +201,7 @@ class SimfsObject final : public TargetObject {
     }
     const Access access = regular && attributes.size > 0 ? Access::kWrite : Access::kRead;
     simfs::File file;
-    const Errno error = createLaidOut(shared_, id_, name, inheriting ? *inheriting : attributes, access, file);
+    const Errno error = createLaidOut(shared_, id_, name, inheriting ? *inheriting : attributes, access, file, destination.needs_its_servers);
     if (error == EEXIST) return nullptr;
     requireSuccess(error);
     auto made = std::make_unique<SimfsObject>(shared_, file.id, attributes.type);

@@ -166,3 +166,19 @@ def test_all_commands_agree_on_what_is_saved_and_are_right(owned, open_folder, t
                 answers.judge(path, states.get(path))
     finally:
         disk.stop()
+
+
+@pytest.mark.parametrize("lost", ["misc/f", "p/loose", "p/a/f"])
+def test_lost_files_of_no_project_are_listed_as_those_of_the_rest(owned, open_folder, lost):
+    site = Site(open_folder / "site", random.Random(1))
+    write(site.top / "p/loose")
+    run("chown", NOBODY, open_folder)
+    user = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
+    user("init")
+    user.cheapen_key()
+    (site.top / "closed").mkdir(0o700)
+    user.backup(site.top, *SMALL, "--projects", "/p/*", code=3)
+    (site.top / lost).rename(site.top / "closed/file")
+    user.backup(site.top, *SMALL, "--projects", "/p/*", code=3)
+    lines = user("projects", "--all", "--json", code=None).lines("project")
+    assert ("" in [line["path"] for line in lines if line["waits_in_lost"]]) == (lost != "p/a/f")

@@ -51,13 +51,13 @@ def restore_under(repo, source, out, *options, strace):
 
 @pytest.mark.parametrize("error", ["EIO", "EACCES"])
 def test_each_file_and_folder_of_the_repository_fails_in_turn(repo, source, out, error):
-    restore_under(repo, source, out, strace=("-e", "trace=openat"))
-    opened = re.findall(rf'"(.+)", O_RDONLY.* = \d+<{re.escape(repo.location)}/', out.with_name("trace").read_text())
-    inject = ("-e", "trace=openat", "-e", f"inject=openat:error={error}")
+    restore_under(repo, source, out, strace=("-e", "trace=openat2"))
+    opened = re.findall(rf'"(.+)", .flags=O_RDONLY.* = \d+<{re.escape(repo.location)}/', out.with_name("trace").read_text())
+    inject = ("-e", "trace=openat2", "-e", f"inject=openat2:error={error}")
     assert sum(restore_under(repo, source, out, strace=("-P", path, *inject)) for path in set(opened)) >= 5
 
 
-@pytest.mark.parametrize("call", ["statx", "getdents64", "pread64", "openat", "listxattr,flistxattr"])
+@pytest.mark.parametrize("call", ["statx", "getdents64", "pread64", "openat,openat2", "listxattr,flistxattr"])
 def test_each_read_of_a_damaged_target_fails_in_turn(repo, source, out, call):
     paths = [word for path in (source, *source.rglob("*")) for word in ("-P", out / path.relative_to(source))]
     for turn in itertools.count(1):

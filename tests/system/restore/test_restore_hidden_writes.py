@@ -159,3 +159,33 @@ def test_a_link_that_the_restore_makes_is_no_new_work(repo, tmp_path, rule):
     (home / "env1/f").rename(home / "env2/f")
     repo("restore", "latest", home, "--overwrite", rule)
     assert all((home / f"env{number}/f").samefile(home / f"v{number}/f") for number in "12")
+
+
+def test_a_dead_data_server_stops_no_restore_that_does_not_need_it(repo, simfs_up, tmp_path):
+    (tmp_path / "home/ann").mkdir(parents=True)
+    repo.backup(aged(tmp_path / "home"), *ONE)
+    cluster = simfs_up("--preset", "empty", "--mds", 2, "--oss", 3)
+    command = ("restore", "latest", f"{cluster}/home", "--no-layouts", "--any-servers")
+    repo(*command)
+    simfs("down", cluster.folder, "oss0", "oss2")
+    repo(*command, *OVER)
+
+
+@pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+def test_a_hold_that_has_lapsed_is_written_again(repo, home, tmp_path):
+    command = ("restore", "latest", home, *OVER)
+    for clock in (("env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "-2d"), ()):
+        repo.start(*command, prefix=(*clock, "sh", "-c", '"$@" >/dev/full', "-")).wait(code=None)
+    draft = write(home / PATHS[0], b"new work")
+    repo(*command, env={"XDG_CACHE_HOME": str(tmp_path / "other cache")}, code=None)
+    assert draft.read_bytes() == b"new work"
+
+
+def test_a_directory_with_new_work_keeps_its_mode_when_the_veil_is_lifted(repo, tmp_path):
+    write(tmp_path / "source/ann/thesis", SAVED).parent.chmod(0o700)
+    repo.backup(tmp_path / "source", *ONE)
+    command = ("restore", "latest", tmp_path / "out")
+    interrupt(start_until(repo, "files", *command))
+    (theirs := write(tmp_path / "out/ann/new work").parent).chmod(0o755)
+    repo(*command, *GO_ON, code=None)
+    assert theirs.stat().st_mode & 0o7777 == 0o755 and (theirs / "thesis").stat().st_mode & 0o77 == 0
