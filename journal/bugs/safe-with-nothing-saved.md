@@ -24,4 +24,7 @@ Most of these are derived when a row is read, in `browse/projects.cpp`, and the 
 
 **Wrong guesses.** A second tester showed that the first fix asked only whether the top was a mount, and counted skips only by id, which a file that is made anew each day escapes. Judging every path of a restore made a proved project unproved with `--with-lost`, since that adds paths in no project.
 
-**Tests.** `test_unsaved_projects.py`, `test_projects.py` and `LackingProjects`.
+**One reading of the notes.** `restore` and `dump` still had one each, so `browse/gaps.h` now has the only one. Where they differed, the stricter holds: a name that kept an earlier copy, and a file with an error's note, are `old`.
+A seeded test then found that `explain` called a proved project `old` after a cut night, while its restore exited with 0. And `projects` now lists `(the rest)` when files of no project come into `~lost`.
+
+**Tests.** `test_answers_agree.py`, `test_unsaved_projects.py`, `test_projects.py` and `LackingProjects`.

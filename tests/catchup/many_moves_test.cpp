@@ -1,7 +1,5 @@
 // Late moves by the ten thousand.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/catchup/tasks.h"
 #include "catchup/scene.h"
 
@@ -43,10 +41,8 @@ uint64_t settledByOneTask(bool nested) {
 
 TEST(ManyMoves, NoOneTaskSettlesAllDirectories) { EXPECT_EQ(settledByOneTask(/*nested=*/false), 0); }
 
-// A stated limit, so this is expected to fail.
 TEST(ManyMoves, NoOneTaskSettlesAllNestedDirectories) {
-  const uint64_t settled = settledByOneTask(/*nested=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(settled, kMostArbitratedAtOnce), "kMostArbitratedAtOnce");
+  EXPECT_LE(settledByOneTask(/*nested=*/true), kMostArbitratedAtOnce);
 }
 
 TEST(ManyMoves, AFileKeepsAllOfItsLinks) {

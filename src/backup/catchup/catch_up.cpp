@@ -270,8 +270,11 @@ bool lookedUpNoLinks(Planner& run) { return run.added(kLinksCounter) == 0; }
 
 bool hasManyContestedDirectories(Planner& run) {
   const uint64_t rows = rowCount(tableOf(run.stage.tables, kContestedDirectories));
-  // Each round goes one level down, which is too slow for a long chain.
-  return rows > kMostArbitratedAtOnce && rows + kMostArbitratedAtOnce / 4 < run.state.catch_up.contested;
+  const uint64_t placed = run.state.catch_up.contested - std::min(rows, run.state.catch_up.contested);
+  // Each round goes one level down, which is slow for a long chain. That is borne only if memory needs it.
+  constexpr uint64_t kFewRounds = 64;
+  constexpr uint64_t kMostInMemory = 32 * kMostArbitratedAtOnce;
+  return rows > kMostArbitratedAtOnce && placed > (rows > kMostInMemory ? 0 : (rows - kMostArbitratedAtOnce) / kFewRounds);
 }
 
 void planGivingFirstPlaces(Planner& run) {

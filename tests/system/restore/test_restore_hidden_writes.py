@@ -181,11 +181,12 @@ def test_a_hold_that_has_lapsed_is_written_again(repo, home, tmp_path):
     assert draft.read_bytes() == b"new work"
 
 
-def test_a_directory_with_new_work_keeps_its_mode_when_the_veil_is_lifted(repo, tmp_path):
+@needs_root
+def test_a_directory_with_new_work_keeps_its_mode_when_the_veil_is_lifted(repo, open_folder, tmp_path):
     write(tmp_path / "source/ann/thesis", SAVED).parent.chmod(0o700)
     repo.backup(tmp_path / "source", *ONE)
-    command = ("restore", "latest", tmp_path / "out")
+    command = ("restore", "latest", open_folder / "out")
     interrupt(start_until(repo, "files", *command))
-    (theirs := write(tmp_path / "out/ann/new work").parent).chmod(0o755)
+    (theirs := write(open_folder / "out/ann/new work").parent).chmod(0o755)
     repo(*command, *GO_ON, code=None)
     assert theirs.stat().st_mode & 0o7777 == 0o755 and (theirs / "thesis").stat().st_mode & 0o77 == 0
