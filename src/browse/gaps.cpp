@@ -14,8 +14,7 @@ Gap staleTree(const Note& note, const std::string& what) {
   return {Gap::kMissing, "some of " + what};
 }
 
-std::optional<Gap> stalenessByOwn(const SelectedDirectory& directory,
-                                  const std::vector<Note>& notes) {
+std::optional<Gap> stalenessByOwn(const SelectedDirectory& directory, const std::vector<Note>& notes) {
   std::optional<Gap> stale;
   for (const Note& note : notes) {
     // One that was deleted under the run has made-up attributes.
@@ -101,7 +100,8 @@ std::vector<Gap> gapsAt(SnapshotReader& snapshot, ByteView path) {
   std::vector<Gap> gaps;
   SelectedDirectory reached{.id = snapshot.root(), .whole = false, .is_proved = isProvedAt(snapshot, path)};
   const auto add_directory = [&] {
-    std::ranges::move(gapsOfDirectory(snapshot, reached, notesFrom(snapshot, idKey(reached.id))), std::back_inserter(gaps));
+    std::ranges::move(gapsOfDirectory(snapshot, reached, notesFrom(snapshot, idKey(reached.id))),
+                      std::back_inserter(gaps));
   };
   for (const ByteView name : splitPath(path)) {
     add_directory();

@@ -27,9 +27,9 @@ std::optional<Gap> gapOfName(SnapshotReader& snapshot, const Note& note);
 struct SelectedDirectory {
   ObjectId id;
   Place place;
-  bool whole = true;        // or it is only on the way to what is selected
-  bool is_top = false;      // it also answers for the directories above it
-  bool is_proved = false;   // all of the selection lies in proved projects
+  bool whole = true;       // or it is only on the way to what is selected
+  bool is_top = false;     // it also answers for the directories above it
+  bool is_proved = false;  // all of the selection lies in proved projects
   bool was_asked_for = false;
 };
 // Of the directory itself, whose notes are given. Its entries have their own.

@@ -6,8 +6,8 @@
 
 namespace sheaf {
 
-// Whether the directory is a mount that was not crossed, or has one, no file, and at most a thousand directories. Whoever
-// asks for that very directory does not get what they asked for.
+// Whether the directory is a mount that was not crossed, or has one, no file, and at most a thousand directories.
+// Whoever asks for that very directory does not get what they asked for.
 bool holdsOnlyMounts(SnapshotReader& snapshot, ObjectId directory);
 
 struct Lacking {

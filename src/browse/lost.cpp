@@ -35,7 +35,8 @@ std::multimap<ObjectId, Bytes> lostPathsOf(SnapshotReader& snapshot, const std::
   return paths;
 }
 
-std::vector<Bytes> lostNightsOutside(SnapshotReader& snapshot, const std::set<Bytes>& paths, const std::set<Bytes>& parts) {
+std::vector<Bytes> lostNightsOutside(SnapshotReader& snapshot, const std::set<Bytes>& paths,
+                                     const std::set<Bytes>& parts) {
   const auto has_none = [&](const Bytes& night) {
     for (std::vector<std::pair<ObjectId, Bytes>> left{{snapshot.resolve(night).id, ""}}; !left.empty();) {
       const auto [directory, above] = std::move(left.back());

@@ -19,7 +19,8 @@ std::vector<Bytes> lostPaths(SnapshotReader& snapshot, const std::vector<Bytes>&
 // Where they have those directories, whatever these are called by now.
 std::multimap<ObjectId, Bytes> lostPathsOf(SnapshotReader& snapshot, const std::set<ObjectId>& directories);
 // Those of its nights that have a file outside these paths, and outside these directories of `~lost`.
-std::vector<Bytes> lostNightsOutside(SnapshotReader& snapshot, const std::set<Bytes>& paths, const std::set<Bytes>& parts);
+std::vector<Bytes> lostNightsOutside(SnapshotReader& snapshot, const std::set<Bytes>& paths,
+                                     const std::set<Bytes>& parts);
 // Where the newest night has that path.
 std::optional<Bytes> findInLost(Repository& repository, const SnapshotInfo& info, ByteView path);
 

@@ -108,7 +108,8 @@ void Census::write(Area area, CensusPage page, Bytes entries, const Clocks& cloc
     const uint32_t server = std::next(clocks.data.begin(), static_cast<int>(page.number % clocks.data.size()))->first;
     attributes.layout.extents = {{.end = UINT64_MAX, .stripe_size = kMiB, .stripe_count = 1, .servers = {server}}};
   }
-  const std::unique_ptr<TargetObject> file = slot.directory().create(slot.name(), attributes, {.directory = directory.get(), .name = name, .needs_its_servers = true});
+  const std::unique_ptr<TargetObject> file = slot.directory().create(
+      slot.name(), attributes, {.directory = directory.get(), .name = name, .needs_its_servers = true});
   requireSuccess(file ? 0 : EEXIST);
   file->write({{{0, size}}, std::move(entries)}, size);
   file->close();

@@ -30,7 +30,8 @@ std::unique_ptr<TargetObject> make(TargetObject* directory, ByteView name, const
 Clocks readClocks(TargetObject& striped, uint32_t stripes, std::vector<uint32_t>& data_servers, int round) {
   Clocks shown;
   parallelFor(stripes, kAllServers, [&](size_t i) {
-    const std::unique_ptr<TargetObject> file = make(&striped, fmt::format("{}-{}", i, round), {.type = FileType::kSymlink, .mode = 0777, .link_target = "."});
+    const std::unique_ptr<TargetObject> file =
+        make(&striped, fmt::format("{}-{}", i, round), {.type = FileType::kSymlink, .mode = 0777, .link_target = "."});
     shown.metadata[file->metadataServer()] = file->status().ctime.seconds;
   });
   parallelFor(data_servers.size(), kAllServers, [&](size_t i) {

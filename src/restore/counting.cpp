@@ -89,7 +89,7 @@ class Counter {
     name.entries.push_back(CensusEntry::ofName(opened.handle().id, spelled, *holder, status));
     const auto& [whole, row] = name.chosen;
     if (status.type != FileType::kDirectory && status.links > 1 && holder->hasLastingId())
- name.entries.push_back(CensusEntry::ofObject(*holder, status));
+      name.entries.push_back(CensusEntry::ofObject(*holder, status));
     if (status.type != FileType::kDirectory || row.type != FileType::kDirectory) return;
     if (whole) name.entries.push_back(CensusEntry::ofObject(*holder, status));
     TargetDirectory target =
@@ -188,7 +188,10 @@ void writeCensus(Context& context, const PagesTask& task, Step& step) {
     const Area area = context.moment.area(Area::kFiles);
     // Once its area has gone, this attempt replaces nothing.
     insist(context.parameters, "prepare", [&] {
-      unlessGone([&] { context.originals.census().write(area, {task.bits, task.from + i}, std::move(pages[i]), context.parameters.clocks); });
+      unlessGone([&] {
+        context.originals.census().write(area, {task.bits, task.from + i}, std::move(pages[i]),
+                                         context.parameters.clocks);
+      });
     });
   });
 }

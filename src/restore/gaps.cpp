@@ -37,7 +37,8 @@ std::optional<RestoreRemark> remarkOnDirectory(Context& context, const Directory
     const bool may_matter = directory.whole && parameters.snapshot.skipped + parameters.snapshot.unproved > 0;
     const bool was_asked_for =
         is_top || (may_matter && context.table(kChosen).get(nameKey(directory.place.parent, directory.place.name)));
-    const SelectedDirectory selected{directory.id, directory.place, directory.whole, is_top, parameters.places.is_proved, was_asked_for};
+    const SelectedDirectory selected{
+        directory.id, directory.place, directory.whole, is_top, parameters.places.is_proved, was_asked_for};
     for (const Gap& gap : gapsOfDirectory(context.snapshot, selected, notes)) remarkOnGap(step, directory.place, gap);
   });
   return unread ? unread : trouble;
@@ -52,7 +53,8 @@ void remarkOnName(Context& context, const DirectoryTask& directory, const Note& 
 }  // namespace
 
 void remarkOnGap(Step& step, const Place& place, const std::optional<Gap>& gap) {
-  constexpr std::array kKinds{RestoreRemark::kOld, RestoreRemark::kPending, RestoreRemark::kMissing, RestoreRemark::kInexact};
+  constexpr std::array kKinds{RestoreRemark::kOld, RestoreRemark::kPending, RestoreRemark::kMissing,
+                              RestoreRemark::kInexact};
   if (gap) remark(step, {kKinds.at(gap->kind), place, gap->cause});
 }
 

@@ -26,7 +26,9 @@ std::optional<Way> wayThrough(Context& context, TargetObject& holder, ObjectId i
   holder.list([&](ByteView name) {
     return has_only_saved_names = name.starts_with(kStagingPrefix) || context.snapshot.lookUp(id, name);
   });
-  return found.uid == own_user && has_only_saved_names && adopt(holder, found, context.parameters) ? std::optional(planned) : std::nullopt;
+  return found.uid == own_user && has_only_saved_names && adopt(holder, found, context.parameters)
+             ? std::optional(planned)
+             : std::nullopt;
 }
 
 // Moves what `made` holds into the directory that has taken its name, as one does that an urgent restore of one file

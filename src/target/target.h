@@ -56,7 +56,7 @@ struct Destination {
   TargetObject* directory = nullptr;
   ByteView name;
   bool may_have_defaults = false;
-  bool made_alone = false;  // nobody else makes files in the directory that it is made in
+  bool made_alone = false;         // nobody else makes files in the directory that it is made in
   bool needs_its_servers = false;  // whatever TargetOptions::any_servers says
 };
 

@@ -274,7 +274,8 @@ bool hasManyContestedDirectories(Planner& run) {
   // Each round goes one level down, which is slow for a long chain. That is borne only if memory needs it.
   constexpr uint64_t kFewRounds = 64;
   constexpr uint64_t kMostInMemory = 32 * kMostArbitratedAtOnce;
-  return rows > kMostArbitratedAtOnce && placed > (rows > kMostInMemory ? 0 : (rows - kMostArbitratedAtOnce) / kFewRounds);
+  return rows > kMostArbitratedAtOnce &&
+         placed > (rows > kMostInMemory ? 0 : (rows - kMostArbitratedAtOnce) / kFewRounds);
 }
 
 void planGivingFirstPlaces(Planner& run) {

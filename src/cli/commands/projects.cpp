@@ -53,8 +53,9 @@ void printTable(const Options& options, const std::vector<Project>& projects, Ti
           row.files, formatBytes(row.bytes), lacks);
   }
   if (!in_lost.empty())
-    out.print(fmt::format("Files in ~lost may only have been renamed. `restore {}` brings them back below TARGET/~lost.",
-                          in_lost.contains("") ? "--with-lost" : "--project"));
+    out.print(
+        fmt::format("Files in ~lost may only have been renamed. `restore {}` brings them back below TARGET/~lost.",
+                    in_lost.contains("") ? "--with-lost" : "--project"));
   out.flush();
 }
 

@@ -201,7 +201,8 @@ class SimfsObject final : public TargetObject {
     }
     const Access access = regular && attributes.size > 0 ? Access::kWrite : Access::kRead;
     simfs::File file;
-    const Errno error = createLaidOut(shared_, id_, name, inheriting ? *inheriting : attributes, access, file, destination.needs_its_servers);
+    const Errno error = createLaidOut(shared_, id_, name, inheriting ? *inheriting : attributes, access, file,
+                                      destination.needs_its_servers);
     if (error == EEXIST) return nullptr;
     requireSuccess(error);
     auto made = std::make_unique<SimfsObject>(shared_, file.id, attributes.type);
