@@ -102,7 +102,8 @@ class Answers:
         print("  asks for", path)
         answers = [self.restored(f"latest:/{path}", "."), self.dumped(path)]
         if path:
-            answers.append(self.restored("latest", path, "--path", self.site.chance.choice([path, self.site.top / path])))
+            spelled = self.site.chance.choice([path, self.site.top / path])
+            answers.append(self.restored("latest", path, "--path", spelled))
         if path and state:
             answers.append(self.restored("latest", path, "--project", f"/{path}"))
         code, files = answers[0]

@@ -52,7 +52,8 @@ def restore_under(repo, source, out, *options, strace):
 @pytest.mark.parametrize("error", ["EIO", "EACCES"])
 def test_each_file_and_folder_of_the_repository_fails_in_turn(repo, source, out, error):
     restore_under(repo, source, out, strace=("-e", "trace=openat2"))
-    opened = re.findall(rf'"(.+)", .flags=O_RDONLY.* = \d+<{re.escape(repo.location)}/', out.with_name("trace").read_text())
+    trace = out.with_name("trace").read_text()
+    opened = re.findall(rf'"(.+)", .flags=O_RDONLY.* = \d+<{re.escape(repo.location)}/', trace)
     inject = ("-e", "trace=openat2", "-e", f"inject=openat2:error={error}")
     assert sum(restore_under(repo, source, out, strace=("-P", path, *inject)) for path in set(opened)) >= 5
 
