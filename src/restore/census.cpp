@@ -49,6 +49,50 @@ Census::Finding compare(ByteView page, const CensusEntry& now) {
   return Census::kUncounted;
 }
 
+Layout layoutOf(CensusPage page, const Clocks& clocks) {
+  if (clocks.data.empty()) return {};
+  const uint32_t server = std::next(clocks.data.begin(), static_cast<int>(page.number % clocks.data.size()))->first;
+  return {{{.end = UINT64_MAX, .stripe_size = kMiB, .stripe_count = 1, .servers = {server}}}};
+}
+
+// Returns 0 or an errno.
+int writeAsFile(const Staging::Slot& slot, TargetObject& directory, ByteView name, const Bytes& entries,
+                const Layout& layout) try {
+  const uint64_t size = entries.size();
+  const std::unique_ptr<TargetObject> file = slot.directory().create(
+      slot.name(), {.type = FileType::kRegular, .mode = S_IRUSR | S_IWUSR, .size = size, .layout = layout},
+      {.directory = &directory, .name = name, .needs_its_servers = true});
+  requireSuccess(file ? 0 : EEXIST);
+  file->write({{{0, size}}, entries}, size);
+  file->close();
+  return slot.directory().move(slot.name(), directory, name, TargetObject::IfTaken::kReplace);
+} catch (const TargetError& failure) {
+  return failure.error;
+}
+
+// A target without room for data may still take names, and a repair may need no more.
+void writeAsNames(TargetObject& directory, ByteView name, ByteView entries) {
+  constexpr size_t kBytesInName = 7 * kEntryBytes;
+  directory.create(name, {.type = FileType::kDirectory, .mode = S_IRWXU}, {});
+  const std::unique_ptr<TargetObject> page = directory.lookUp(name);
+  requireSuccess(page ? 0 : ENOENT);
+  for (size_t at = 0; at < entries.size() && page->type() == FileType::kDirectory; at += kBytesInName) {
+    const Bytes some = toHex(entries.substr(at, kBytesInName));
+    if (const auto file = page->create(some, {.type = FileType::kRegular, .mode = S_IRUSR}, {page.get(), some}))
+      file->close();
+  }
+}
+
+Bytes readPage(TargetObject& page) {
+  if (page.type() != FileType::kDirectory) return page.read({0, page.status().size});
+  Bytes entries;
+  page.list([&](ByteView some) {
+    entries += fromHex(some);
+    return true;
+  });
+  return entries;
+}
+
 }  // namespace
 
 CensusEntry CensusEntry::ofName(ObjectId directory, ByteView name, const TargetObject& holder,
@@ -93,7 +137,7 @@ bool Census::hasNote(ByteView note) {
 
 void Census::noteGap() { addNote(kGap); }
 
-void Census::write(Area area, CensusPage page, Bytes entries, const Clocks& clocks) {
+void Census::write(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks) {
   if (unwritten_ != nullptr) {
     for (size_t at = 0; at < entries.size(); at += kEntryBytes)
       addNote(Bytes(kEntry) + entries.substr(at, kEntryBytes));
@@ -101,19 +145,12 @@ void Census::write(Area area, CensusPage page, Bytes entries, const Clocks& cloc
   }
   const std::unique_ptr<TargetObject> directory = own().makeCensus(area, page.bits);
   const Bytes name = std::to_string(page.number);
-  const uint64_t size = entries.size();
   const Staging::Slot slot = own().take(area, {directory.get(), name}, Staging::Tenure::kThisCall, {});
-  Attributes attributes{.type = FileType::kRegular, .mode = S_IRUSR | S_IWUSR, .size = size};
-  if (!clocks.data.empty()) {
-    const uint32_t server = std::next(clocks.data.begin(), static_cast<int>(page.number % clocks.data.size()))->first;
-    attributes.layout.extents = {{.end = UINT64_MAX, .stripe_size = kMiB, .stripe_count = 1, .servers = {server}}};
-  }
-  const std::unique_ptr<TargetObject> file = slot.directory().create(
-      slot.name(), attributes, {.directory = directory.get(), .name = name, .needs_its_servers = true});
-  requireSuccess(file ? 0 : EEXIST);
-  file->write({{{0, size}}, std::move(entries)}, size);
-  file->close();
-  requireSuccess(slot.directory().move(slot.name(), *directory, name, TargetObject::IfTaken::kReplace));
+  const int error = writeAsFile(slot, *directory, name, entries, layoutOf(page, clocks));
+  if (error == 0) return;
+  slot.discard();
+  requireSuccess(error == ENOSPC || error == EDQUOT || error == EISDIR ? 0 : error);
+  writeAsNames(*directory, name, entries);
 }
 
 void Census::open() {
@@ -135,8 +172,7 @@ std::shared_ptr<const Bytes> Census::read(size_t volume, uint64_t page) {
   Bytes entries;
   // Another restore takes its census away when it ends.
   unlessGone([&] {
-    if (const auto file = volumes_[volume].directory->lookUp(std::to_string(page)))
-      entries = file->read({0, file->status().size});
+    if (const auto file = volumes_[volume].directory->lookUp(std::to_string(page))) entries = readPage(*file);
   });
   if (pages_.size() >= kCachedPages) pages_.erase(pages_.begin());
   return pages_[{volume, page}] = std::make_shared<const Bytes>(std::move(entries));

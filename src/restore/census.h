@@ -61,7 +61,7 @@ class Census {
   Finding find(const CensusEntry& now);
 
   // It goes to a data server that has shown its clock, if there are such.
-  void write(Area area, CensusPage page, Bytes entries, const Clocks& clocks);
+  void write(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks);
   // Once all pages are durable. No later attempt with this snapshot takes another.
   void noteWhole() { addNote(whole_); }
   bool isWhole() { return hasNote(whole_); }

@@ -189,8 +189,7 @@ void writeCensus(Context& context, const PagesTask& task, Step& step) {
     // Once its area has gone, this attempt replaces nothing.
     insist(context.parameters, "prepare", [&] {
       unlessGone([&] {
-        context.originals.census().write(area, {task.bits, task.from + i}, std::move(pages[i]),
-                                         context.parameters.clocks);
+        context.originals.census().write(area, {task.bits, task.from + i}, pages[i], context.parameters.clocks);
       });
     });
   });

@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from kernel import needs_strace
-from mounts import SimfsMount, needs_root
-from programs import simfs, wait_until
+from mounts import Local, SimfsMount, needs_root
+from programs import run, simfs, wait_until
 from restore.scenes import ONE, Remote, interrupt, killed_at, remarks, start_until
 from restore.test_restore_among_moves import GO_ON, OVER, SAVED, swap, tree
 from trees import write
@@ -190,3 +190,17 @@ def test_a_directory_with_new_work_keeps_its_mode_when_the_veil_is_lifted(repo, 
     (theirs := write(open_folder / "out/ann/new work").parent).chmod(0o755)
     repo(*command, *GO_ON, code=None)
     assert theirs.stat().st_mode & 0o7777 == 0o755 and (theirs / "thesis").stat().st_mode & 0o77 == 0
+
+
+@needs_root
+def test_a_full_target_is_repaired_as_far_as_that_takes_no_room(repo, owned):
+    disk = owned(Local, "tmpfs").path
+    repo.backup(home := tree(disk / "home", SAVED), *ONE)
+    run("mount", "-o", "remount,size=1m", disk)
+    run("cp", "/dev/zero", disk / "ballast", "--sparse=never", code=1)
+    (home / "ann").chmod(0o700)
+    repo("restore", "latest", home, *OVER)
+    (home / "bob/notes").chmod(0o600)
+    assert "is full" in repo("restore", "latest", home, *OVER, code=4).stderr
+    (disk / "ballast").unlink()
+    repo("restore", "latest", home, *OVER)
