@@ -71,7 +71,7 @@ std::optional<Gap> gapOfFile(SnapshotReader& snapshot, ObjectId id, const Place&
 std::optional<Gap> gapOfCopy(const Note& note, bool is_old) {
   const Lack lack = lackOf(note);
   if (lack.copy != Lack::kFaithful)
-    return Gap{lack.copy == Lack::kStartOnly ? Gap::kOld : Gap::kInexact, std::string(lack.flaw)};
+    return Gap{lack.copy == Lack::kStartOnly ? Gap::kOld : Gap::kInexact, std::string(lack.flaw), lack.meaning};
   if (is_old || lack.why == Lack::kSkipped || lack.isPending() || lack.extent == Lack::kAnywhere) return std::nullopt;
   return Gap{Gap::kOld, "it " + std::string(lack.meaning)};
 }

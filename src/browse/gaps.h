@@ -11,6 +11,7 @@ struct Gap {
   enum Kind : uint8_t { kOld, kPending, kMissing, kInexact };
   Kind kind = kMissing;
   std::string cause;
+  std::string_view meaning;  // of the note on a copy, in its own words
 };
 
 // The nearest note that leaves the directory stale, on it or above it. What is only pending is no concern of a proved

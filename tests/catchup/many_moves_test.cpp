@@ -41,9 +41,7 @@ uint64_t settledByOneTask(bool nested) {
 
 TEST(ManyMoves, NoOneTaskSettlesAllDirectories) { EXPECT_EQ(settledByOneTask(/*nested=*/false), 0); }
 
-TEST(ManyMoves, NoOneTaskSettlesAllNestedDirectories) {
-  EXPECT_LE(settledByOneTask(/*nested=*/true), kMostArbitratedAtOnce);
-}
+TEST(ManyMoves, NoOneTaskSettlesAllNestedDirectories) { EXPECT_EQ(settledByOneTask(/*nested=*/true), 0); }
 
 TEST(ManyMoves, AFileKeepsAllOfItsLinks) {
   play(

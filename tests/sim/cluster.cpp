@@ -164,6 +164,10 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
+  if (may_begin_anew) {
+    run = openOrResume(workspace, {run.name, run.kind, run.parameters}, factoryOf(drive.make, repository)).run;
+    return;
+  }
   if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
     return world.complain("the run has begun anew");
   run.state = Run::kClosed;
@@ -184,7 +188,7 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         }
         // What a run has left may be cleaned up under a job that has yet to hear of its end.
         if (const Run latest = findRun(drive.servers.records, drive.run.name).value_or(Run{});
-            !has_lost_ledger && latest.id == drive.run.id && latest.live())
+            latest.id == drive.run.id && latest.live())
           throw;
         world.trace("fails after the end of its run: {}", error.what());
       }

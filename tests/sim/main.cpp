@@ -37,6 +37,8 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"stalling-lead", stallingLeadWorkload},
                                                     {"outage", outageWorkload},
                                                     {"lost-link", lostLinkWorkload},
+                                                    {"lost-rack", lostRackWorkload},
+                                                    {"wide-outage", wideOutageWorkload},
                                                     {"tape", tapeWorkload},
                                                     {"erasures", erasuresWorkload},
                                                     {"nights", nightsWorkload}};

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/writers.h"
 #include "backup/night/closing.h"
+#include "backup/walk/scans.h"
 #include "base/retry.h"
 #include "engine/partition.h"
 
@@ -270,17 +271,17 @@ bool lookedUpNoLinks(Planner& run) { return run.added(kLinksCounter) == 0; }
 
 bool hasManyContestedDirectories(Planner& run) {
   const uint64_t rows = rowCount(tableOf(run.stage.tables, kContestedDirectories));
-  const uint64_t placed = run.state.catch_up.contested - std::min(rows, run.state.catch_up.contested);
-  // Each round goes one level down, which is slow for a long chain. That is borne only if memory needs it.
-  constexpr uint64_t kFewRounds = 64;
-  constexpr uint64_t kMostInMemory = 32 * kMostArbitratedAtOnce;
-  return rows > kMostArbitratedAtOnce &&
-         placed > (rows > kMostInMemory ? 0 : (rows - kMostArbitratedAtOnce) / kFewRounds);
+  // Those whose first choice is not free are left by every round.
+  return rows > kMostArbitratedAtOnce && rows + kMostArbitratedAtOnce / 4 < run.state.catch_up.contested;
 }
 
 void planGivingFirstPlaces(Planner& run) {
   run.state.catch_up.contested = rowCount(run.stage.tables[inputOf(kContestedDirectories)]);
   planJoin(run, BackupTask::kGiveFirstPlaces);
+}
+
+void planPlacingHanging(Planner& run) {
+  run.partition(inputOf(kHangingTable), partitioningOf(BackupTask::kFindHanging, run.width));
 }
 
 void planArbitratingDirectories(Planner& run) {

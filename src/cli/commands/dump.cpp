@@ -66,10 +66,12 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
 Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes& path) {
   constexpr uint64_t kShown = 20;
   constexpr std::array kLeads{"this is an earlier version", "this is what was last saved: the backup did not get there",
-                              "this is not whole, and lacks", "this is not as it was in the source, and differs in"};
+                              "this is not whole, and lacks", "this is not as it was in the source"};
   const std::vector<Gap> own = gapsAt(snapshot, path);
-  for (const auto& [kind, cause] : own)
-    warn(fmt::format("{}{}{}. `sheaf explain` tells why", kLeads.at(kind), cause.empty() ? "" : ": ", cause));
+  for (const auto& [kind, cause, meaning] : own) {
+    const std::string why = meaning.empty() ? cause : fmt::format("it {}", meaning);
+    warn(fmt::format("{}{}{}. `sheaf explain` tells more", kLeads.at(kind), why.empty() ? "" : ": ", why));
+  }
   if (!top.isDirectory()) return own.empty() ? Exit::kComplete : Exit::kPartial;
   uint64_t gaps = 0;
   forEachSkipped(snapshot, [&](const SkippedName& skipped) {

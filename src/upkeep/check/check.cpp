@@ -117,7 +117,11 @@ class Planner {
     std::map<uint32_t, Totals> totals = readTotals(services_.cache, stage_.tables);
     for (uint32_t place = 0; place < state_.snapshots.size(); ++place) {
       const SnapshotInfo& info = state_.snapshots[place];
-      const std::string wrong = judgeTotals(totals[place], info);
+      std::string wrong = judgeTotals(totals[place], info);
+      if (const uint32_t with_lost = state_.placeWithLost(place); wrong.empty() && state_.roots.contains(with_lost)) {
+        wrong = judgeShape(totals[with_lost]);
+        if (!wrong.empty()) wrong += ", in ~lost";
+      }
       if (!wrong.empty() && state_.unsound.insert(place).second)
         state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", info.id, wrong), place);
     }
@@ -130,6 +134,13 @@ class Planner {
     forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) {
       state_.roots[place] = snapshot.root;
       for (const auto& [kind, table] : tables) planners[kind].add(place, snapshot, table);
+      const auto isUsed = [&](TableId table) { return hasRows(snapshot.tables, table); };
+      if (state_.phase != Phase::kAudit || std::ranges::none_of(kLostTables, isUsed)) return;
+      const Snapshot whole = withLost(snapshot);
+      state_.roots[state_.placeWithLost(place)] = snapshot.root;
+      for (const auto& [kind, table] : tables) {
+        if (kind != kMarkLost) planners[kind].add(state_.placeWithLost(place), whole, table);
+      }
     });
     for (const auto& [kind, planner] : planners) {
       for (const VersionRange& range : planner.finish()) stage_.tasks.push_back(makeTask(kind, range, kScanWeight));
@@ -186,14 +197,19 @@ class Check final : public Program {
     findings.visitDoubt(count);
     findings.forEachFile([&](const DamagedFile&) { ++record.damaged_files; });
     std::set<PackId> suspects = findings.damagedPacks();
-    record.is_cut = suspects.size() == kMostSuspects || leavesSuspects();
-    if (leavesSuspects()) {
+    // Then a block that no catalog has led to may yet be in use.
+    const bool is_blind =
+        record.problems > 0 && (counter(last.counters, kUnaudited) > 0 || !decode<State>(last.state).problems.empty());
+    const std::set<PackId> read = is_blind ? std::set<PackId>() : parameters_.suspects;
+    const bool stays_cut = leavesSuspects(is_blind);
+    record.is_cut = suspects.size() == kMostSuspects || stays_cut;
+    if (stays_cut || read != parameters_.suspects) {
       CheckRecord last = loadCheckRecord(repository_).value_or(CheckRecord{});
       record.stretches = std::move(last.stretches);
       record.sequences = std::move(last.sequences);
     }
     findings.describeSnapshots(record);
-    for (const PackId& pack : unreadSuspects(repository_, parameters_.suspects)) {
+    for (const PackId& pack : unreadSuspects(repository_, read)) {
       if (suspects.insert(pack).second) record.untraced_packs.insert(pack);
     }
     record.damaged_packs.assign(suspects.begin(), suspects.end());
@@ -202,8 +218,9 @@ class Check final : public Program {
 
  private:
   // Another check may have cut its list meanwhile.
-  bool leavesSuspects() {
-    return parameters_.read_size < kRingSize && loadCheckRecord(repository_).value_or(CheckRecord{}).is_cut;
+  bool leavesSuspects(bool is_blind = false) {
+    return (is_blind || parameters_.read_size < kRingSize) &&
+           loadCheckRecord(repository_).value_or(CheckRecord{}).is_cut;
   }
 
   Repository& repository_;
