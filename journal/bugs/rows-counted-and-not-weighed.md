@@ -15,6 +15,4 @@ Each of these held a fixed number of things, and a path or a record may have a m
 
 The rest of a range is spawned before the tasks for its start. The last one spawned runs first, so the other order would have put all tasks into the queue before any had run.
 
-**What remains.**
-
 **Tests.** `heavy_rows_test.cpp`, `test_large_shapes.py`, and `ManyMoves`.
