@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from kernel import needs_strace
-from mounts import SimfsMount, needs_root
-from programs import simfs, wait_until
+from mounts import Local, SimfsMount, needs_root
+from programs import run, simfs, wait_until
 from restore.scenes import ONE, Remote, interrupt, killed_at, remarks, start_until
 from restore.test_restore_among_moves import GO_ON, OVER, SAVED, swap, tree
 from trees import write
@@ -148,3 +148,59 @@ def test_machines_with_other_mount_points_share_a_beginning(repo, home, owned, t
     elsewhere = {"XDG_CACHE_HOME": str(tmp_path / "other cache")}
     result = repo("restore", *forms[not whole_first], *OVER, "--json", env=elsewhere, code=None)
     assert draft.read_bytes() == b"new work" and kept(result) == [PATHS[0]]
+
+
+@pytest.mark.parametrize("rule", ["if-changed", "always"])
+def test_a_link_that_the_restore_makes_is_no_new_work(repo, tmp_path, rule):
+    home = tree(tree(tmp_path / "home", b"old", "v1/f"), b"new", "v2/f")
+    for number in "12":
+        shutil.copytree(home / f"v{number}", home / f"env{number}", copy_function=os.link)
+    repo.backup(home, *ONE)
+    (home / "env1/f").rename(home / "env2/f")
+    repo("restore", "latest", home, "--overwrite", rule)
+    assert all((home / f"env{number}/f").samefile(home / f"v{number}/f") for number in "12")
+
+
+def test_a_dead_data_server_stops_no_restore_that_does_not_need_it(repo, simfs_up, tmp_path):
+    (tmp_path / "home/ann").mkdir(parents=True)
+    repo.backup(aged(tmp_path / "home"), *ONE)
+    cluster = simfs_up("--preset", "empty", "--mds", 2, "--oss", 3)
+    command = ("restore", "latest", f"{cluster}/home", "--no-layouts", "--any-servers")
+    repo(*command)
+    simfs("down", cluster.folder, "oss0", "oss2")
+    repo(*command, *OVER)
+
+
+@pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+def test_a_hold_that_has_lapsed_is_written_again(repo, home, tmp_path):
+    command = ("restore", "latest", home, *OVER)
+    for clock in (("env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "-2d"), ()):
+        repo.start(*command, prefix=(*clock, "sh", "-c", '"$@" >/dev/full', "-")).wait(code=None)
+    draft = write(home / PATHS[0], b"new work")
+    repo(*command, env={"XDG_CACHE_HOME": str(tmp_path / "other cache")}, code=None)
+    assert draft.read_bytes() == b"new work"
+
+
+@needs_root
+def test_a_directory_with_new_work_keeps_its_mode_when_the_veil_is_lifted(repo, open_folder, tmp_path):
+    write(tmp_path / "source/ann/thesis", SAVED).parent.chmod(0o700)
+    repo.backup(tmp_path / "source", *ONE)
+    command = ("restore", "latest", open_folder / "out")
+    interrupt(start_until(repo, "files", *command))
+    (theirs := write(open_folder / "out/ann/new work").parent).chmod(0o755)
+    repo(*command, *GO_ON, code=None)
+    assert theirs.stat().st_mode & 0o7777 == 0o755 and (theirs / "thesis").stat().st_mode & 0o77 == 0
+
+
+@needs_root
+def test_a_full_target_is_repaired_as_far_as_that_takes_no_room(repo, owned):
+    disk = owned(Local, "tmpfs").path
+    repo.backup(home := tree(disk / "home", SAVED), *ONE)
+    run("mount", "-o", "remount,size=1m", disk)
+    run("cp", "/dev/zero", disk / "ballast", "--sparse=never", code=1)
+    (home / "ann").chmod(0o700)
+    repo("restore", "latest", home, *OVER)
+    (home / "bob/notes").chmod(0o600)
+    assert "is full" in repo("restore", "latest", home, *OVER, code=4).stderr
+    (disk / "ballast").unlink()
+    repo("restore", "latest", home, *OVER)
