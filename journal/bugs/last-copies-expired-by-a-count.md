@@ -32,7 +32,7 @@
 
 **What those last three cost.** Where ids do not last and no night is whole, every version of a file stays for a month or two. A plain user cannot see an inode's generation. So if a new mount point gets the number of a directory that was deleted that day, the old files are kept as hidden, and nights are `partial` until the mount is excluded or crossed.
 
-**What cannot be mended.** Where ids go by path, a listing has no numbers. `mv a b` and `rm -r a; mkdir b` then answer every call alike once `b` is covered, so the night is `complete`, and only the doubt keeps the snapshot before. The same doubt serves a plain user on Lustre, whose listed numbers are folded from the ids, and nights from a list.
+**What cannot be mended.** Where ids go by path, a listing has no numbers. `mv a b` and `rm -r a; mkdir b` then answer every call alike once `b` is covered, so the night is `complete`, and only the doubt keeps the snapshot before. The same doubt serves a plain user on Lustre, whose listed numbers are folded from the ids.
 
 **A simulation found another way.** After a clock had fallen back, a round that ended before a short night counted as one after it, and `forget` took the snapshot before that night. A round now settles no night with a higher sequence.
 

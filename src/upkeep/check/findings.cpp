@@ -204,7 +204,8 @@ void CheckFindings::describeSnapshots(CheckRecord& record) {
     for (size_t i = 0; i < places.size();) {
       const size_t first = places[i];
       size_t last = first;
-      while (++i < places.size() && places[i] == last + 1 && snapshots[last + 1].source == snapshots[first].source)
+      for (++i; i < places.size() && places[i] == last + 1 && snapshots[last + 1].source == snapshots[first].source;
+           ++i)
         ++last;
       last_from[first] = std::max(last_from[first], last);
       size_t& earliest = first_to.try_emplace(last, first).first->second;

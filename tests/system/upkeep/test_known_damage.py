@@ -217,3 +217,12 @@ def test_a_copy_heeds_a_reader_though_it_never_had_the_night_that_stored_the_byt
     repo("-r", copy, "dump", damaged, "ann/thesis", code=1)
     repo("-r", copy, "forget", "--keep-last", 2)
     assert repo.json("-r", copy, "snapshots")[0]["id"] == home.ids[0]
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: mount and diff note only packs")
+def test_damage_that_a_diff_has_met_fails_the_morning_check(repo, home):
+    home.lose(1)
+    repo("diff", "latest", home.path, "--read-data", *SMALL, code=None)
+    assert "DAMAGED" in repo("explain", home.path / "ann/thesis").stdout
+    if repo("projects", code=None).code == 0:
+        raise KeyError("ann")

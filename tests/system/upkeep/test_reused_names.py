@@ -74,3 +74,14 @@ def test_beneath_a_mount_that_is_crossed(repo, owned, tmp_path, name):
     for _ in range(3):
         before, _ = night(repo, tree, None)
         assert b"years of work" in before
+
+
+def test_a_night_from_a_list_keeps_a_directory_that_is_renamed_and_then_covered(repo, owned, tmp_path):
+    repo.prefix = PLAIN_USER
+    tree = write(tmp_path / "tree/still").parent
+    write(tree / "data/thesis", b"years of work")
+    repo.backup(tree, "--changes", write(tmp_path / "list", b"from 0\nend 1\n"), *SMALL)
+    owned(Local, "tmpfs", (tree / "data").rename(tree / "renamed"))
+    changes = write(tmp_path / "list", b"from 1\nlook data\nlook renamed\nend 2\n")
+    assert repo.backup(tree, "--changes", changes, *SMALL, code=3)["mode"] == "list"
+    assert b"renamed/thesis" in repo.paths()
