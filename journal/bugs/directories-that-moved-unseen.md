@@ -13,6 +13,6 @@
 
 **Rejected.** Giving moves a second allowance of 64 only moves the limit. Letting no moved name wait lets `rsync` through, which renames each file of a drop. With moves and new files in the same tasks, only 32 of the 40 projects were in place. Taking the proof from all projects after a list would leave a site with lists no proved project in any long rescan.
 
-**A first fix by path was too weak.** It asked the way before the listings below it, and so missed what changed places later in that night. Asking after each listing would cost a call for each level of each directory, and through sshfs's cache it would show nothing. Asking only when the whole rescan ends would let any day's change spoil it, so each night asks in its closing time. With the table, one seed never became `complete`: the nights that stayed open to ask gave the projects further turns, which filled it again.
+**A first fix by path was too weak.** It asked the way before the listings below it, and so missed what changed places later in that night. Asking after each listing would cost a call for each level of each directory, and through sshfs's cache it would show nothing. Asking only when the whole rescan ends would let any day's change spoil it, so each night asks in its closing time. With the table, one seed never became `complete`: the nights that stayed open to ask gave the projects further turns, which filled it again. And a still tree on sshfs ended `partial`, since the second asking judged the server's clock anew, by fewer stamps.
 
 **Tests.** `UnlistedMoves`, `LookWays`, and `ShortNightNames.SavedDirectoriesThatHaveMovedAmongManyNewFilesDoNotWaitWithThem`.

@@ -196,6 +196,7 @@ struct SourceInfo {
   Bytes bearings;     // what it takes to open it while its root's server is down; empty if nothing will do
   // By how much the ctime of a change may be behind this machine's clock, apart from rounding to whole seconds.
   int64_t clock_lag_ms = 10'000;
+  bool root_is_frozen = false;  // all is but the mounts that are crossed, which keep `trust` from saying so
 };
 
 // Whether the view may be older than the command that printed its path.

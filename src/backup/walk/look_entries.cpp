@@ -178,11 +178,11 @@ bool provesByStillness(const Walk& walk) {
 struct Stillness {
   Outcome outcome;
   Capture status;
-  bool changed_lately = false;  // since the time that was given, perhaps
+  bool changed_lately = false;  // during its listing, perhaps
 };
 
-// Stirs the directory unless it is as when the look began.
-Stillness askStillness(Walk& walk, const Handle& directory, Time lately, Step& step) {
+// Stirs the directory unless it is as when the look began. Without a listing it is being asked again.
+Stillness askStillness(Walk& walk, const Handle& directory, std::optional<Time> listing_began, Step& step) {
   const bool frozen = walk.source.info().trust.frozen();
   Capture now;
   const Outcome outcome = walk.source.capture(directory, FileType::kDirectory, {.status_only = true}, now);
@@ -200,7 +200,9 @@ Stillness askStillness(Walk& walk, const Handle& directory, Time lately, Step& s
       outcome.ok() && !last.old) {
     const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
     if (!same) shown_lag_ms = now.clock_lag / 1ms;
-    still = still && is_old(shown_lag_ms);
+    // Its listing has answered for the server's clock, of which this walker may have seen less.
+    if (same && !listing_began) shown_lag_ms = 0;
+    still = is_old(std::max(walk.source.info().clock_lag_ms, shown_lag_ms));
     // So can one of the view on which it began, unless that was made within the stamp's tick.
     const bool is_older = rows.row()->stamp <= look.stamp || (rows.row()->stamp <= look.view_stamp && is_old(0));
     still = is_older ? still || (same && (last.settled || frozen)) : still && same;
@@ -213,7 +215,7 @@ Stillness askStillness(Walk& walk, const Handle& directory, Time lately, Step& s
   const bool is_earlier = !look.undated && walk.state.closing.goes_on && predates(walk.state.closing.tonight);
   step.count(kDisturbedLookCounter);
   stir(step, directory.id, is_earlier ? Stir::kEarlier : Stir::kSinceLook);
-  const bool changed_lately = !frozen && !predates(lately);
+  const bool changed_lately = !frozen && !predates(listing_began.value_or(look.began));
   return {{}, std::move(now), changed_lately};
 }
 
@@ -239,7 +241,7 @@ Outcome checkStillness(Walk& walk, const Handle& directory, Time began, Step& st
 }
 
 Outcome confirmStillness(Walk& walk, const Handle& directory, Step& step) {
-  const auto [outcome, status, changed] = askStillness(walk, directory, walk.state.closing.look.began, step);
+  const auto [outcome, status, changed] = askStillness(walk, directory, std::nullopt, step);
   if (changed && status.stale_for > 0s) listAsChanging(walk, directory.id, step);
   return outcome;
 }

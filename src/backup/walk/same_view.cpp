@@ -8,7 +8,7 @@ std::optional<Time> nameOfView(const BackupContext& context, const BackupState& 
   const SourceInfo& source = state.closing.source;
   const bool is_exact =
       source.made && source.made->nanoseconds != 0 && !isOfUnknownAge(context.parameters.view, source);
-  return is_exact && source.trust.frozen() ? source.made : std::nullopt;
+  return is_exact && (source.trust.frozen() || source.root_is_frozen) ? source.made : std::nullopt;
 }
 
 }  // namespace

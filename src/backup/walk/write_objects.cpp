@@ -166,7 +166,8 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
   // A copy that is kept since the view is the same also keeps its doubt.
   const Note doubt{.reason = Note::kWrittenInView, .id = id};
   if ((action == ObjectAction::kKeep || action == ObjectAction::kReuse) && !previous->record.settled &&
-      walk.source.info().trust.frozen() && walk.table(kNotesTable).get(noteKey(doubt)))
+      (walk.source.info().trust.frozen() || walk.source.info().root_is_frozen) &&
+      walk.table(kNotesTable).get(noteKey(doubt)))
     putNote(step, doubt);
   switch (action) {
     case ObjectAction::kKeep:

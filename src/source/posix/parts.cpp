@@ -120,6 +120,7 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   const bool overlay = traits.handles == Traits::kOverlay && isMountRoot(root, root.status());
   info.identity_is_weak =
       one_root || nameless || overlay || traits.image || parts.identity->trust() == Trust::Ids::kByPath;
+  info.root_is_frozen = parts.versions->trust() == Trust::Versions::kFrozen;
   if (one_root) info.birth = birthOf(parts.volume, root);
   const std::string& device = parts.volume.mount().device;
   if (const size_t colon = device.rfind(':'); colon != std::string::npos) info.server = device.substr(0, colon);

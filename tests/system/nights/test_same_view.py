@@ -10,8 +10,7 @@ from trees import write
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it mounts an image")
-@pytest.mark.parametrize("options", [(), pytest.param(("--cross-mounts",), marks=pytest.mark.xfail(
-    strict=True, reason="known issue: a view is not known again if mounts are crossed"))])
+@pytest.mark.parametrize("options", [(), ("--cross-mounts",)])
 def test_a_young_file_is_read_once_from_each_view(repo, owned, options):
     disk = owned(Local, "btrfs").path
     run("btrfs", "subvolume", "create", disk / "live")
