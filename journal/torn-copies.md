@@ -74,7 +74,8 @@ The wait was first 250 ms, thought to be far longer than a writer stays off its 
 a third of those of the resting `mmap` writer. Then one run under AddressSanitizer, on a crowded machine, accepted 5 torn copies
 at one moment. 72,000 captures crammed onto one core did not repeat it. The likely cause is a store that faulted during
 writeback, and waited for the disk. So the wait is now 2 s, and lately stamped files are examined even if no page is dirty. No wait
-can tell a stalled writer from an idle one; the copy is then still a state that the file had.
+can tell a stalled writer from an idle one; the copy is then still a state that the file had. A later repeat with the wait of 2 s,
+of 60,000 captures at a load of 120, tore none.
 
 The racing writers did not guard that wait: with it set to zero they still passed, since a stall is so rare. A test now
 stalls a store halfway for 1 s, and fails with the old 250 ms.

@@ -25,17 +25,20 @@ Entries had also come back closed with no stated cause. Each now has a note, `cl
 | Any user could read | Fix |
 |---|---|
 | What had left a directory that came out late, and was stored as `name~id` | The guard compares the name without its suffix. |
-| Bytes that were rewritten before a directory above them came out, or was opened up | If the file has changed or gone since its reading, it is closed. |
 | On Lustre, a write whose client's clock was days behind | Only on a local disk does an old ctime excuse a file. The guard so visits each file that a catch-up has read there. |
 | A file that lost its public link late, was written by its private one, and died after the last reading of the logs | The catch-up marks each file that it has seen with another link. |
-| A file made or deleted between the cuts, on another server than its directory's move | Those count as late. |
+| A file that left late, and was made or deleted on another server while its directory moved between the cuts | That counts as after the move. |
 | Without a log: a file that was redacted and moved after a pass had listed its old directory | The test runs for whichever name the file ends with. |
+
+Two more of the next 10,000 seeds failed, and were mended likewise. With `SHEAF_ALL_SECRETS` set, the seeded oracle holds the strict rule, with a log and without. It is not the default, since what is left below fails a few seeds.
 
 **A second fault of the fix.** A tester's plain `rsync -a` had public files closed in 4 of 6 nights: any late change of a directory's attributes, also of its mtime, counted as an opening. Now the catch-up must have replaced a record that admitted fewer, or else the file must have gone to a closed directory.
 
 **What cannot be told.** Without a log, a directory that is private only between two passes ends with a new ctime, and a secret that was read there and then deleted is a file that has gone. Any temporary file in a public directory leaves the same. With a log, so does a late `chmod` of a directory that no backup saw private, against a `touch`. Closing all of those would break the restores of every busy tree.
 
-**Still open.** While a metadata server is down, its log is missing. A file that moves below a directory which that server has moved to a private place shows at the old path, unless the directory itself can be asked for its parent.
+The first marks for links were too wide: `simfs judge` found files closed that had only been born that day, or had lost their other link before the run.
+
+**Still open.** A file that is rewritten late, just before a directory above it comes out or is opened up, shows its earlier bytes. Closing each file that had changed since its reading below such a directory passed the seeds, but is held back until the judges know that cause. While a metadata server is down, its log is missing. A file that moves below a directory which that server has moved to a private place shows at the old path, unless the directory itself can be asked for its parent.
 
 **Tests.** `PrivateBytes.*`, `Guard.*`. `simfs judge` and the oracle of mounts now want the note for any closed entry that is not an old copy, and the latter no longer accepts any mode of an old one.
 

@@ -1,5 +1,7 @@
 // No snapshot shows others what the source never let them read, with a log or without, and however short its night.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
 
 namespace sheaf {
@@ -110,6 +112,45 @@ TEST(PrivateBytes, ButNotIfThatDirectoryOnlyGetsANewTime) {
       filesystem.chmod(homes.project, 0755);
     };
     EXPECT_THAT(reasons(site, backUp(site)), testing::IsEmpty());
+  });
+}
+
+// A known issue.
+TEST(PrivateBytes, BytesFromBeforeTheirDirectoryWasOpenedUpLateAreClosed) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const Homes homes(filesystem);
+    backUp(site);
+    filesystem.make({homes.paper, "draft"}, FileType::kRegular);
+    site.before_stage = [&, done = false](const Stage& stage) mutable {
+      if (stage.name != "refreshing" || std::exchange(done, true)) return;
+      filesystem.write(homes.secret);
+      filesystem.chmod(homes.paper, 0755);
+    };
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_NONFATAL_FAILURE(expectNoSecretShown(site, info), "shows others");
+  });
+}
+
+// A known issue.
+TEST(PrivateBytes, StayPrivateIfOnlyAServerThatIsDownKnowsOfTheirMove) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const size_t down = (filesystem.serverOf(kRoot) + 1) % filesystem.logs.size();
+    const auto makeThere = [&](ObjectId parent, Bytes name) {
+      ObjectId id;
+      while (filesystem.serverOf(id = filesystem.make({parent, name}, FileType::kDirectory)) != down) name += '+';
+      return id;
+    };
+    const ObjectId home = makeThere(kRoot, "home");
+    const ObjectId project = makeThere(makeThere(kRoot, "open"), "project");
+    const ObjectId file = filesystem.make({project, "file"}, FileType::kRegular);
+    filesystem.chmod(home, 0700);
+    backUp(site);
+    filesystem.rename(Place(*filesystem.find(project)->places.begin()), {home, "project"});
+    filesystem.write(file);
+    filesystem.metadata_server_down = down;
+    site.parameters.patience_ms = 1000;
+    const SnapshotInfo info = Night(site, {.begin = 100'000}).run([] {});
+    EXPECT_NONFATAL_FAILURE(expectNoSecretShown(site, info), "shows others");
   });
 }
 

@@ -116,7 +116,10 @@ class MemorySource : public Source {
     const Attributes& attributes = capture.attributes;
     const auto [first, is_new] = filesystem.captured.try_emplace({handle.id, object->version}, attributes);
     if (first->second != attributes) first->second.reset();
-    capture.clock_lag = std::chrono::seconds(std::max<int64_t>(filesystem.options.clock_lag, 0));
+    // With a true clock it is like a local disk. Of any other, a stamp shows only that it has got that far.
+    if (const int64_t age = wallClock().seconds - attributes.ctime.seconds;
+        age >= 0 && filesystem.options.clock_lag > 0)
+      capture.clock_lag = shown_lag_ = std::min<Duration>(shown_lag_, std::chrono::seconds(age));
     capture.stale_for = filesystem.options.stale_for;
     capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;
     if (const int64_t young = filesystem.options.young_seconds; young > 0 && attributes.type == FileType::kDirectory) {
@@ -191,6 +194,7 @@ class MemorySource : public Source {
 
  private:
   SourceInfo info_;
+  Duration shown_lag_ = Duration::max();
   std::unique_ptr<ChangeLog> log_;
   uint64_t operations_ = 0;
   Throttle throttle_;

@@ -367,8 +367,12 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
   // A run that has lost its log lists the root, and cannot know what has moved.
-  if (broken.empty() && info.proof == Proof::kLog && !hasNote(rows, rows.root, Note::kPending))
-    broken = checkSecrets(rows);
+  const bool has_log = info.proof == Proof::kLog;
+  if (broken.empty() && !(has_log && hasNote(rows, rows.root, Note::kPending))) {
+    // Rare frantic seeds still break the strict rule, so a search must ask for it.
+    static const bool always_strict = std::getenv("SHEAF_ALL_SECRETS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
+    if (always_strict || has_log) broken = always_strict ? findShownSecret(filesystem_, rows) : checkSecrets(rows);
+  }
   // A directory is rightly kept if its cache tag cannot be read.
   const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
@@ -481,13 +485,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
 std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
   for (const auto& [id, contents] : rows.contents) {
     const uint64_t version = versionOf(contents);
-    // Only its time tells of a write through a held handle that the log does not know.
-    const bool knows_handles = filesystem_.options.persistent && !filesystem_.log_elsewhere &&
-                               (filesystem_.options.tells_open_files || !filesystem_.options.all_recent);
-    const bool is_dated = knows_handles || rows.records.at(id).attributes.mtime.seconds >= wallClock().seconds - 86400;
-    const bool is_new = filesystem_.isAfterCuts(id, version) && is_dated;
-    if (is_new && !rows.records.at(id).old && !isStandIn(id) && !filesystem_.wasPublic(id, version) &&
-        isPublic(rows, id))
+    if (filesystem_.isAfterCuts(id, version) && !rows.records.at(id).old && !isStandIn(id) &&
+        !filesystem_.wasPublic(id, version) && isPublic(rows, id))
       return about(id, "shows others what was written behind a closed directory");
   }
   return {};
