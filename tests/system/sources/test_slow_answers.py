@@ -75,6 +75,10 @@ def test_a_plain_user_maps_little_of_anothers_large_file_before_reading_it(plain
     calls = [line for line in (tmp_path / "maps").read_text().splitlines() if "tree/log" in line]
     maps = calls[:["pread64(" in line for line in calls].index(True)]
     assert maps and sum(int(line.split(", ")[1]) for line in maps if "MAP_POPULATE" in line) < 20 * MIB
+    later = [int(line.split(", ")[1]) for line in calls[len(maps):] if "MAP_POPULATE" in line]
+    # One chunk at a time, once for each of its two readings.
+    assert max(later, default=0) <= 4 * MIB and sum(size for size in later if size > MIB) <= 2 * 40 * MIB
+    assert sum(size for size in later if size <= MIB) < 20 * MIB
 
 
 def test_a_plain_user_waits_for_a_writer_that_has_mapped_one_page_of_anothers_large_file(plain):
