@@ -21,8 +21,8 @@ struct CensusEntry {
   static CensusEntry ofFreeName(ObjectId directory, ByteView name);
   // That the stamps showed a directory to have had this name since the beginning.
   static CensusEntry ofPlace(ObjectId parent, ByteView name, const TargetObject& directory);
-  // A directory as it looks.
-  static CensusEntry ofDirectory(const TargetObject& directory, const Attributes& status);
+  // A directory, or a file with several names, as it looks.
+  static CensusEntry ofObject(const TargetObject& object, const Attributes& status);
   // For a holder that may have come between the beginning and the look.
   void doubt();
 
@@ -60,7 +60,8 @@ class Census {
 
   Finding find(const CensusEntry& now);
 
-  void write(Area area, CensusPage page, Bytes entries);
+  // It goes to a data server that has shown its clock, if there are such.
+  void write(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks);
   // Once all pages are durable. No later attempt with this snapshot takes another.
   void noteWhole() { addNote(whole_); }
   bool isWhole() { return hasNote(whole_); }
