@@ -56,7 +56,8 @@ struct Destination {
   TargetObject* directory = nullptr;
   ByteView name;
   bool may_have_defaults = false;
-  bool made_alone = false;  // nobody else makes files in the directory that it is made in
+  bool made_alone = false;         // nobody else makes files in the directory that it is made in
+  bool needs_its_servers = false;  // whatever TargetOptions::any_servers says
 };
 
 // An open object of any type. One fiber at a time may use a file; a directory may be shared.

@@ -77,7 +77,6 @@ def test_a_quiet_project_is_proved_and_restored_exactly_beside_a_busy_one(repo, 
     assert proved.summary["snapshot"] == first["snapshot"]
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: the morning check does not look into ~lost for the rest")
 def test_files_of_the_rest_that_are_newly_in_lost_are_listed(repo, site):
     repo.backup(site, *SMALL, AS_ANY_USER, "--projects", "/p/*")
     (site / "readme").unlink()
