@@ -16,7 +16,7 @@ On 256 MiB with the default layout it worked in that trial even with none, thoug
 So filling the present spare files does not help. Hundreds more would each cost a synced write in every new repository and after every use of the reserve, also on S3, and nothing tells how
 many a large btrfs needs. It was not built.
 
-**Fix.** On a btrfs the reserve carries 4 MiB of xattrs, which cost no synced write. At first that was not built, since `forget` had worked without them in four runs.
+**Fix.** On a btrfs the reserve has 2,000 more such files, which are not synced. 4 MiB of xattrs on one file worked too, but a tester found that no ext4 takes a copy of that. At first that was not built, since `forget` had worked without them in four runs.
 It fails reliably with mixed block groups once one large file has taken all that it can, and then works with them. With the default layout the failure could not be brought about again, so there the fix is not shown.
 
 **Two more ways to a dead end,** from a tester of upkeep:

@@ -16,7 +16,7 @@ marker proves nothing where both paths are the same. Where there are no birth ti
 the two configs. A new mount may change the first and a repair the second, so only a directory that has kept none is a copy.
 
 A clone of a disk's blocks answers each call of its filesystem alike. So the ledger also notes the device's serial number or uuid, as sysfs shows it, and a check does not resume on another.
-The mount's id was not used, since each reboot would change it. Behind NFS, btrfs or ZFS no device shows. There, whichever writes first is the original to the ledger.
+The mount's id was not used, since each reboot would change it. An image is known by its file's birth: its inode number changed with each mount of sshfs, as a tester found. Behind NFS, btrfs, ZFS or LUKS no device shows. There, whichever writes first is the original to the ledger.
 
 **Cost.** A directory repository with its ledger elsewhere needs `rebuild-ledger` after it is put back from a copy, as
 after a move.

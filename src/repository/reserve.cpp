@@ -1,11 +1,15 @@
 #include "repository/reserve.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
-#include <sys/xattr.h>
+#include <unistd.h>
 
+#include "base/descriptor.h"
 #include "base/fiber.h"
 #include "base/retry.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {
@@ -16,9 +20,9 @@ constexpr size_t kReserveBytes = 448 * kKiB;
 constexpr size_t kSpareFiles = 32;
 constexpr size_t kPutsAtOnce = 8;
 constexpr size_t kStepBytes = 16 * kKiB;
-// A btrfs makes a file only while megabytes of metadata are free, and xattrs take that.
-constexpr size_t kXattrs = 1200;
-constexpr size_t kXattrBytes = 3500;
+// A btrfs makes a file only while megabytes of metadata are free, and it keeps small files there.
+constexpr size_t kInlineFiles = 2000;
+constexpr size_t kInlineBytes = 1900;
 
 std::vector<std::string> spareFiles() {
   std::vector<std::string> keys(kSpareFiles);
@@ -44,16 +48,21 @@ void keepSpareFiles(Store& store) {
   store.put(spare.front(), {});
 }
 
-// As much as fits.
+// As many as fit. They need not be durable, and a put() of each would take seconds.
 void keepMetadata(Store& store) {
-  offload([path = store.outsideName(stored::kReserve.key())] {
-    const auto nameOf = [](size_t number) { return "user.sheaf." + std::to_string(number); };
+  offload([reserve = store.outsideName(stored::kReserve.key()),
+           stem = store.outsideName(stored::kReserveFiles.key("inline-")), bytes = randomBytes(kInlineBytes)] {
+    const auto pathOf = [&](size_t number) { return stem + std::to_string(number); };
     struct statfs filesystem{};
-    if (::statfs(path.c_str(), &filesystem) != 0 || filesystem.f_type != BTRFS_SUPER_MAGIC) return;
-    if (::getxattr(path.c_str(), nameOf(kXattrs - 1).c_str(), nullptr, 0) >= 0) return;
-    const Bytes value(kXattrBytes, '.');
-    for (size_t number = 0; number < kXattrs; ++number) {
-      if (::setxattr(path.c_str(), nameOf(number).c_str(), value.data(), value.size(), 0) != 0) return;
+    struct stat model{};
+    if (::statfs(reserve.c_str(), &filesystem) != 0 || filesystem.f_type != BTRFS_SUPER_MAGIC) return;
+    if (::access(pathOf(kInlineFiles - 1).c_str(), F_OK) == 0 || ::stat(reserve.c_str(), &model) != 0) return;
+    for (size_t number = 0; number < kInlineFiles; ++number) {
+      const Descriptor file(
+          ::open(pathOf(number).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, model.st_mode & 0666));
+      if (!file && errno == EEXIST) continue;
+      std::ignore = ::fchown(file.get(), model.st_uid, model.st_gid);
+      if (::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return;
     }
   });
 }
@@ -90,6 +99,7 @@ void regainReserve(Store& store) {
 
 void releaseReserve(Store& store) {
   tolerate(Fault::kDamaged, [&] { store.remove(reserveKeys()); });
+  tolerate(Fault::kDamaged, [&] { store.remove(listKeys(store, stored::kReserveFiles.folder())); });
 }
 
 void withReserve(Store& store, const std::function<void()>& write) {

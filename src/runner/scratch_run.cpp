@@ -4,6 +4,7 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "engine/local.h"
+#include "repository/sealed_object.h"
 #include "runner/fieldwork.h"
 #include "runner/programs.h"
 #include "runner/stopping.h"
@@ -48,6 +49,7 @@ ScratchRun::ScratchRun(Caller& caller, RunnerOptions options, bool small) : call
     memory_.emplace(Workspace{*store_, *ledger_, caller.repository().sealer()});
   } else {
     if (options.scratch.empty()) options.scratch = defaultScratch(caller);
+    scratch_ = options.scratch;
     runner_.emplace(caller, std::move(options));
   }
   cache_.emplace(workspace().store, workspace().sealer);
@@ -73,7 +75,15 @@ void ScratchRun::limit(const LimitOptions& given) { applyLimits(workspace(), ope
 
 RunReport ScratchRun::drive() {
   if (!runner_) return driveInMemory();
-  RunReport report = runner_->drive(opened_.run);
+  RunReport report;
+  try {
+    report = runner_->drive(opened_.run);
+  } catch (const Error& error) {
+    // To resume a run takes no room, but to give it its deadline does.
+    if (error.fault() != Fault::kNoSpace || !leaveFullScratch(error.what())) throw;
+    open(request_);
+    return driveInMemory();
+  }
   while (opened_.outdated && report.exit == Exit::kComplete) {
     const RunReport outdated = report;
     opened_ = runner_->open(request_);
@@ -100,6 +110,19 @@ bool ScratchRun::leaveFullScratch(std::string_view cause) {
   return true;
 }
 
+// Or a later command would resume it, and count what it had read before this one's verdict. Without its checkpoints it
+// begins anew, also if its ledger takes no write.
+void ScratchRun::giveUpLeftRun() {
+  RunnerOptions options;
+  options.scratch = scratch_;
+  Runner runner(caller_, options);
+  const std::optional<Run> run = findRun(runner.workspace(), request_.name);
+  if (!run || !run->live()) return;
+  Store& store = runner.workspace().store;
+  store.remove(listKeys(store, stored::kRunStates.folder(run->id)));
+  tolerate(Fault::kNoSpace, [&] { runner.abandon(*run); });
+}
+
 RunReport ScratchRun::driveInMemory() {
   const Instant started = now();
   const Run& run = opened_.run;
@@ -119,6 +142,7 @@ RunReport ScratchRun::driveInMemory() {
   if (stopped) {
     return {.run = run, .seconds = toSeconds(now() - started), .failure = *stopped, .exit = Exit::kIncomplete};
   }
+  if (!scratch_.empty()) giveUpLeftRun();
   return {.run = {.parameters = run.parameters, .state = Run::kClosed, .result = last.state, .counters = last.counters},
           .counters = last.counters,
           .seconds = toSeconds(now() - started),

@@ -36,9 +36,11 @@ class ScratchRun {
  private:
   RunReport driveInMemory();
   bool leaveFullScratch(std::string_view cause);
+  void giveUpLeftRun();
 
   Caller& caller_;
   std::string stop_at_;
+  std::string scratch_;  // empty if it was in memory from the start
   std::unique_ptr<Store> store_ = makeMemoryStore();
   std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
   std::optional<Workspace> memory_;

@@ -34,3 +34,21 @@ def test_prune_frees_a_full_disk_that_also_holds_its_cache(full):
 def test_check_and_verify_work_on_it(full):
     full("check", "--read-data", *ONE)
     full("verify", "latest", *ONE)
+
+
+@needs_root
+def test_a_check_that_has_ended_in_memory_is_not_resumed(owned, repo, tmp_path):
+    disk = owned(Local, "ext4", size="16M").path
+    check = ("check", "--read-data", "--scratch", disk / "scratch", *ONE)
+
+    def stopped_run():
+        repo(*check, "--stop-at", "0s", code=4)
+        return repo("status", "--scratch", disk / "scratch", "--json", code=None).lines("status")[0]["run"]
+    repo.backup(write(tmp_path / "tree/file", b"contents").parent, *ONE)
+    first = stopped_run()
+    for _ in range(2):
+        run("dd", "if=/dev/zero", f"of={disk}/filler", "bs=1k", "oflag=append", "conv=notrunc", code=1)
+        run("sync", "--file-system", disk)
+    assert "in memory" in repo(*check).stderr
+    (disk / "filler").unlink()
+    assert stopped_run() != first
