@@ -11,7 +11,7 @@
 
 **Rejected:** rescanning the deepest directory that exists. A list for a view is followed twice, so every deleted path comes again as an unknown one, and one removed project would cost a whole rescan. Instead, a name with any unusual byte may stand for any other such name, and any name for those that start with the same plain run of characters in either case.
 
-**A wrong prefix** made every path of a list look as if it had come and gone. One file that is where the list says now clears the list, and that is usually its first path. Without one, every entry is checked if no path's first name is known, or if a path is known only without its first names. Counting the unknown paths was rejected, since a sound list of a busy site is mostly temporary files. It costs a needless rescan when a list names only what came and went in the root.
+**A wrong prefix** made every path of a list look as if it had come and gone. One file that is where the list says now clears the list, and that is usually its first path. So does a directory that has come or gone there; a tester found a sound list doubted for lack of that. Without either, every entry is checked if no path's first name is known, or if a path is known only without its first names. Counting the unknown paths was rejected, since a sound list of a busy site is mostly temporary files. It costs a needless rescan when a list names only what came and went in the root.
 
 **In a long rescan**, both this and a link behind an error were forgotten. Checking every entry at once would never fit such a night, so the rescan remembers it, and another follows.
 

@@ -109,5 +109,15 @@ TEST(LookWays, ADirectoryThatChangesWhileItIsListedIsNamed) {
   });
 }
 
+TEST(LookWays, DoubtAboutAServersClockNamesNoDirectory) {
+  onSite(1, kUnlogged, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.make_source = [](auto& each) { return makeMountedSource(each, Trust::Ids::kStable, {.clock_lag = 25h}); };
+    makeFiles(filesystem, {kRoot, "lab"}, 100);
+    sleepFor(10h);
+    const SnapshotInfo info = Night(site, {50, 50}).run([] { sleepFor(1s); });
+    for (const Note& note : SnapshotRows(site.repository, info).notes) EXPECT_NE(note.reason, Note::kStillChanging);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

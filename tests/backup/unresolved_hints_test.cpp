@@ -59,6 +59,18 @@ TEST(UnresolvedHints, AListWhosePathsStartElsewhereIsMadeUpFor) {
   }
 }
 
+TEST(UnresolvedHints, ANewDirectoryThatIsWhereTheListSaysClearsTheList) {
+  onSite(1, kListed, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mountViews(site);
+    makeFiles(filesystem, {kRoot, "lab"}, 100);
+    const ObjectId tmp = makeFiles(filesystem, {kRoot, "tmp"}, 0);
+    follow(site, "");
+    makeFiles(filesystem, {tmp, "new"}, 0);
+    listNext(site, "look lab/tmp\nlook tmp/new\n");
+    EXPECT_LT(site.backUp().operations, 40);
+  });
+}
+
 TEST(UnresolvedHints, WhatAListDoesNotLeadToInALongRescanIsMadeUpForAfterIt) {
   for (const char* line : {"look closed/link\n", "look site/lab/0\n"}) {
     onSite(1, kListed, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -57,6 +57,7 @@ class MountedSource : public Source {
     const Outcome outcome = inner->capture({id}, FileType::kUnknown, request, capture);
     if (outcome.gone()) return missing();
     capture.handle = handle;
+    capture.clock_lag = std::max(capture.clock_lag, quirks_.clock_lag);
     capture.version |= id.low << 32;
     if (Attributes& attributes = capture.attributes; quirks_.coarse && attributes.type == FileType::kDirectory)
       attributes.ctime = attributes.mtime = {attributes.mtime.seconds};

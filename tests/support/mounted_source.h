@@ -5,8 +5,9 @@
 namespace sheaf {
 
 struct MountQuirks {
-  bool frozen = false;  // it says that it is a view
-  bool coarse = false;  // as on sshfs, a directory has one time, in seconds, which its own renaming does not move
+  bool frozen = false;   // it says that it is a view
+  bool coarse = false;   // as on sshfs, a directory has one time, in seconds, which its own renaming does not move
+  Duration clock_lag{};  // by which, for all that it has shown, its clock may be behind
   std::function<void(ByteView path)> before_open = [](ByteView) {};
 };
 

@@ -43,14 +43,14 @@ bool hasKnownEnd(Walk& walk, ByteView path) {
   return false;
 }
 
-// The first file that is where the list says ends it.
+// The first file that is where the list says ends it, and so does a directory that has come or gone there.
 void checkRoot(Walk& walk, RootCheck check, Step& step) {
   Cursor rows = walk.table(inputOf(kCarriedHintsTable)).scan({check.from, {}});
   for (size_t count = 0; rows.row() && count < kPathsPerTask; rows.next(), ++count, step.noteProgress()) {
     const ByteView path = rows.row()->key.substr(0, rows.row()->key.size() - 2);
     if (path.empty()) continue;
     const std::optional<NameRow> row = find(walk, path);
-    if (row && row->type != FileType::kDirectory) return;
+    if (row && (row->type != FileType::kDirectory || findIn(walk.catalog, path) != findIn(walk.base(), path))) return;
     check.has_paths = true;
     check.enters_tree = check.enters_tree || find(walk, path.substr(0, path.find('/')));
     check.has_surplus = check.has_surplus || (!row && hasKnownEnd(walk, path));

@@ -194,11 +194,13 @@ Stillness askStillness(Walk& walk, const Handle& directory, std::optional<Time> 
   // Where no record says that it has changed at all, a server that shows no new stamps is believed to within a day.
   int64_t shown_lag_ms = std::min<Duration>(now.clock_lag, 24h) / 1ms;
   bool still = outcome.ok() && is_old(std::max(walk.source.info().clock_lag_ms, shown_lag_ms));
+  bool differs = !outcome.ok();
   // A record needs no clock: one from before the look can prove it still, and a later one that it was not.
   const Cursor rows = walk.catalog.objects.scan(partRange(directory.id, ObjectPart::kRecord));
   if (const ObjectRecord last = rows.row() ? decodeRecord(rows.row()->value) : ObjectRecord{.old = true};
       outcome.ok() && !last.old) {
     const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
+    differs = !same;
     if (!same) shown_lag_ms = now.clock_lag / 1ms;
     // Its listing has answered for the server's clock, of which this walker may have seen less.
     if (same && !listing_began) shown_lag_ms = 0;
@@ -215,7 +217,11 @@ Stillness askStillness(Walk& walk, const Handle& directory, std::optional<Time> 
   const bool is_earlier = !look.undated && walk.state.closing.goes_on && predates(walk.state.closing.tonight);
   step.count(kDisturbedLookCounter);
   stir(step, directory.id, is_earlier ? Stir::kEarlier : Stir::kSinceLook);
-  const bool changed_lately = !frozen && !predates(listing_began.value_or(look.began));
+  // Doubt about the server's clock alone names no directory.
+  const Time since = listing_began.value_or(look.began);
+  const int64_t lag_ms = walk.state.closing.source.clock_lag_ms;
+  const bool is_recent = !isBefore(attributes.ctime, since, lag_ms) && !isBefore(wallClock(), attributes.ctime, lag_ms);
+  const bool changed_lately = !frozen && (is_recent || (differs && !predates(since)));
   return {{}, std::move(now), changed_lately};
 }
 
