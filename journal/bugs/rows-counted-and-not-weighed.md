@@ -11,9 +11,8 @@ Each of these held a fixed number of things, and a path or a record may have a m
 | Each open directory of a mount kept a page of 14 MiB. | Beyond 128 MiB in all, idle handles keep only their positions, and go on in small pages. |
 | `diff` with a live tree took 547 MiB for 12,000 deep paths, and 1,010 MiB for 36,000. Its table's indexes held whole paths. | A key is at most 4 KiB of the path, and a hash: 408 MiB for 36,000. |
 | One task held all directories that had moved late inside one another. | Each whose first choice is free is filed under the nameless directory above it, and tasks go down from those that have got names. Only those that lose their first choice, or form a cycle, are left to the one task. |
+| A merge held one unpacked block of each layer: 2 GiB in a restore of 400 files with 8 MB of xattrs each. | A cursor keeps four blocks of over 256 KiB, and unpacks the others again in their turn. A large row has a block to itself. That restore takes 183 MiB. To note each segment's largest row would have changed the format of lists, and left old catalogs out. |
 
 The rest of a range is spawned before the tasks for its start. The last one spawned runs first, so the other order would have put all tasks into the queue before any had run.
 
-**What remains.** A merge holds one unpacked block of each layer, which takes 2 GiB in a restore of 400 files with 8 MB of xattrs each.
-
-**Tests.** `test_large_shapes.py`, and `ManyMoves`.
+**Tests.** `heavy_rows_test.cpp`, `test_large_shapes.py`, and `ManyMoves`.

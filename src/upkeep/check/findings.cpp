@@ -5,6 +5,7 @@
 #include "format/lost.h"
 #include "repository/damage.h"
 #include "repository/listing.h"
+#include "upkeep/check/reports.h"
 #include "upkeep/check/state.h"
 #include "upkeep/pack_uses.h"
 #include "upkeep/scratch.h"
@@ -203,7 +204,8 @@ void CheckFindings::describeSnapshots(CheckRecord& record) {
     for (size_t i = 0; i < places.size();) {
       const size_t first = places[i];
       size_t last = first;
-      while (++i < places.size() && places[i] == last + 1 && snapshots[last + 1].source == snapshots[first].source)
+      for (++i; i < places.size() && places[i] == last + 1 && snapshots[last + 1].source == snapshots[first].source;
+           ++i)
         ++last;
       last_from[first] = std::max(last_from[first], last);
       size_t& earliest = first_to.try_emplace(last, first).first->second;
@@ -227,6 +229,17 @@ void CheckFindings::describeSnapshots(CheckRecord& record) {
   };
   for (const auto& [first, last] : last_from) addStretch(first, last);
   for (const auto& [last, first] : first_to) addStretch(first, last);
+}
+
+void CheckFindings::endEarlierReports(const std::vector<std::string>& keys, const std::set<PackId>& suspects) {
+  State& state = *state_;
+  for (const auto& [source, newest] : state.newest) {
+    std::vector<std::string> own = keys;
+    std::erase_if(own, [&](const std::string& key) { return !key.starts_with(stored::kDamageReports.folder(source)); });
+    if (own.empty() || state.run.unsound.contains(newest) || !state.isKept(newest)) continue;
+    if (missed(state.repository.listing(source)).empty())
+      endReports(state.repository, state.run.snapshots[newest], suspects, own);
+  }
 }
 
 void CheckFindings::tellBackups() {

@@ -70,7 +70,7 @@ std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source
 
 PackAdmission admitPack(const PackUse& wanted, const PackUse& present, bool all_read) {
   if (present.extents.empty()) return all_read ? PackAdmission::kFetch : PackAdmission::kOwnFirst;
-  return !all_read || covers(present, wanted) ? PackAdmission::kPresent : PackAdmission::kRefuse;
+  return !all_read || covers(present, wanted) ? PackAdmission::kPresent : PackAdmission::kWiden;
 }
 
 DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::string& source) {
@@ -144,6 +144,7 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
 
 SnapshotInfo arrived(SnapshotInfo info, const SnapshotInfo& head, Time now, bool vault) {
   info.removed = false;
+  info.quiet_under.reset();
   PullDates arrival{.pulled = now, .dated = info.nightTime(), .counted = info.nightTime()};
   // What one copy has not believed, no copy of that does.
   if (const std::optional<PullDates>& earlier = info.arrival) {

@@ -18,6 +18,7 @@
 #include "upkeep/copy/alarm.h"
 #include "upkeep/copy/audit.h"
 #include "upkeep/copy/catalogs.h"
+#include "upkeep/copy/losses.h"
 #include "upkeep/joining.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -51,6 +52,20 @@ void copyHolds(Repository& origin, Repository& destination) {
   }
 }
 
+// By an erasure in the origin, so what has been fetched may hold more than it should.
+bool hasNewEditions(const State& state, const DueSnapshots& due) {
+  return std::ranges::any_of(state.snapshots, [&](const SnapshotInfo& info) {
+    const auto same = std::ranges::find(due.snapshots, info.id, &SnapshotInfo::id);
+    return same != due.snapshots.end() && *same != info;
+  });
+}
+
+// While it fetches contents, which may take days, the run plans again by itself.
+bool canDoWithoutForgotten(const State& state, const DueSnapshots& due) {
+  return (state.phase == Phase::kPacks || state.phase == Phase::kBlame) && due.heads == state.bases &&
+         due.refusals.empty() && !hasNewEditions(state, due);
+}
+
 class CopyProgram final : public Program {
  public:
   CopyProgram(std::unique_ptr<Repository> own_origin, Repository& origin, Repository& destination, ByteView parameters,
@@ -68,19 +83,29 @@ class CopyProgram final : public Program {
     if (encode(other) != encode(parameters_)) return {Resumption::kReplace};
     const bool same = source == parameters_.source && encode(guards) == encode(parameters_.guards);
     if (stage.state.empty()) return {same ? Resumption::kResume : Resumption::kFinishFirst};
-    const std::vector<SnapshotInfo> due = admitSnapshots(origin_, destination_, source).snapshots;
-    const std::vector<SnapshotInfo> planned = decode<State>(stage.state).snapshots;
-    const auto isDue = [&](const SnapshotInfo& info) { return std::ranges::count(due, info) > 0; };
-    if (!std::ranges::all_of(planned, isDue)) return {Resumption::kReplace};
+    const DueSnapshots due = admitSnapshots(origin_, destination_, source);
+    const auto state = decode<State>(stage.state);
+    const auto isDue = [&](const SnapshotInfo& info) { return std::ranges::count(due.snapshots, info) > 0; };
+    const size_t still_due = std::ranges::count_if(state.snapshots, isDue);
+    if (still_due < state.snapshots.size() && (still_due == 0 || !canDoWithoutForgotten(state, due)))
+      return {Resumption::kReplace};
     // conclude() may yet find that it must publish nothing.
-    return {!same || stage.last || due.size() > planned.size() ? Resumption::kFinishFirst : Resumption::kResume};
+    return {!same || stage.last || due.snapshots.size() > still_due ? Resumption::kFinishFirst : Resumption::kResume};
   }
 
   void advance(Stage& stage) override {
     if (stage.state.empty()) stage.is_cold = isSet(destination_.store(), kColdSetting);
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops}, kMostScratchDepth)) return;
+    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed, kPlaces, kDrops, kLosses, kBlamed},
+                   kMostScratchDepth))
+      return;
     storePlaces(destination_, services_.cache, stage, kPlaces);
+    if (state.phase != Phase::kBlame && hasRows(stage.tables, kLosses)) {
+      beginBlame(origin_, stage, state);
+      state.blamer = self_;
+      stage.state = encode(state);
+      return;
+    }
     switch (state.phase) {
       case Phase::kStart:
         completeLayers(destination_.store(), listLayers(destination_.store()));
@@ -115,6 +140,9 @@ class CopyProgram final : public Program {
         state.phase = Phase::kSeal;
         scanWanted(stage, kSealPacks);
         break;
+      case Phase::kBlame:
+        planAgain(stage, state);
+        break;
       case Phase::kSeal:
         endSeal(stage, state);
     }
@@ -122,7 +150,9 @@ class CopyProgram final : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
-    if (decode<State>(stage.state).phase == Phase::kAudit) return makeAuditWorker(services_.cache, stage);
+    const Phase phase = decode<State>(stage.state).phase;
+    if (phase == Phase::kAudit) return makeAuditWorker(services_.cache, stage);
+    if (phase == Phase::kBlame) return makeBlameWorker(origin_, services_.cache, stage);
     return copy::makeWorker(origin_, destination_, stage, services_, sink);
   }
 
@@ -133,7 +163,7 @@ class CopyProgram final : public Program {
       return warnUser("the copy has lost contents since its run was stopped, so that run publishes nothing more");
     TableReader manifests(services_.cache, tableOf(last.tables, kManifests));
     std::map<std::string, SnapshotInfo> last_published = state.bases;
-    const std::map<std::string, std::string> alarms = alarmsOf(last, state);
+    const Alarms alarms = alarmsOf(last, state);
     const Time now = wallClock();
     for (const SnapshotInfo& original : state.snapshots) {
       SnapshotInfo& base = last_published[original.source];
@@ -143,9 +173,13 @@ class CopyProgram final : public Program {
       if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
-        if (alarms.contains(original.id) && !head.removed) raiseAlarm(destination_, head, alarms.at(original.id));
+        if (alarms.before.contains(original.id) && !head.removed)
+          raiseAlarm(destination_, head, alarms.before.at(original.id));
+        if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
+          holdBaseline(state.baselines.at(original.source), head, alarms.baselines.at(original.source));
         auto snapshot = decode<Snapshot>(*manifest);
         snapshot.info = arrived(original, state.bases[original.source], now, parameters_.guards.vault);
+        if (alarms.quiet.contains(original.source)) snapshot.info.quiet_under = parameters_.guards.alarm_percent;
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }
@@ -183,7 +217,27 @@ class CopyProgram final : public Program {
     takePrecedence(workspace, "");
     DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
     state.bases = std::move(due.heads);
-    state.snapshots = std::move(due.snapshots);
+    state.snapshots = withoutDamaged(origin_, std::move(due.snapshots), state);
+    plan(stage, state);
+  }
+
+  void planAgain(Stage& stage, State& state) {
+    const std::string loss = endBlame(services_.cache, stage, state);
+    const DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
+    if (hasNewEditions(state, due)) stage.tables.erase(kFetched);
+    // If the run has stopped here, the origin may have been mended since.
+    const bool is_fresh = state.blamer == self_;
+    if (!is_fresh) state.damaged.clear();
+    std::vector<SnapshotInfo> sound = withoutDamaged(origin_, due.snapshots, state);
+    if (is_fresh && sound == state.snapshots) failForDamage(loss);
+    state = {.snapshots = std::move(sound), .bases = due.heads, .damaged = std::move(state.damaged)};
+    for (const std::string_view name : {kNewBytes, kCatalogsUnread}) stage.counters[std::string(name)] = 0;
+    plan(stage, state);
+  }
+
+  void plan(Stage& stage, State& state) {
+    // It stays open, with what it has fetched.
+    if (state.snapshots.empty() && !state.damaged.empty()) failForDamage(state.damaged.back().why);
     stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
     parameters_.guards.most_new_bytes == UINT64_MAX ? beginCopying(stage, state) : measureCatalogs(stage, state);
   }
@@ -237,37 +291,63 @@ class CopyProgram final : public Program {
   }
 
   // What has gone to `~lost` counts as dropped.
-  void planDrops(Stage& stage, const State& state) {
+  void planDrops(Stage& stage, State& state) {
+    state.baselines.clear();
+    for (const auto& [first, comparison] : comparisonsOf(state)) {
+      if (auto baseline = findBaseline(destination_, comparison.head, parameters_.guards.alarm_percent))
+        state.baselines[comparison.head.source] = std::move(*baseline);
+    }
     stage.tables.erase(kDrops);
     TableReader manifests(services_.cache, tableOf(stage.tables, kManifests));
-    VersionPlanner planner;
     for (const auto& [first, comparison] : comparisonsOf(state)) {
+      VersionPlanner planner;
       if (damageIn([&] { planner.add(first, destination_.load(comparison.head), kObjectsTable); })) continue;
       for (size_t i = 0; i < comparison.later.size(); ++i) {
         auto snapshot = decode<Snapshot>(manifests.get(comparison.later[i]).value());
         snapshot.info.source = comparison.head.source;
         planner.add(first + 1 + i, snapshot, kObjectsTable);
       }
+      for (const VersionRange& range : planner.finish())
+        stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));
     }
-    for (const VersionRange& range : planner.finish()) stage.tasks.push_back(makeTask(kCountDrops, range, kScanWeight));
   }
 
-  // By a new snapshot's id: why the one before it is held.
-  std::map<std::string, std::string> alarmsOf(const Stage& last, const State& state) {
-    std::map<std::string, std::string> alarms;
+  // It may have been forgotten since it was compared.
+  void holdBaseline(const SnapshotInfo& baseline, const SnapshotInfo& head, const std::string& why) {
+    if (tolerate(Fault::kNotFound, [&] { raiseAlarm(destination_, baseline, why); })) return;
+    raiseAlarm(destination_, findBaseline(destination_, head, parameters_.guards.alarm_percent).value_or(head), why);
+  }
+
+  struct Alarms {
+    std::map<std::string, std::string> before;     // by a new snapshot's id: why the one before it is held
+    std::map<std::string, std::string> baselines;  // by source: why that is
+    std::set<std::string> quiet;                   // the sources that were compared, and have neither
+  };
+
+  Alarms alarmsOf(const Stage& last, const State& state) {
+    Alarms alarms;
     if (!parameters_.guards.vault) return alarms;
     TableReader counts(services_.cache, tableOf(last.tables, kDrops));
     for (const auto& [first, comparison] : comparisonsOf(state)) {
-      Cursor rows = counts.scan(prefixRange(comparison.head.source + '/'));
+      Cursor rows = counts.scan(prefixRange(comparison.key()));
       Drops drops{.damaged = rows.row() == nullptr};
       for (; rows.row() != nullptr; rows.next()) drops.add(decode<Drops>(rows.row()->value));
+      if (comparison.is_baseline) {
+        // These come last.
+        const auto alarm = judgeDrops(drops, comparison.later, kWeeksFactor * parameters_.guards.alarm_percent);
+        if (alarm && !alarms.before.contains(comparison.later.front()))
+          alarms.baselines[comparison.head.source] = "little by little, " + alarm->why;
+        continue;
+      }
       if (const auto unsound = std::ranges::find_first_of(comparison.later, state.unsound);
           unsound != comparison.later.end())
-        alarms[comparison.later.front()] = alarms[*unsound] =
+        alarms.before[comparison.later.front()] = alarms.before[*unsound] =
             fmt::format("the catalog of snapshot {} is unsound", *unsound);
       if (const auto alarm = judgeDrops(drops, comparison.later, parameters_.guards.alarm_percent))
-        alarms[comparison.later.front()] = alarms[alarm->snapshot] = alarm->why;
+        alarms.before[comparison.later.front()] = alarms.before[alarm->snapshot] = alarm->why;
+      if (!alarms.before.contains(comparison.later.front())) alarms.quiet.insert(comparison.head.source);
     }
+    for (const auto& [source, why] : alarms.baselines) alarms.quiet.erase(source);
     return alarms;
   }
 
@@ -376,6 +456,10 @@ class CopyProgram final : public Program {
 };
 
 }  // namespace
+
+std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result) {
+  return result.empty() ? std::vector<DamagedSnapshot>() : decode<State>(result).damaged;
+}
 
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key) {
   if (!parameters.inventory.empty()) approachTo(parameters.location).inventory = parameters.inventory;

@@ -14,8 +14,12 @@ enum : TableId {
   kManifests,                    // a snapshot's id -> its Snapshot for the destination
   kListed,                       // key -> size: the bundles that the destination lists at the seal
   kPlaces,                       // rows for the destination's next layer
-  kDrops,                        // a source, '/', a random name -> Drops
+  kDrops,                        // a Comparison's key(), a random name -> Drops
   kPresentAside,                 // during the audit
+  kLosses,                       // blockKey() -> check::Loss, in the origin (losses.h)
+  kBlamed,                       // a random name -> a SnapshotSet that needs one of those, and its message
+  kFetched,                      // kWanted of the run's last plan that has fetched packs
+  kUnfetched,                    // kLosses of that
 };
 
 enum TaskKind : uint8_t {
@@ -33,7 +37,9 @@ enum TaskKind : uint8_t {
   kMendPacks,
   kMeasurePacks,
   kCountDrops,
-  kMeasureListed
+  kMeasureListed,
+  kBlameSegments,
+  kBlamePieces
 };
 
 // Counts the packs that a seal has copied again.
@@ -41,24 +47,31 @@ constexpr std::string_view kPacksMended = "packs_mended";
 // Counts the parts of the destination's catalogs that are damaged, and so are missing from kPresent.
 constexpr std::string_view kCatalogsUnread = "catalogs_unread";
 
-enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal, kMeasure, kAudit };
+enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal, kMeasure, kAudit, kBlame };
 
 struct State {
   Phase phase = Phase::kStart;
-  std::vector<SnapshotInfo> snapshots;        // the origin's
-  std::map<std::string, SnapshotInfo> bases;  // the destination's heads when the run began, by source
-  uint32_t seals = 0;                         // that have begun
-  uint64_t sealer = 0;                        // the program that began the last
-  uint64_t mended = 0;                        // kPacksMended before it
-  bool catalogs_anew = false;                 // the destination has lost a segment, so none of its own is relied on
-  std::map<uint32_t, ObjectId> audited;       // their roots, by their places in `snapshots`
-  std::set<std::string> unsound;              // the ids of those that have failed
+  std::vector<SnapshotInfo> snapshots;            // the origin's
+  std::map<std::string, SnapshotInfo> bases;      // the destination's heads when the run began, by source
+  uint32_t seals = 0;                             // that have begun
+  uint64_t sealer = 0;                            // the program that began the last
+  uint64_t mended = 0;                            // kPacksMended before it
+  bool catalogs_anew = false;                     // the destination has lost a segment, so none of its own is relied on
+  std::map<uint32_t, ObjectId> audited;           // their roots, by their places in `snapshots`
+  std::set<std::string> unsound;                  // the ids of those that have failed
+  std::vector<DamagedSnapshot> damaged;           // due, but left out
+  uint64_t blamer = 0;                            // the program that last began to look for such
+  bool has_fetched = false;                       // the packs of the plan before that
+  std::map<std::string, SnapshotInfo> baselines;  // by source (alarm.h)
 };
 
-// A head that a vault compares with what comes after it.
+// A head, or a baseline, that a vault compares with what comes after it.
 struct Comparison {
   SnapshotInfo head;
   std::vector<std::string> later;  // ids
+  bool is_baseline = false;
+
+  std::string key() const { return head.source + (is_baseline ? ':' : '/'); }
 };
 // By the head's place in a SnapshotSet.
 std::map<size_t, Comparison> comparisonsOf(const State& state);
