@@ -35,4 +35,26 @@ int epoll_pwait2(int fd, void* events, int most, const void* timeout, const void
   return syscall(SYS_epoll_pwait2, fd, events, most, timeout, signals, kSignalSetBytes);
 }
 
+struct Moment {
+  long seconds;
+  long nanoseconds;
+};
+
+int clock_gettime(int clock, Moment* now);
+int pthread_cond_timedwait(void* condition, void* mutex, const Moment* until);
+
+// It waits by the wall clock, so it takes longer if that is set back meanwhile.
+int pthread_cond_clockwait(void* condition, void* mutex, int clock, const Moment* until) {
+  constexpr int kWallClock = 0;
+  constexpr long kSecond = 1'000'000'000;
+  Moment own{};
+  Moment wall{};
+  clock_gettime(clock, &own);
+  clock_gettime(kWallClock, &wall);
+  const long end =
+      (wall.seconds + until->seconds - own.seconds) * kSecond + wall.nanoseconds + until->nanoseconds - own.nanoseconds;
+  const Moment by_wall{end / kSecond, end % kSecond};
+  return pthread_cond_timedwait(condition, mutex, &by_wall);
+}
+
 }  // extern "C"
