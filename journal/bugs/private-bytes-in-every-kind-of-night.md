@@ -32,7 +32,7 @@ Entries had also come back closed with no stated cause. Each now has a note, `cl
 
 Two more of the next 10,000 seeds failed, and were mended likewise. With `SHEAF_ALL_SECRETS` set, the seeded oracle holds the strict rule, with a log and without. It is not the default, since what is left below fails a few seeds.
 
-**A second fault of the fix.** A tester's plain `rsync -a` had public files closed in 4 of 6 nights: any late change of a directory's attributes, also of its mtime, counted as an opening. Now the catch-up must have replaced a record that admitted fewer, or else the file must have gone to a closed directory.
+**A second fault of the fix.** A tester's plain `rsync -a` had public files closed in 4 of 6 nights: any late change of a directory's attributes, also of its mtime, counted as an opening. Now the catch-up must have replaced a record that admitted fewer, or else the file must have gone to a closed directory. That first overlooked a directory made during the night, as the next tester found.
 
 **What cannot be told.** Without a log, a directory that is private only between two passes ends with a new ctime, and a secret that was read there and then deleted is a file that has gone. Any temporary file in a public directory leaves the same. With a log, so does a late `chmod` of a directory that no backup saw private, against a `touch`. Closing all of those would break the restores of every busy tree.
 

@@ -100,6 +100,21 @@ TEST(PrivateBytes, WhatLeavesADirectoryThatIsThenOpenedUpLateIsClosed) {
   });
 }
 
+TEST(PrivateBytes, AlsoIfBothDirectoriesAreNew) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    backUp(site);
+    const Homes homes(filesystem);
+    site.before_stage = [&, done = false](const Stage& stage) mutable {
+      if (stage.name != "refreshing" || std::exchange(done, true)) return;
+      const ObjectId drawer = makeFiles(filesystem, {kRoot, "drawer"}, 0);
+      filesystem.chmod(drawer, 0700);
+      filesystem.rename({homes.paper, "salaries"}, {drawer, "salaries"});
+      filesystem.chmod(homes.paper, 0755);
+    };
+    expectNoSecretShown(site, backUp(site).info);
+  });
+}
+
 TEST(PrivateBytes, ButNotIfThatDirectoryOnlyGetsANewTime) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const Homes homes(filesystem);

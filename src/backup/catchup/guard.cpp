@@ -103,9 +103,10 @@ class Exposure {
     });
   }
 
-  bool wentToKnownGuard(const History& history, const Place& place) {
+  bool wentToPrivatePlace(const History& history, const Place& place) {
     return std::ranges::any_of(history.at(LateMark::kArrived), [&](const Place& arrival) {
-      return !isAsGuarded(place.parent, guards_.of(tools_.catalog, arrival.parent).value_or(ClosedWay{}));
+      const std::optional<ClosedWay> guards = guards_.of(tools_.catalog, arrival.parent);
+      return guards ? !isAsGuarded(place.parent, *guards) : wentBehindGuard(history, place.parent);
     });
   }
 
@@ -308,7 +309,7 @@ bool leftBeforeOpening(Exposure& exposure, const History& history, const Place& 
   if (history.left_between_cuts && exposure.wasMoreGuardedLastNight(place.parent)) return true;
   // A new mtime is logged like a new mode. So unless wider rights were seen, it must have gone to a private place.
   const Opened opened = exposure.openedLate(place.parent);
-  return opened == Opened::kSeen || (opened == Opened::kPerhaps && exposure.wentToKnownGuard(history, place));
+  return opened == Opened::kSeen || (opened == Opened::kPerhaps && exposure.wentToPrivatePlace(history, place));
 }
 
 // Whether the place that it came to late was closed by then, or its bytes are from before it came out.

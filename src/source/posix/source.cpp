@@ -28,6 +28,7 @@ constexpr Duration kLongestLeaseBreak = 46s;
 constexpr Duration kLongestLeasePoll = 1s;
 // The kernel counts the age of what it has cached in steps of up to 10 ms.
 constexpr Duration kCacheTick = 100ms;
+constexpr size_t kMostMappedFiles = 4096;
 constexpr size_t kStatusesInRun = 256;
 constexpr size_t kLeftOfRunAtOnce = 8;
 
@@ -165,6 +166,7 @@ class PosixSource : public Source {
   SourceInfo info_;
   Throttle throttle_;
   Width width_;
+  std::map<uint64_t, Instant> still_at_;  // when each version of a mapped file will have stood still for long enough
   uint64_t operations_ = 0;
 };
 
@@ -446,16 +448,19 @@ Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version,
 Outcome PosixSource::readUncapped(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                                   uint64_t& next_data) {
   const TreePointer tree = connection_.tree();
+  const auto known = version ? still_at_.find(*version) : still_at_.end();
+  const bool has_stood_still = !version || (known != still_at_.end() && known->second <= now());
   bool is_mapped = false;
   const auto read = [&] {
     Found found = tree->find(handle, FileType::kRegular);
     contents = readVersion(found, version, range, next_data, holes_);
-    is_mapped = version && showsUnsampledMapping(found, contents);
+    is_mapped = !has_stood_still && showsUnsampledMapping(found, contents);
   };
   const auto attempt = [&] { return run(*tree, Pace::kCapped, read, nullptr, kByteMeter, loadOf(range.size)); };
   Outcome outcome = outlastLease(attempt);
   if (outcome.ok() && is_mapped) {
-    sleepFor(kMappedStandStill);
+    if (still_at_.size() >= kMostMappedFiles) still_at_.clear();
+    sleepFor(std::max<Duration>(still_at_.try_emplace(*version, now() + kMappedStandStill).first->second - now(), 0s));
     outcome = outlastLease(attempt);
   }
   return ofListed(outcome);

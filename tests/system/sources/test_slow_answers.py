@@ -97,3 +97,15 @@ def test_a_plain_user_waits_for_a_writer_that_has_mapped_one_page_of_anothers_la
                 page[0] = (page[0] + 1) % 256
     backup.wait()
     assert [line["reason"] for line in user.json("skipped", "latest") if "reason" in line] == ["busy"]
+
+
+def test_a_plain_user_waits_only_once_for_a_file_that_a_reader_has_mapped(plain, tmp_path):
+    """Each wait follows a search of one chunk."""
+    disk, user = plain
+    chunks = 48
+    user.prefix = ["strace", "--seccomp-bpf", "-fy", "-e", "trace=mmap", "-o", tmp_path / "maps", *AS_NOBODY]
+    with open(write(disk / "tree/index", b"x" * chunks * 4 * MIB, 0o644), "rb") as file:
+        with mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ):
+            assert user.backup(disk / "tree", "--jobs", 1, "--walkers", 1)["skipped"] == 0
+    lines = (tmp_path / "maps").read_text().splitlines()
+    assert sum(f", {4 * MIB}, " in line and "MAP_POPULATE" in line and "index" in line for line in lines) <= 2 * chunks
