@@ -25,6 +25,6 @@
 
 **Tests.** `BlockingCalls.*`, `test_slow_answers.py`, `SilentServers.ARunWithoutADeadlineGivesUpAfterAnHour`.
 
-**A fault of the fix.** With small steps, all open files shared a slow link evenly, and a deadline dropped them together. At 3 MB/s, two nights of 30 s with 8 walkers saved 2 to 16 of 120 files. Reads whose answers are late now take turns, two at a time and the oldest first, and a second reading goes ahead of them (`posix/read_turns.h`). Those nights then saved 33 and 50 files. Without the second rule they saved as few as 2 in a night. The turns end if they make no answer quicker, as with a far or busy server, or if the first in line hangs.
+**A fault of the fix.** With small steps, all open files shared a slow link evenly, and a deadline dropped them together. At 3 MB/s, two nights of 30 s with 8 walkers saved 2 to 16 of 120 files. Reads whose answers are late now take turns, two at a time and the oldest first, and a second reading goes ahead of them (`posix/read_turns.h`). Those nights then saved 33 and 50 files. Without the second rule they saved as few as 2 in a night. The turns end if they make no answer quicker, as with a far or busy server, or if the first in line hangs. They begin only after four late answers in a row: when one was enough, a jittery link saved 7 to 10 files in the place of 21.
 
 **A night that outlasted its wait.** With a dead data server behind a soft mount, one walker took 97 s where the wait is 40 s. A call that had been left behind failed in the end, and its fiber tried again. That new call counted as a busy thread. So 224 such calls took all threads, the question to the root got none, and nothing could be given up. All later calls of such a fiber are now left behind too. Test: `BlockingCalls.AllLaterCallsOfAFiberThatIsLeftBehindAreLeftToo`.

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kLateAnswer = 500ms;
 // A later one has outlasted an outage, or has come from tape.
 constexpr Duration kLatestAnswer = 15s;
+// In a queue all answers are late. A few late ones among quick ones have another cause.
+constexpr uint64_t kLeastLateInARow = 4;
 constexpr Duration kLeastPatience = 200ms;
 constexpr ptrdiff_t kReadsAtOnce = 2;
 // The first answers in turn have queued behind the crowd.
@@ -29,6 +31,7 @@ struct Turns {
   Duration crowded{};  // the latest answer to a read that then joined the line
   FadingPeak answer_time{10s};
   int in_vain = 0;
+  uint64_t late_in_a_row = 0;  // of the answers to reads outside the line
   Instant rests_until;
 
   bool isFirst(uint64_t number) const { return std::distance(line.begin(), line.find(number)) < kReadsAtOnce; }
@@ -61,6 +64,8 @@ ReadTurn::~ReadTurn() {
 void ReadTurn::await(Duration took) {
   std::unique_lock lock(turns.mutex);
   if (!turns.line.contains(number_)) {
+    if (took > 1ms) turns.late_in_a_row = took < kLateAnswer ? 0 : turns.late_in_a_row + 1;
+    if (turns.late_in_a_row < kLeastLateInARow) return;
     if (took < kLateAnswer || took > kLatestAnswer || now() < turns.rests_until) return;
     turns.crowded = turns.line.empty() ? took : std::max(turns.crowded, took);
     turns.line.insert(number_);

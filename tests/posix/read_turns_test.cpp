@@ -9,6 +9,7 @@ namespace sheaf::posix {
 namespace {
 
 TEST(ReadTurns, LateReadsWaitForTheOldestButQuickOnesAndSecondReadingsDoNot) {
+  for (int late = 0; late < 4; ++late) ReadTurn().await(14s);
   std::optional<ReadTurn> first(std::in_place);
   ReadTurn second;
   first->await(14s);

@@ -117,7 +117,7 @@ void OwnerDoubts::ask(const Handle& handle, Capture& capture) {
     return;
   }
   // Its ACL may name others too, so even with the true owner it is listed and read again.
-  capture.lacks = EOVERFLOW;
+  if (capture.lacks == 0) capture.lacks = EOVERFLOW;
   capture.settled = false;
   if (!seen || seen->ctime != attributes.ctime) return;
   attributes.uid = seen->owner.user;
