@@ -21,7 +21,7 @@ Where a mount has no ctime, a move leaves only its new directory's mtime. So the
 The census also notes which directories were in their places. Before, a kill in the middle of making a token, or the restore's own changes, could make an untouched tree look moved, and its damage stayed.
 
 **What failed.** A tester filled the target. The page that did not fit left a temporary file, whose removal counted as room gained, so the task was tried for ever. A page now goes into the names of empty files if no data fits, and otherwise the restore stops as full.
-A test of quotas, which allowed one more file with data, now leaves the census's one page out of its count.
+The page also took the one free place of a test's quota. A census of up to seven entries is therefore always a name; a larger one needs its 16 bytes a name beside the largest file.
 
 **Cost.** One more lookup and status for each selected name whose directory exists, a read of a page for each name that is to be replaced, three stages, and 16 bytes a name (48 for a directory) until the end. With `--in-order`, the first path waits for the look at all of them. An empty target needs none. It was not timed.
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kHalfBytes = 4;
 constexpr size_t kEntryBytes = CensusEntry::kKeyBytes + 2 * kHalfBytes;
+constexpr size_t kBytesInName = 7 * kEntryBytes;
 // On average, a page has between half as many and this many.
 constexpr uint64_t kPageEntries = 512;
 constexpr size_t kCachedPages = 2048;
@@ -72,7 +73,6 @@ int writeAsFile(const Staging::Slot& slot, TargetObject& directory, ByteView nam
 
 // A target without room for data may still take names, and a repair may need no more.
 void writeAsNames(TargetObject& directory, ByteView name, ByteView entries) {
-  constexpr size_t kBytesInName = 7 * kEntryBytes;
   directory.create(name, {.type = FileType::kDirectory, .mode = S_IRWXU}, {});
   const std::unique_ptr<TargetObject> page = directory.lookUp(name);
   requireSuccess(page ? 0 : ENOENT);
@@ -145,6 +145,8 @@ void Census::write(Area area, CensusPage page, const Bytes& entries, const Clock
   }
   const std::unique_ptr<TargetObject> directory = own().makeCensus(area, page.bits);
   const Bytes name = std::to_string(page.number);
+  // A few files are often restored to a quota that has room for just one more.
+  if (entries.size() <= kBytesInName) return writeAsNames(*directory, name, entries);
   const Staging::Slot slot = own().take(area, {directory.get(), name}, Staging::Tenure::kThisCall, {});
   const int error = writeAsFile(slot, *directory, name, entries, layoutOf(page, clocks));
   if (error == 0) return;

@@ -93,15 +93,6 @@ TEST(RestoredPrivileges, OfOneDirectoryDoNotGoToAnotherThatTheTargetSpellsAlike)
   });
 }
 
-int hasCensus(const MemoryTarget& target) {
-  for (const auto& [id, object] : target.objects) {
-    for (const auto& [name, child] : object.children) {
-      if (name.starts_with("theirs-census-") && target.objects.at(child).children.contains("0")) return 1;
-    }
-  }
-  return 0;
-}
-
 TEST(RestoredUnderAQuota, ARepairNeedsRoomForOneFile) {
   for (const bool large : {false, true}) {
     simulate([&] {
@@ -112,9 +103,7 @@ TEST(RestoredUnderAQuota, ARepairNeedsRoomForOneFile) {
       scene.restore();
       MemoryTarget& target = *scene.target;
       const auto used = [&] {
-        // A hundred bytes of census count as little as the directories that hold them.
-        return std::ranges::count_if(target.objects, [](const auto& each) { return !each.second.data.empty(); }) -
-               hasCensus(target);
+        return std::ranges::count_if(target.objects, [](const auto& each) { return !each.second.data.empty(); });
       };
       for (auto& [id, object] : target.objects) object.attributes.mode ^= 2;
       target.may_take_room = [&, most = used() + 1] { return used() < most; };
