@@ -35,6 +35,7 @@ An open restore of 0.5.0 must be given up with `abort`, and then keeps its begin
 | A tester's fuzzer: the restore linked a missing name to a file that was there, took the new ctime for a user's, and left that file's other names wrong. | The file is noted before it is linked too. |
 | The probes of clocks stopped every overwriting restore to a simfs with one dead data server. | A server that does not answer is left out, and the census goes to the others. |
 | A small restore's hold that had lapsed was never written again. | It is removed first. |
+| Two of 60 new seeds: after a kill in its first moments, a restore took its own change of TARGET's ctime for a user's, and left TARGET's rights wrong. | The root is noted before its time is put back. |
 
 A hard link would have kept the replaced file on simfs too. It was not built: it moves the ctime, so after each kill either some damage would stay or every replaced file would need a digest.
 

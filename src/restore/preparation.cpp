@@ -165,7 +165,10 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
     Originals originals(parameters, staging, unused);
     const std::vector<TargetDirectory> quiet = quietViews(originals, *root, parameters);
     const Overwrite rule = originals.ruleFor(parameters.root, {}, *root, root->status());
-    std::optional<uint32_t> owner = staging.make(passes, record, measure);
+    const auto note_root = [&, found = rule == Overwrite::kNever ? Attributes() : root->attributes()] {
+      if (rule != Overwrite::kNever && !hasUnfinishedMode(found)) originals.note(*root, found);
+    };
+    std::optional<uint32_t> owner = staging.make(passes, record, measure, note_root);
     parameters.own_user = owner.value_or(::geteuid());
     const std::optional<Origin> origin = enterRoot(*root, saved, parameters, staging, originals, first_attempt, rule);
     if (!origin) {
@@ -175,7 +178,7 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
            rule == parameters.overwrite ? "--overwrite takes it over"
                                         : "It did not when this restore began: give it back");
     }
-    if (!owner && origin != Origin::kForeign) owner = staging.make(passes, record, measure);
+    if (!owner && origin != Origin::kForeign) owner = staging.make(passes, record, measure, note_root);
     // Chosen paths may go below a root that this user cannot write to.
     if (!owner) parameters.staging.attempt.clear();
     if (!parameters.began) parameters.began = record.since.value_or(wallClock());

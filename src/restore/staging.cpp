@@ -148,7 +148,8 @@ std::optional<RestoreRecord> Staging::earlierRecord() {
   return earlier;
 }
 
-std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, const MeasureClocks& measure) {
+std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, const MeasureClocks& measure,
+                                      const std::function<void()>& note_root) {
   const std::unique_ptr<TargetObject> root = openRoot();
   const Time mtime = root->status().mtime;
   std::unique_ptr<TargetObject> top;
@@ -170,6 +171,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   }
   makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
   makePrivate(*top, kNotes);
+  note_root();
   restoreTime(*root, mtime);
   const Target::Habits habits = target_.habits();
   parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {

@@ -204,3 +204,14 @@ def test_a_full_target_is_repaired_as_far_as_that_takes_no_room(repo, owned):
     assert "is full" in repo("restore", "latest", home, *OVER, code=4).stderr
     (disk / "ballast").unlink()
     repo("restore", "latest", home, *OVER)
+
+
+@needs_strace
+def test_a_kill_while_the_root_is_prepared_leaves_its_rights_to_be_repaired(repo, home):
+    home.chmod(0o700)
+    log = home.with_name("trace")
+    hold = ("strace", "-f", "-o", log, "-P", home, "-e", "inject=utimensat:delay_exit=600s")
+    restore = repo.start("restore", "latest", home, *OVER, prefix=hold)
+    wait_until(lambda: list(home.glob(".sheaf-*/theirs")) and home.stat().st_mtime == 1.5e9, "the root's time")
+    restore.kill()
+    repo("restore", "latest", home, *OVER)
