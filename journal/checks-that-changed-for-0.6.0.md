@@ -1,24 +1,28 @@
 # Checks that changed for 0.6.0
 
 A test may be replaced only by one as strict, and no fault test's limits, timing, workload or seed may be eased.
-A model who had not written the changes read those to existing tests and oracles, from b7fa57a1 to 03ebc63e, and ran nothing.
+Models who had not written the changes read those to existing tests and oracles, in two stretches, and ran nothing.
 So "could hide" says what a check would let pass, not that Sheaf does it. A star marks a change that its authors had not listed.
+
+## From b7fa57a1 to 03ebc63e
+
+"Since" gives the state at fc38a38a.
 
 | Check | Change | Verdict |
 |---|---|---|
-| `test_helpdesk.py` * | New tests took the file's place. None of its 14 earlier tests is left under its name. | **Eased.** Could hide wrong owners and ACLs from `--map-uid`, an overwrite by `--suffix`, a dry run that writes, and wrong answers of `explain`, `find` and `diff`. They were then put back unchanged, and pass. |
-| `simfs judge`: causes of `closed` | Widened twice after failures that were not traced: any hidden file, and any move below a closed, changed or unknown directory. Any entry that may be closed may also be root's, with any mode within 0700. | **Eased.** Could hide a needless loss of rights or of the owner, and wrong owner's bits. It never asks whether the owner was shut out. |
-| Oracle of mounts: `may_be_closed` | Was a moved directory. Is now any listed entry at or below a move or any `chmod`, and any listed entry of a snapshot that is not complete. | **Eased.** Could hide untouched files that lose their group's and others' rights without cause. |
-| `LostOracle`: `last_stays` * | A live file may leave `~lost` on any night, if Sheaf records a doubt that names the snapshot before. | **Eased.** It checks neither the month nor that the doubt lasts. Could hide the loss of a last copy. Only fixed scenes follow it further. |
-| Longest stay in `~lost` * | Was two rounds. Is 62 days in `LostOracle`, and unbounded in the oracle of mounts. | Two rounds demanded a bug. **Eased** on mounts, where it could hide a `~lost` that never empties. |
-| Mounts: `test_seeds` | Each of its seeds with a deadline holds the clock, so computing and waiting for a disk cost almost no time. | **Eased timing.** Could hide a deadline that is overrun, or that strikes between calls on the source. Even seeds beyond these 96 keep the real clock. |
-| `MemorySource` * | It tells Sheaf its clock's exact lag, which real sources estimate. | **Eased workload.** Could hide a missed change where the estimate is too low. |
-| `test_too_many_blind_places_to_name_keep_it_until_none_is_left` * | An exclusion was added, so that the old assertion holds. | **Eased.** Could hide the loss of the moved project in the scene without an exclusion. |
-| `Guard.ACloseThatAGap…`, `AFileThatIsOpenAndWasLastWritten…`, `AlsoInARunThatReachesItsCutsAtOnce` | An open file that the run saw no write to is now closed and listed. | **Eased on purpose,** since no clock proves it untouched. Its bytes are saved, but its rights are not. |
-| The vault's `Model` | Empty files and lost names count. | Stricter there. **Eased** in that empty files now swell the total: could hide a missed alarm for small files among many empty ones. |
-| `Retention.ARunThatReadOnAfterMidnight…` | A period keeps the last snapshot finished in it. The last assertion was removed. | The rule is right. The removal is **slightly eased**: could hide too many kept snapshots, but no loss. |
-| Simulator: `keepJob` * | After a lost ledger, a job's error passes once the driver has seen the run end, even if the ledger shows it live. | **Slightly eased.** Could hide a run that comes back and fails. |
-| `test_stage_costs.py`: `seen` * | One listing after any read is not counted, not only after a denied one. | **Slightly eased.** Could hide needless listings that the summary omits. |
+| `test_helpdesk.py` * | New tests took the file's place. None of its 14 earlier tests is left under its name. | **Eased.** Could hide wrong owners and ACLs from `--map-uid`, an overwrite by `--suffix`, a dry run that writes, and wrong answers of `explain`, `find` and `diff`. They were then put back unchanged, and pass. **Since:** strict again. |
+| `simfs judge`: causes of `closed` | Widened twice after failures that were not traced: any hidden file, and any move below a closed, changed or unknown directory. Any entry that may be closed may also be root's, with any mode within 0700. | **Eased.** Could hide a needless loss of rights or of the owner, and wrong owner's bits. It never asks whether the owner was shut out. **Since:** mostly strict again. A move must pass a guard, a hidden file must have been open for writing or have changed, and only a file that others may write can become root's. |
+| Oracle of mounts: `may_be_closed` | Was a moved directory. Is now any listed entry at or below a move or any `chmod`, and any listed entry of a snapshot that is not complete. | **Eased.** Could hide untouched files that lose their group's and others' rights without cause. **Since:** mostly strict again. Neither the verdict, a file's `chmod` nor a move among known, open directories is a cause. |
+| `LostOracle`: `last_stays` * | A live file may leave `~lost` on any night, if Sheaf records a doubt that names the snapshot before. | **Eased.** It checks neither the month nor that the doubt lasts. Could hide the loss of a last copy. Only fixed scenes follow it further. **Since:** strict again. The file leaves only after 30 days or an exclusion, and the doubt must last until a complete night. No planted fault shows that yet. |
+| Longest stay in `~lost` * | Was two rounds. Is 62 days in `LostOracle`, and unbounded in the oracle of mounts. | Two rounds demanded a bug. **Eased** on mounts, where it could hide a `~lost` that never empties. **Since:** 62 days on mounts too. |
+| Mounts: `test_seeds` | Each of its seeds with a deadline holds the clock, so computing and waiting for a disk cost almost no time. | **Eased timing.** Could hide a deadline that is overrun, or that strikes between calls on the source. Even seeds beyond these 96 keep the real clock. **Since:** unchanged. |
+| `MemorySource` * | It tells Sheaf its clock's exact lag, which real sources estimate. | **Eased workload.** Could hide a missed change where the estimate is too low. **Since:** of a slow clock it tells only what its stamps show. Of a true one it still tells that there is no lag. |
+| `test_too_many_blind_places_to_name_keep_it_until_none_is_left` * | An exclusion was added, so that the old assertion holds. | **Eased.** Could hide the loss of the moved project in the scene without an exclusion. **Since:** strict again. It runs with the exclusion and without, and demands the copy in both. |
+| `Guard.ACloseThatAGap…`, `AFileThatIsOpenAndWasLastWritten…`, `AlsoInARunThatReachesItsCutsAtOnce` | An open file that the run saw no write to is now closed and listed. | **Eased on purpose,** since no clock proves it untouched. Its bytes are saved, but its rights are not. **Since:** unchanged. |
+| The vault's `Model` | Empty files and lost names count. | Stricter there. **Eased** in that empty files now swell the total: could hide a missed alarm for small files among many empty ones. **Since:** strict again. Files with data have their own share. |
+| `Retention.ARunThatReadOnAfterMidnight…` | A period keeps the last snapshot finished in it. The last assertion was removed. | The rule is right. The removal is **slightly eased**: could hide too many kept snapshots, but no loss. **Since:** unchanged. |
+| Simulator: `keepJob` * | After a lost ledger, a job's error passes once the driver has seen the run end, even if the ledger shows it live. | **Slightly eased.** Could hide a run that comes back and fails. **Since:** strict again. |
+| `test_stage_costs.py`: `seen` * | One listing after any read is not counted, not only after a denied one. | **Slightly eased.** Could hide needless listings that the summary omits. **Since:** strict again. |
 | `Lost.StayForAMonth…`, `LostBehindErrors`, `LongLook`, the rest of `test_blind_places.py`, `extractOf` | Last copies stay, in `~lost` or a kept snapshot, and extracts hold them. | Rightly changed: they demanded a loss, or one way to avoid it. |
 | The other `Guard` tests, `test_judge.py`, `test_main_job.py` | Present bytes, closed and listed, instead of an old copy. Two scenes of damage now also change an xattr *. | Rightly changed. `AlsoIfItsWritersClockIsDaysBehind` is new, and expects a leak that is still open. |
 | `isCache`, `test_never_complete.py`, `test_through_time.py`, `test_classes.py`, the uncrossed mount's restore, `OlderRelease`, `Handover` | They follow the mended behaviour. | Rightly changed. |
@@ -26,9 +30,45 @@ So "could hide" says what a check would let pass, not that Sheaf does it. A star
 | The storms' checker | Refusals need a cause in the record, and `~lost` is followed. | Stricter by reading. The change for `~lost` was made without running a storm. |
 | `putBack`, `Lock`, the other `Vault` tests, `test_dead_ends.py`, `test_damage.py`, `test_judge_of_last_copies.py`, `test_s3_servers.py` *, private filesystems for fixtures *, renamed fields and reasons | New interfaces or truer models. The lost ledger's allowance is still five intervals. | As strict. |
 
-Some older easings remain. `Oracle::checkSecrets` still runs only with a whole log, and only `private_bytes_test.cpp` uses the full check.
-Storms compare an extract only with its snapshot. `simulate nights` holds no file open across a gap in the log.
-The oracle of mounts still lets a long rescan lack a name that was saved over.
+## From 03ebc63e to fc38a38a
 
-Nobody has read three changes to tests that are themselves new. The operator of `simulate old-ledger` was changed twice after failing seeds.
-In the seeded test of users beside a restore, only the first stop may be orderly, and overlays skip the check that untouched trees are mended.
+No test was lost: each of the 12 names that are gone has a successor.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `simulate lost-ledger` | Changed after 21 of 9,750 seeds failed, of which three were traced. A run may begin anew if the ledger went back before it had a resume point or a shard, at a stamp of at most 2. | **Eased,** narrowly: nothing was acknowledged by then. Could hide a first point that is stored late. Timing and workload are the same. |
+| `test_a_plain_user_maps_little…` | The bound of 20 MiB for a file of 40 MiB now ends at the first read. After it, 100 MiB more may be mapped, one chunk at a time. | **Eased limit,** on purpose: only a search of each range finds a writer that has mapped one page. Could hide cost, but no loss. |
+| `test_a_run_holds_its_snapshot_in_the_old_format_too` | It no longer demands that a hold in format 1 has only its twin. That rule has left the code. | **Eased on purpose.** Release 0.2.0 would take such a hold for a damaged entry. |
+| `test_an_object_that_is_listed_and_denied_is_waited_for` * | The outage lasts for four listings, not twelve denials. Nothing asserts any more that it was met. | **Slightly eased.** It would pass if the fault never struck. |
+| `test_forget_frees_a_disk_to_which…` | This expected failure on a prepared ext4, which would still fail, gave way to a real btrfs in `test_reserve.py`. | A truer scene, but **slightly eased**: a btrfs refuses only now and then. Could hide a `forget` that fails on a full one. |
+| `test_forgetting_for_one_source_reads_no_more_beside_many` | This expected failure gave way to a test that 16 configured sources cost less than four times as much as 4. | **Slightly eased.** One typed `--source` still reads all heads, and no test says so. |
+| The storms' checker: modes and lists | A closed file needs its own `closed` line, which excuses nothing else. A list that could not be read excuses nothing. A listed last copy may be closed if the night before had it behind a guard. | Stricter, but for that new cause, which goes by Sheaf's own list. A snapshot whose list cannot be read is not restored then, and each failure needs a cause. |
+| The storms' checker: extracts and refusals | An extract owes each living file of its projects that an earlier night had saved. Two patterns follow reworded messages. | Stricter, with a planted fault. The refusals need the same causes. |
+| `simfs judge`, `may_be_closed`, `LostOracle`, the vault's `Model`, `keepJob`, `seen`, `MemorySource` | See "Since" above. | Stricter. The first two have new tests with false excuses. |
+| Oracle of mounts: long rescans | A name that was saved over may be missing only if its directory is listed. No error from before a rescan outlasts it. | Stricter. |
+| `Oracle::checkSecrets`, `Guard.AlsoIfItsWritersClockIsDaysBehind` | A slow clock is no excuse. `SHEAF_ALL_SECRETS` turns the full check on. | Stricter, but CI does not set that variable. |
+| `simulate nights`, `EqualNights` | Files stay open across aborts and outages, and in a third of the seeds from before the first night. `EqualNights` tells open files only after a day on which a log had no reader. | Stricter. It deals the simulator's seeds anew. |
+| `test_restore_seeded_users.py` | Any stop may be orderly, overlays must mend untouched trees, and another cache may go on at any time. | Strict again. |
+| `ARepairNeedsRoomForOneFile` | After it failed, its quota left out the census. That was undone. | As it was. |
+| `test_lustre_mock.py`: an old file that stays open | The expected failure passes, with the default of `--rescan-every 7d` in the place of 0. | Rightly changed: 0 turns off the check that finds the file. |
+| `test_late_machines.py`, `test_a_removal_that_was_cut_short…`, `test_a_sound_version_outlasts…`, `versions` of a path that only an extract has *, the flood of backdated snapshots *, shares without blocks *, `Handover` | A fast clock alone ends no night, a key with a version stays listed, a damaged newest snapshot can be forced out, and so on. | Rightly changed: they demanded the old behaviour. Forcing out a sound newest snapshot is still tested to fail. |
+| `test_an_upgrade_into_a_new_ledger…` | This expected failure demanded a record in the old ledger. `Upgrade.SurvivesAKill…` demands a tombstone in the store. | Rightly changed. No test in CI shows that an older release stops there. |
+| `test_joiners_owners.py`, `test_misplaced_list.py`, `test_known_damage.py`, `test_restore_hidden_writes.py`, `test_pulls.py`, `test_class_history.py`, `test_check_misses_nothing.py`, `ManyMoves`, other removed expected failures | They demand the mended behaviour, most in more scenes. | Stricter. Two new scenes are expected to fail: a write before the rename on simfs, and a cloned btrfs. |
+| `simulate old-ledger` | Its operator first finishes a night that the old ledger shows as decided, and repeats a refused `forget` once. | As strict. The second `forget` must pass, and each night is judged as before. |
+| `simulate lost-link`, `test_a_young_file_is_proved_once…`, `ReusedId`, `Lock`, an erased file that is open in a mount, `test_erase_reach.py` *, the units' settings * | Only the machine that is cut off fails, originals get blocks of their own, and other truer fixtures. | As strict. |
+
+## What is still eased
+
+Worst first, with the easings from before b7fa57a1.
+
+| Check | What it lets pass | Could hide |
+|---|---|---|
+| Secrets | In CI, the seeded oracle looks only at nights with a whole log, and at writes after the cuts. Mounts and storms have no such check. | Private bytes at an open path. **It does:** a few seeds fail the full check. One of `Churn.KeepsThemWithFanotifysLog` also showed a leak while its draws were shifted; they were shifted back, and no fix is recorded. |
+| `simulate nights`, `EqualNights` | A file is held open while a log has no reader only where the source can tell of it. | A stale file under `complete`. That is a known issue on Lustre, with an expected failure. |
+| Clocks and load | Mounts hold the clock. `MemorySource` has no doubt of a true clock. `test_hung_calls.py` keeps other load away. | An overrun deadline, a long rescan that ends unproved, a sound call taken for a hung one. |
+| Causes of `closed` | Storms take any change or move. Mounts take any `chmod` of a directory above. The judge takes any earlier move of what a short night skipped. Those two also take a lost link. | A needless loss of rights, though listed. |
+| Excuses for errors | A long rescan may repeat an error of one of its own nights. Near a lost ledger, storms take any error with the word "ledger". | A `partial` whose cause has ended, or a false refusal. |
+| `simulate lost-ledger`, `old-ledger` | A run that has done nothing may begin anew. `old-ledger` does not count acknowledged files. | A late first resume point, or a count that is too high. |
+| Denied objects, the full btrfs | Neither asserts that its fault struck. | The return of either bug. |
+| On purpose | `Guard` closes open files that it saw no write to. A vault's policy alone keeps what 0.4.0 copied. Holds in format 1 show to 0.2.0. | Only what that says. |
+| Costs | `Retention`'s removed assertion, a plain user's mappings, and `forget --source`. | Too many snapshots, mappings or reads, but no loss. |

@@ -19,6 +19,7 @@ from storm_users import Found
 
 KEPT = 3
 UNREACHABLE = "out of reach|cannot use the"
+LOST_LEDGER = "rebuild-ledger`|rebuilding the ledger|ledger has lost the run|ledger.* is no longer the directory"
 NEVER = float("inf")
 
 
@@ -117,7 +118,7 @@ class Checker:
     def may_fail(self, asked: Line) -> bool:
         said = asked["said"]
         return bool(asked.get("unchecked") or self.has_cause_to_refuse(asked)
-                    or self.met(asked, "ledger") and "ledger" in said
+                    or self.met(asked, "ledger") and re.search(LOST_LEDGER, said)
                     or self.met(asked, "abort") and "abort" in said
                     or self.met(asked, "cut", "server", "pause server", "pause") and re.search(UNREACHABLE, said))
 

@@ -28,17 +28,20 @@ def bucket(owned, minio, tmp_path):
     ("/packs/", ["check", "--read-data", *ONE], '"sound"')])
 def test_an_object_that_is_listed_and_denied_is_waited_for(bucket, part, command, told):
     bucket("hold", "latest", "--reason", "court")
-    listings = []
+    listings, denied = [], []
 
     def answer(method, path):
         """The outage lasts until such a key has been listed by itself a few times."""
         key, _, query = unquote(path).partition("?")
         if part in query and not query.endswith("/") and "start-after" not in query:
             listings.append(query)
-        return (404, "NoSuchKey") if part in key and len(listings) < 4 else None
+        if part not in key or len(listings) >= 4:
+            return None
+        denied.append(key)
+        return 404, "NoSuchKey"
 
     bucket.proxy.spoil_path = answer
-    assert told in bucket(*command, "--json").stdout
+    assert told in bucket(*command, "--json").stdout and denied
 
 
 def test_a_prune_ends_no_erasure_while_the_store_lists_what_it_has_removed(bucket):
