@@ -36,7 +36,11 @@ def test_a_btrfs_without_room_for_metadata(owned, tmp_path):
     disk.mount()
     repo = back_up(owned, disk, tmp_path / "tree", 2)
     fill(disk)
+    reserve = repo.path / "reserve"
+    random_bytes = reserve.read_bytes()
     repo("forget", "--keep-last", 1)
+    assert not reserve.exists() or reserve.read_bytes() != random_bytes, "the disk was not full"
+    assert len(repo.json("snapshots")) == 1
 
 
 @pytest.mark.parametrize("command", [["forget", "--keep-last", 1], ["abort"]])
