@@ -72,7 +72,8 @@ std::optional<Gap> gapOfCopy(const Note& note, bool is_old) {
   const Lack lack = lackOf(note);
   if (lack.copy != Lack::kFaithful)
     return Gap{lack.copy == Lack::kStartOnly ? Gap::kOld : Gap::kInexact, std::string(lack.flaw), lack.meaning};
-  if (is_old || lack.why == Lack::kSkipped || lack.isPending() || lack.extent == Lack::kAnywhere) return std::nullopt;
+  const bool is_harmless = lack.why == Lack::kSkipped && !lack.leaves_tree_stale;
+  if (is_old || is_harmless || lack.isPending() || lack.extent == Lack::kAnywhere) return std::nullopt;
   return Gap{Gap::kOld, "it " + std::string(lack.meaning)};
 }
 

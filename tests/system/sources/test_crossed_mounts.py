@@ -138,6 +138,7 @@ def test_a_bound_file_that_goes_away(repo, owned, tree, stub):
     bound.stop()
     repo.backup(tree, *CROSS)
     assert (saved(repo, "file", 3), listed(repo)) == (stub or b"bound", {b"file"})
+    repo("restore", "latest", tree.with_name("back"), "--jobs", 1, "--walkers", 1, code=3)
     repo.backup(tree, *CROSS)
     assert saved(repo, "file", 0 if stub else 3) == (stub or b"bound")
     owned(Bound, write(original, b"back"), tree / "file")
