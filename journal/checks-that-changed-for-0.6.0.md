@@ -72,3 +72,5 @@ Worst first, with the easings from before b7fa57a1.
 | Denied objects, the full btrfs | Neither asserts that its fault struck. | The return of either bug. |
 | On purpose | `Guard` closes open files that it saw no write to. A vault's policy alone keeps what 0.4.0 copied. Holds in format 1 show to 0.2.0. | Only what that says. |
 | Costs | `Retention`'s removed assertion, a plain user's mappings, and `forget --source`. | Too many snapshots, mappings or reads, but no loss. |
+
+After that reading, the test of denied objects got its assertion back, and the storms' excuse near a lost ledger was narrowed to the messages for that. Nobody else has read those two changes.
