@@ -31,3 +31,5 @@ The page also took the one free place of a test's quota. A census of up to seven
 - On sshfs, a change that keeps size, mode, owner and mtime. Every status is as before. Only reading all files at the first look could tell, and that look would then take as long as the restore.
 
 **Tests.** `test_restore_hidden_writes.py`. Of its first 19 cases, 17 failed on the code before.
+
+**What a second tester found, and is still open.** On simfs a write during the last digest of a hard-linked file is lost, up to 0.9 s after its close. One more status after the digest still lost writes at 0.5 s in one run on a loaded machine, and was not kept. A bind mount of a part of a local target shares no beginning, since `cannotSeeUp` asks only of servers. And the pages take more than their 16 bytes a name in blocks: on ext4, 10,000 names did not fit into 400 KiB.

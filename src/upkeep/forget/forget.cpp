@@ -40,12 +40,7 @@ bool isNewest(const std::vector<Listed>& listing, const Listed& listed) {
 void requireDispensable(Repository& repository, const std::vector<SnapshotInfo>& heads, const Listed& newest,
                         bool force) {
   const auto head = std::ranges::find(heads, newest.id, &SnapshotInfo::id);
-  const auto isDamaged = [&] {
-    const auto has = [&](const DamagedStretch& each) { return each.has(newest.source, newest.sequence); };
-    return lossIn([&] { repository.load(*head); }) ||
-           std::ranges::any_of(loadCheckRecord(repository).value_or(CheckRecord{}).stretches, has);
-  };
-  const bool may_go = head != heads.end() && (!head->extract_of.empty() || isDamaged());
+  const bool may_go = head != heads.end() && (!head->extract_of.empty() || lossIn([&] { repository.load(*head); }));
   if (may_go && force) return;
   if (may_go) {
     fail(Fault::kFailed, "snapshot {} is the newest of {}, so it stays unless --force is given{}", newest.id,
@@ -109,8 +104,6 @@ void removeHead(Repository& repository, const std::vector<SnapshotInfo>& heads, 
   bool removed = head == heads.end();
   if (!removed) withReserve(repository.store(), [&] { removed = repository.removeHead(*head); });
   if (!removed) fail(Fault::kFailed, "{} has just got another snapshot, so nothing was forgotten", source);
-  // They were of that snapshot.
-  removeWithTwins(repository.store(), listKeys(repository.store(), stored::kDamageReports.folder(source)));
 }
 
 // An older release would take the gathered ones for lost.

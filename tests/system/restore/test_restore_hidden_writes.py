@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from kernel import needs_strace
-from mounts import Local, SimfsMount, needs_root
+from mounts import Bound, Local, SimfsMount, needs_root
 from programs import run, simfs, wait_until
 from restore.scenes import ONE, Remote, interrupt, killed_at, remarks, start_until
 from restore.test_restore_among_moves import GO_ON, OVER, SAVED, swap, tree
@@ -138,10 +138,22 @@ def test_a_write_just_before_the_rename_is_kept(repo, home, owned, simfs_up, tmp
 
 
 @needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a local mount is believed to see upwards")
+def test_a_bound_part_of_the_target_shares_its_beginning(repo, home, owned, tmp_path):
+    (volume := tmp_path / "volume").mkdir()
+    owned(Bound, home / "ann", volume)
+    assert_one_beginning(repo, home, volume / "thesis", tmp_path, whole_first=True)
+
+
+@needs_root
 @pytest.mark.parametrize("whole_first", [True, False])
 @pytest.mark.parametrize("mounted", [".", "ann"])
 def test_machines_with_other_mount_points_share_a_beginning(repo, home, owned, tmp_path, mounted, whole_first):
     part = owned(Remote, home / mounted).path / os.path.relpath("ann/thesis", mounted)
+    assert_one_beginning(repo, home, part, tmp_path, whole_first)
+
+
+def assert_one_beginning(repo, home, part, tmp_path, whole_first):
     forms = [("latest:ann/thesis", part), ("latest", home)]
     interrupt(start_until(repo, "files", "restore", *forms[whole_first], *OVER))
     draft = write(home / PATHS[0], b"new work")

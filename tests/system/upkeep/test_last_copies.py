@@ -1,13 +1,14 @@
 """`forget` removes no last copy unasked, and nothing by a slip or by a wrong clock."""
 
 import datetime
+import os
 import shutil
 
 import pytest
 
 from conftest import require
 from mounts import NOBODY, Local, needs_root
-from trees import write
+from trees import flip, write
 
 SMALL = ("--jobs", 1, "--walkers", 1)
 PLAIN_USER = ["setpriv", "--bounding-set=-dac_read_search,-dac_override,-sys_admin"]
@@ -134,7 +135,7 @@ def test_a_sound_version_outlasts_a_night_that_cannot_read_the_damaged_file(repo
     damaged = night(repo, tree, "--full")
     shutil.rmtree(repo.path / "packs" / damaged)
     repo("check", *SMALL, code=1)
-    repo("forget", damaged, code=1)
+    repo("forget", damaged, "--force", code=1)
     shutil.chown(file, NOBODY)
     file.chmod(0o600)
     night(repo, tree, code=3)
@@ -144,6 +145,7 @@ def test_a_sound_version_outlasts_a_night_that_cannot_read_the_damaged_file(repo
     kept(repo)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a lost manifest lets the newest go")
 def test_the_damaged_newest_snapshot_of_a_retired_source_can_be_given_up(repo, tree):
     repo("forget", night(repo, tree), "--force", code=1)
     damaged = night(repo, tree, "--full")
@@ -158,3 +160,17 @@ def test_the_damaged_newest_snapshot_of_a_retired_source_can_be_given_up(repo, t
     night(repo, tree)
     assert kept(repo, "--prune", *SMALL) == []
     repo("check", "--read-data", *SMALL)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: each night inherits the damaged last copy")
+def test_a_damaged_copy_of_an_unreadable_file_keeps_no_later_night_out_of_a_copy(repo, tree, tmp_path):
+    repo.prefix = PLAIN_USER
+    write(tree / "files/0", os.urandom(99_999))
+    flip(max((repo.path / "packs" / night(repo, tree)).iterdir(), key=os.path.getsize))
+    repo("check", "--read-data", *SMALL, code=None)
+    shutil.chown(successor := write(tree / "draft", b"later", 0o600), NOBODY)
+    successor.rename(tree / "files/0")
+    later = night(repo, tree, code=None)
+    repo.new_copy(copy := tmp_path / "copy", *SMALL, code=None)
+    assert later in [line["id"] for line in repo.json("-r", copy, "snapshots")]

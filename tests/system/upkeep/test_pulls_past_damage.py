@@ -86,3 +86,25 @@ def test_a_pull_keeps_what_it_has_fetched_when_the_origin_forgets(repo, tmp_path
     pull(repo, vault)
     assert sum(path.stat().st_size for path in vault.glob("packs/**/*") if path.is_file()) < 250_000
     assert sound_ids(repo, vault) == {ids[1]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the failed run must be finished first")
+def test_a_failed_copy_of_one_source_does_not_stop_that_of_another(repo, tmp_path):
+    rotten, other = (night(repo, tmp_path / name) for name in "ab")
+    rot(repo, "packs", rotten)
+    repo.new_copy(copy := tmp_path / "copy", "--source", "a", *SMALL, code=None)
+    repo("copy", "--to", copy, "--source", "b", *SMALL, code=None)
+    assert [line["id"] for line in repo.json("-r", copy, "snapshots")] == [other]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a source without its head counts as new")
+def test_a_vault_that_has_given_up_its_newest_still_raises_the_alarm(repo, tmp_path):
+    night(repo, tmp_path / "home")
+    newest = repo.backup(tmp_path / "home", "--name", "home", *SMALL)["snapshot"]
+    repo("-r", vault := tmp_path / "vault", "init")
+    repo("copy", "--to", vault, "--vault", *SMALL)
+    for manifest in list(vault.glob(f"**/manifests/{newest}/*")):
+        manifest.unlink()
+    repo("-r", vault, "forget", newest, "--force")
+    night(repo, tmp_path / "home")
+    assert repo("copy", "--to", vault, "--json", *SMALL, code=None).lines("alarm")
