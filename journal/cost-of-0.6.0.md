@@ -16,4 +16,21 @@ simfs had a million tiny files, and two seconds of churn before its night. Each 
 The host was crowded during the first pair.
 
 The local full backup takes 1.7 times as long. All of its files were young, and a young file is now [read from the disk twice](bugs/a-second-reading-that-came-from-the-first.md).
-That is the likely cause; no fix was timed by itself. Not timed: S3, a cluster, `--overwrite`, upkeep, and the fixes that came after df2cfdf3.
+That is the likely cause; no fix was timed by itself.
+
+## With the later fixes
+
+The same trial was written anew for f6dab1c0, with one more step: every hundredth restored file was cut short, and `restore --overwrite if-changed` mended the tree. All comparisons were equal.
+
+| Seconds | 0.5.0 | f6dab1c0 |
+|---|---|---|
+| Local, full | 1.49, 1.47, 1.71 | 1.51, 1.88, 1.72 |
+| Local, night | 0.86, 1.25, 1.28 | 1.05, 1.05, 1.38 |
+| Local, restore | 3.09, 3.55, 3.73 | 3.33, 3.48, 4.06 |
+| Local, repair | 4.11, 4.22, 3.95 | 5.60, 5.62, 6.23 |
+| simfs, full | 3.66, 3.69, 3.66 | 3.62, 3.59, 3.64 |
+| simfs, night | 0.86, 0.97, 0.92 | 0.88, 0.95, 1.03 |
+| simfs, restore | 13.42, 12.56, 12.99 | 13.28, 12.39, 12.86 |
+
+A repair takes 1.4 times as long, probably for [the census](the-census.md). The slower full backup of the first trial did not come again, and nobody has traced why.
+The two trials' nights on simfs differ for both releases, so compare within a table only. Not timed: S3, a cluster, upkeep, and Lustre without `OPEN`, which now checks every file each night.
