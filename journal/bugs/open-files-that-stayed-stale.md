@@ -17,6 +17,17 @@ Lustre logs no write, and no client can list the open files. A file that had bee
 
 **Costs.** A Lustre without `OPEN` now has every file checked each night: five requests for each. A walk stores one more small object for each copy of a log that has an open for writing.
 
-**Still open.** An open whose record never existed or was dropped by the server: before the registration, or in the gap itself. Nothing in the log ever shows that the last such handle is closed. A read lease might tell whether another client has a file open. Older servers' source refuses it then, but there was no Lustre to try it on, and a lease delays other openers.
+**An open that has no record,** since it came before the registration or the mask, or fell into a gap, stayed stale after those fixes. With `OPEN` in the mask, `mdd_close` does not even log its close. These ways to learn of it were held against Lustre's source:
 
-**Tests.** `OpenWriters.AreKnownFromWhatWalksHaveCleared*`, `OpenWriters.AreKnownFromWhatFollowsAGap`, and three in `test_lustre_mock.py`. `simulate nights` now holds files open from the registration on, across aborts and outages, and from the start where the servers can name them. None of this ran on a real Lustre.
+| Way | Verdict |
+|---|---|
+| A read lease | It was the first guess. 2.12 refuses it if anybody has the file open. 2.15 to 2.17 refuse only if the count of writers is over 1 (`mdt_object_open_lock`), so one writer passes. |
+| A write lease | That would tell, but the backup must open each file for writing. A user's `exec` then fails, and a read-only mount refuses. |
+| An open for execution, which fails beside a writer | Only `exec` asks for one, and only of a file with an `x` bit. |
+| `exports.*.open_files` | Only on the servers |
+| **A new start of the server** | Taken. Clients replay their opens, which pass through `mdd_open` and are logged. The client sees the start by the server's instance. |
+
+So the snapshot keeps each server's instance from the first night that showed opens, for as long as no gap follows (`rolling/unlogged_opens.h`). Until all have changed, and each file has had one more look after that, the rolling rescan owes every file.
+**The cost** is that of a mask without `OPEN`, until one failover of each MDT, and again after each gap. It assumes that the mask lasts through the start, and that a client which is evicted then writes no more.
+
+**Tests.** `OpenWriters.AreKnownFromWhatWalksHaveCleared*`, `OpenWriters.AreKnownFromWhatFollowsAGap`, and those about opens and handles in `test_lustre_mock.py`. `simulate nights` now holds files open from the registration on, across aborts and outages, and from the start where the servers can name them. None of this ran on a real Lustre.

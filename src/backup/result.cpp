@@ -8,16 +8,20 @@ namespace {
 constexpr const char* kLogLacksOpens =
     "the change log shows no opens, and so no writes to open files. On each metadata server, run `lctl set_param "
     "mdd.*.changelog_mask=+OPEN`";
+constexpr const char* kOpensUnknown =
+    "files may be open that the change log has not shown. Between two backups, restart or fail over each metadata "
+    "target, which has them logged";
 
 }  // namespace
 
 BackupResult backupResultOf(ByteView state) {
   const auto own = decode<BackupState>(state);
   const bool lacks_opens = own.rolling.owes_all && own.mode == BackupMode::kLog;
+  const char* why = own.rolling.opens.lives.empty() ? kLogLacksOpens : kOpensUnknown;
   return {.snapshot = own.result,
           .base = own.base,
           .mode = own.mode,
-          .rescan_reason = lacks_opens ? kLogLacksOpens : own.rescan_reason,
+          .rescan_reason = lacks_opens && !own.rolling.opens.since ? why : own.rescan_reason,
           .trust = own.closing.source.trust,
           .oldest_review = rotaAfter(own).oldestReview(),
           .rescan_is_late = own.rolling.is_late,

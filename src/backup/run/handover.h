@@ -43,6 +43,7 @@ struct Handover {
   bool full_goes_on = false;        // the run was a --full one, and has left work for the next
   uint64_t entries_in_a_night = 0;  // that the turns of a look get through; zero while all fit
   Rota rota;
+  KnownOpens opens;
   std::optional<OlderRota> older_rota;  // readHandover() makes `rota` of it
   // A file whose record has no higher stamp than one of these is to be read again (backup/night/reread.h).
   uint64_t reread_until = 0;

@@ -42,6 +42,14 @@ struct Rota {
   bool operator==(const Rota&) const = default;
 };
 
+// What a log that may leave out opens has shown of them (backup/rolling/unlogged_opens.h). Snapshots store it.
+struct KnownOpens {
+  // For each log, a ChangeLog::life() since which it has had opens and no gap. Empty if the logs show no opens.
+  std::vector<uint64_t> lives;
+  std::optional<Time> since;  // all servers have had a later life, so that every open file is known
+  bool operator==(const KnownOpens&) const = default;
+};
+
 struct RollingState {
   Rota rota;
   bool owes_share = false;  // and has yet to choose it
@@ -49,8 +57,9 @@ struct RollingState {
   Rota::Share reviewing;    // the part before it, which the present stage reviews
   bool rescan_was_cut = false;
   bool is_late = false;  // even after tonight's share
-  // The log shows no opens, so any file may have been written without a record, and all are due.
+  // Some files may have been written without a record since their last look, and all of those are due.
   bool owes_all = false;
+  KnownOpens opens;
 
   void dropShare() {
     owes_share = false;

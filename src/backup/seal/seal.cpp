@@ -12,6 +12,7 @@
 #include "backup/night/reread.h"
 #include "backup/projects/rows.h"
 #include "backup/rolling/rolling.h"
+#include "backup/rolling/unlogged_opens.h"
 #include "backup/run/filter.h"
 #include "backup/run/mount_kinds.h"
 #include "backup/run/project_patterns.h"
@@ -104,7 +105,8 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
                 .projects = projectPatterns(parameters.projects),
                 .bytes = bytesAfter(run),
                 .full_goes_on = parameters.full && info.pending > 0,
-                .rota = rotaAfter(run.state)};
+                .rota = rotaAfter(run.state),
+                .opens = opensAfter(run.state)};
   next.began_by_older_rules = run.state.began_by_older_rules;
   // Only a rescan finds all that was lost with what has been salvaged.
   if (counter(run.stage.counters, kSalvagedCounter) == 0) {

@@ -150,23 +150,50 @@ def test_an_old_file_that_is_written_and_stays_open_is_saved_by_a_log_without_op
     assert night["verdict"] == "complete" and "changelog_mask=+OPEN" in night["rescan_reason"]
 
 
-def test_a_log_with_opens_spares_the_check_of_every_file(lustre):
-    first = lustre.night(days_old=5)
+def night_with_opens(lustre, days_old=5):
     lustre.record(OPEN, fid(lustre.path))
-    night = lustre.night(days_old=5, rolling="7d")
-    assert night["oldest_look"] == first["oldest_look"] and "rescan_reason" not in night
+    return lustre.night(days_old=days_old, rolling="7d")
 
 
-@pytest.mark.parametrize("logged", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: nothing tells of an open that has no record"))])
-def test_a_file_that_was_opened_before_the_first_backup_is_watched(repo, lustre, logged):
+def test_a_server_that_has_logged_all_opens_since_its_start_spares_the_check_of_every_file(repo, lustre):
+    held, closed = (write(lustre.path / name, b"last week") for name in ("held", "closed"))
+    night_with_opens(lustre)
+    write(closed, b"through a handle that has no record, not even of its close")
+    lustre.start_server(8)
+    lustre.record(OPEN, fid(held), flags=FOR_WRITING)
+    last_check = night_with_opens(lustre)
+    assert saved(repo, "closed") == closed.read_bytes()
+    write(held, b"today")
+    night = night_with_opens(lustre)
+    assert night["oldest_look"] == last_check["oldest_look"] and "rescan_reason" not in night
+    assert (night["verdict"], saved(repo, "held")) == ("complete", b"today")
+
+
+@pytest.mark.parametrize("opened", ["before the first backup", "in a gap", "before the mask had opens"])
+def test_a_write_through_a_handle_whose_open_has_no_record_is_saved(repo, lustre, opened):
     file = write(lustre.path / "results", b"last week")
-    if logged:
-        lustre.record(OPEN, fid(file), flags=FOR_WRITING)
-    lustre.night(days_old=5)
-    lustre.record(OPEN, fid(lustre.path))
+    if opened == "in a gap":
+        night_with_opens(lustre)
+        lustre.start_server(8)
+        night_with_opens(lustre)
+        os.truncate(lustre.log, 2 * RECORD_BYTES)
+    elif opened == "before the mask had opens":
+        lustre.night(days_old=5)
+        lustre.start_server(8)
+    for _ in range(2):
+        night_with_opens(lustre)
     write(file, b"today")
-    lustre.night(rolling="7d")
+    night = night_with_opens(lustre, days_old=0)
+    assert saved(repo, "results") == b"today"
+    assert night["verdict"] == "complete" and "fail over" in night["rescan_reason"]
+
+
+def test_a_file_whose_open_was_logged_before_the_first_backup_is_watched(repo, lustre):
+    file = write(lustre.path / "results", b"last week")
+    lustre.record(OPEN, fid(file), flags=FOR_WRITING)
+    lustre.night(days_old=5)
+    write(file, b"today")
+    lustre.night()
     assert saved(repo, "results") == b"today"
 
 

@@ -1,0 +1,16 @@
+#pragma once
+
+// Lustre logs no write, and tells no client which files are open. So a handle whose open has no record can change any
+// file unseen, for as long as it lasts. Only a server's new start ends that doubt: its clients then open their files
+// again, and that is logged (journal/bugs/open-files-that-stayed-stale.md).
+
+#include "backup/run/planner.h"
+
+namespace sheaf {
+
+// When the run is opened, after the logs.
+KnownOpens judgeOpens(Planner& run);
+// For the new snapshot.
+KnownOpens opensAfter(const BackupState& state);
+
+}  // namespace sheaf
