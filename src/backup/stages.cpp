@@ -23,6 +23,7 @@
 #include "backup/night/reread.h"
 #include "backup/night/turns.h"
 #include "backup/night/unconfirmed.h"
+#include "backup/night/unplaced_mounts.h"
 #include "backup/open.h"
 #include "backup/projects/rows.h"
 #include "backup/relist/passes.h"
@@ -327,6 +328,7 @@ const Row kStages[] = {
   {.id = "seal/date view",      .shown = "seal", .due = readsViewOfUnknownAge, .reads = {kCatalog},
                                 .plan = planDatingView, .finish = endDatingView},
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
+  {.id = "seal/unplaced",       .shown = "seal", .due = hasUnplacedMounts, .plan = planMarkingUnplaced},
   {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook,
                                 .chores = kListingUnexcluded},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},

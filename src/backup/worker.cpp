@@ -10,6 +10,7 @@
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
 #include "backup/night/reread.h"
+#include "backup/night/unplaced_mounts.h"
 #include "backup/relist/passes.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/blind_places.h"
@@ -46,6 +47,7 @@ class BackupWorker final : public Worker {
     addBlindPlaceTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
     addDatingTasks(kinds_, walk_);
+    addUnplacedMountTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
     addKeepingLostTasks(kinds_, context, stage, walk_);
     addNewRuleTasks(kinds_, context, walk_);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <filesystem>
 #include <set>
 
 #include "base/codec.h"
@@ -185,6 +186,15 @@ std::optional<size_t> ExcludeRules::match(ByteView state, ByteView name, bool is
 std::optional<size_t> ExcludeRules::exception(ByteView state, ByteView name, bool is_directory) const {
   const std::optional<size_t> last = has_exceptions_ ? lastMatch(state, name, is_directory) : std::nullopt;
   return last && !rules_[*last] ? last : std::nullopt;
+}
+
+bool ExcludeRules::excludesDirectory(ByteView path) const {
+  Bytes state = rootState();
+  for (const std::filesystem::path& name : std::filesystem::path(path)) {
+    if (match(state, name.native(), /*is_directory=*/true)) return true;
+    state = descend(state, name.native());
+  }
+  return false;
 }
 
 }  // namespace sheaf

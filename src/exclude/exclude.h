@@ -43,6 +43,8 @@ class ExcludeRules {
   std::optional<size_t> match(ByteView state, ByteView name, bool is_directory) const;
   // Likewise of the ! pattern that has the last word on it.
   std::optional<size_t> exception(ByteView state, ByteView name, bool is_directory) const;
+  // Whether the directory at this path from the root is excluded, or one above it.
+  bool excludesDirectory(ByteView path) const;
 
  private:
   // The patterns form a tree, whose edges are the globs between their slashes. A state is a sorted list of its nodes.

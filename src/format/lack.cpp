@@ -132,6 +132,8 @@ void applyTag(const Note& note, Lack& lack) {
     lack.kept_unproved = lack.is_lost = true;
   } else if (is(Note::kUnproved, EBADMSG)) {
     lack.meaning = "builds on a catalog that was found damaged during the backup; the next one reads everything";
+  } else if (is(Note::kUnproved, EXDEV)) {
+    lack.meaning = "has a mount or subvolume that has moved or come since the view was made, and may be missing";
   } else if (is(Note::kHidden, ENOMSG)) {
     lack.meaning = "had saved files, which a cache tag or a marker now leaves out";
     lack.extent = Lack::kItself;

@@ -76,20 +76,11 @@ Bytes asInJoiner(ByteView encoded) {
   return encode(parameters);
 }
 
-bool isExcluded(const ExcludeRules& rules, const std::filesystem::path& place) {
-  Bytes state = rules.rootState();
-  for (const std::filesystem::path& name : place) {
-    if (rules.match(state, name.native(), /*is_directory=*/true)) return true;
-    state = rules.descend(state, name.native());
-  }
-  return false;
-}
-
 Vantage look(const Field& field, const std::function<bool(ByteView)>& works_in, const Vantage* opener = nullptr) {
   Vantage vantage = vantageOn(field.directory);
   if (!vantage.mounts.empty()) {
     const ExcludeRules rules(field.excludes);
-    std::erase_if(vantage.mounts, [&](const auto& mount) { return isExcluded(rules, mount.first); });
+    std::erase_if(vantage.mounts, [&](const auto& mount) { return rules.excludesDirectory(mount.first); });
   }
   for (auto& [place, mount] : vantage.mounts) mount.idle = works_in && !works_in(place);
   if (field.crosses) askLowerMounts(field.directory, vantage);

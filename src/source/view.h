@@ -27,6 +27,9 @@ struct View {
   std::vector<Bytes> snapshots;  // this view and earlier ones that lie in the source, in order
   std::string name;              // that its commands were given
   bool is_new = false;           // it is known to be no older than its command
+  // Mounts and subvolumes of the live source that have no place in it, as after a rename above them. True for a
+  // subvolume with entries, which counts even if no mounts are crossed.
+  std::map<Bytes, bool> unplaced;
   bool operator==(const View&) const = default;
 };
 

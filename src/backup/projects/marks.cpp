@@ -3,6 +3,7 @@
 #include "backup/night/closing.h"
 #include "backup/night/look.h"
 #include "backup/night/unconfirmed.h"
+#include "backup/night/unplaced_mounts.h"
 #include "backup/relist/proof.h"
 #include "backup/run/stirs.h"
 #include "backup/walk/look_entries.h"
@@ -106,6 +107,7 @@ NightClaim claimOf(Planner& run, Time tonight) {
   // No notes tell what these have left.
   if (state.missesRecords() || (follows ? droppedTasks(run) : cutRescanShort(run) && rescansById(run)))
     return {.tonight = tonight};
+  if (hasUnplacedMounts(run)) return {.tonight = tonight};
   // A hint that has not led to its object may be a link of a file in any project.
   if (state.mode == BackupMode::kList && (!state.list.followed || counter(run.stage.counters, kTreePendingCounter) > 0))
     return {.tonight = tonight};

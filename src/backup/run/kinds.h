@@ -181,6 +181,9 @@ enum class BackupTask : uint8_t {
 
   // seal/twins
   kWriteTwins = 216,
+
+  // night/unplaced_mounts
+  kMarkUnplaced = 219,
 };
 
 }  // namespace sheaf

@@ -126,10 +126,53 @@ bool mayHaveOwnEntries(const Node& live, const Bytes& path, const View& view) {
   return found || !outcome.ok();
 }
 
-void addLackingSubvolumes(const Node& live, const Node& root, View& view) {
+// Whether a listing shows it. None shows the folder in which a filer mounts its snapshots.
+bool isListed(const Node& live, ByteView path) {
+  const auto [above, name] = splitPath(path);
+  bool found = false;
+  listAll(checked(live.openBeneath(above, O_PATH)), [&](const DirectoryEntry& entry) {
+    found = entry.name == name;
+    return !found;
+  });
+  return found;
+}
+
+// Whether a walk of the view would miss what the live source has at this path, or take something else for it.
+bool lacksPlace(const Node& live, const Node& root, ByteView path) {
+  const ByteView above = splitPath(path).first;
+  const Node parent = root.openBeneath(above, O_PATH);
+  const Node place = root.openBeneath(path, O_PATH);
+  if (!place) {
+    // The walk meets the same refusal.
+    if (errno == EACCES) return false;
+    return parent || above.empty() ? isListed(live, path) : lacksPlace(live, root, above);
+  }
+  const auto inode = [](const Node& node) {
+    const Status status = node.status(AT_STATX_DONT_SYNC);
+    return std::pair(status.stx_ino, timeOf(status.stx_btime));
+  };
+  // A view that is a copy has inodes of its own.
+  if (place.mountId() != root.mountId() || inode(root) != inode(live)) return false;
+  return inode(parent) != inode(checked(live.openBeneath(above, O_PATH))) && !isEmpty(place);
+}
+
+// One that lies in another is reached through that.
+void addIfUnplaced(const Node& live, const Node& root, const Bytes& path, bool is_subvolume, View& view) {
+  for (ByteView above = splitPath(path).first; !above.empty(); above = splitPath(above).first) {
+    if (std::ranges::binary_search(view.mounts, above) || std::ranges::binary_search(view.snapshots, above) ||
+        view.unplaced.contains(Bytes(above)))
+      return;
+  }
+  bool lacks = true;
+  std::ignore = Dispatcher::guarded([&] { lacks = lacksPlace(live, root, path); });
+  if (lacks) view.unplaced[path] = is_subvolume && mayHaveOwnEntries(live, path, view);
+}
+
+// Returns all subvolumes below the source that are no views, in order.
+std::vector<Bytes> addLackingSubvolumes(const Node& live, const Node& root, View& view) {
   const std::optional<Subvolume> source = subvolumeOf(live);
   const std::optional<Subvolume> own = subvolumeOf(root);
-  if (!source || !own) return;
+  if (!source || !own) return {};
   std::vector<Bytes> paths;
   for (const Subvolume& nested : subvolumesBelow(live, &paths)) {
     const bool is_view = nested.uuid == own->uuid || (nested.read_only && nested.origin == source->uuid);
@@ -141,6 +184,8 @@ void addLackingSubvolumes(const Node& live, const Node& root, View& view) {
     view.mounts.push_back(path);
     view.subvolumes[path] = mayHaveOwnEntries(live, path, view);
   }
+  std::ranges::sort(paths);
+  return paths;
 }
 
 }  // namespace
@@ -202,7 +247,12 @@ void describeView(View& view, const std::string& source) {
     });
     view.mounts = pointsBelow(view.live, mounts);
     view.has_entries = !isEmpty(live);
-    if (root) addLackingSubvolumes(live, root, view);
+    if (!root) return;
+    const std::vector<Bytes> subvolumes = addLackingSubvolumes(live, root, view);
+    std::ranges::sort(view.mounts);
+    for (const Bytes& path : view.mounts) addIfUnplaced(live, root, path, /*is_subvolume=*/false, view);
+    for (const Bytes& path : subvolumes) addIfUnplaced(live, root, path, /*is_subvolume=*/true, view);
+    std::erase_if(view.mounts, [&](const Bytes& path) { return view.unplaced.contains(path); });
   });
 }
 

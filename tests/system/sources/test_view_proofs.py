@@ -28,9 +28,9 @@ def snapshot(subvolume, path, *flags):
     return path
 
 
-def made_by_command(home, flags="-r", before="true"):
+def made_by_command(home, flags="-r", before="true", after="true"):
     view = home.parent / "view"
-    return ("--make-view", f"{before} && btrfs subvolume snapshot {flags} {home} {view} && echo {view}",
+    return ("--make-view", f"{before} && btrfs subvolume snapshot {flags} {home} {view} && {after} && echo {view}",
             "--release-view", f"btrfs subvolume delete {view}")
 
 
@@ -129,6 +129,37 @@ def test_a_mount_that_the_view_lacks_is_listed_or_crossed(repo, owned, home):
     assert listed(repo) >= {b"a/mounted"}
     repo.backup(home, *made_by_command(home), "--cross-mounts", *FEW)
     assert_restores_as(repo, home)
+
+
+@pytest.mark.parametrize("kind, options", [("mount", ["--cross-mounts"]), ("subvolume", ["--cross-mounts"]),
+                                           ("subvolume", [])])
+@pytest.mark.parametrize("onto_another", [False, True])
+def test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over(repo, owned, home, kind, options, onto_another):
+    if kind == "mount":
+        owned(Local, "tmpfs", home / "a/data")
+    else:
+        run("btrfs", "subvolume", "create", home / "a/data")
+    fill(home / "a/data/inner")
+    write(home / "z" / ("data" if onto_another else "other") / "file", b"text")
+    swap = f"cd {home} && mv a t && mv z a && mv t z"
+    try:
+        assert repo.backup(home, *made_by_command(home, after=swap), *options, *FEW, code=None)["verdict"] == "partial"
+    finally:
+        run("sh", "-c", swap)
+    assert "since the view was made" in repo("skipped", "latest").stdout
+    repo("projects", code=3)
+    repo.backup(home, *made_by_command(home), "--cross-mounts", *FEW)
+    assert_restores_as(repo, home)
+
+
+@pytest.mark.parametrize("options", [[], ["--cross-mounts", "--exclude", "data"]])
+def test_a_mount_that_is_not_to_be_read_may_move_after_the_view_is_made(repo, owned, home, options):
+    fill(owned(Local, "tmpfs", home / "a/data").path / "inner")
+    try:
+        repo.backup(home, *made_by_command(home, after=f"mv {home}/a {home}/z"), *options, *FEW)
+    finally:
+        (home / "z").rename(home / "a")
+    assert b"a/b/f0" in repo.paths()
 
 
 def test_what_the_view_holds_in_the_place_of_a_mount_is_saved(repo, owned, home):

@@ -1,0 +1,15 @@
+# A mount that moved after the view was made was left out
+
+**Found by** a tester of sources. A folder above a crossed mount, or above a btrfs subvolume, was renamed between the making of the view and the start of the backup. With a view that exists already, that can be hours. No file of the mount was saved, and the night was `complete`, with every project proved.
+
+**Cause.** Mounts were taken by their live paths, and one whose path the view lacked was passed over. Its bare mount point was then saved as an empty directory. If the view had another directory at the live path, the mount took that one's place.
+
+**Fix** (`source/posix/views.cpp`, `backup/night/unplaced_mounts.h`). Each mount or subvolume that would count has a place in the view, is excluded, or makes the tree unproved. No project advances on such a night, since nothing tells which one held it. The next view mends it.
+
+**Not chosen.** Finding the old place by the inode number of the mount's parent. That needs a search of the whole view, and views that are copies have numbers of their own.
+
+**Traps.** A filer mounts its snapshots in a folder that no listing shows, and no view has that. Such mounts do not count. And a note on the root did not end the projects' proofs, as I had assumed: the night's claim answers for the root.
+
+**Cost.** A mount that is newer than the view also makes one night `partial`.
+
+**Test.** `test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over`, and the one after it.
