@@ -23,6 +23,7 @@ struct NightFacts {
   const Handover& last;  // empty without a base
   enum Log : uint8_t { kNone, kUnusable, kThisRun, kLasting } log = kNone;
   std::optional<Time> view_made;  // if that is known
+  bool steps_back = false;
 
   std::optional<std::string> list_flaw;  // empty if the list can be followed
   std::optional<Logs> logs;

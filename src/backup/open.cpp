@@ -47,6 +47,7 @@ void planNight(Planner& run) {
   NightFacts facts{run.context.parameters, state.base, run.handover(), kindOfLog(run.context.source)};
   if (!isOfUnknownAge(run.context.parameters.view, state.closing.source) && !facts.last.look.undated)
     facts.view_made = state.closing.source.made;
+  facts.steps_back = state.stepsBack();
   if (resumesLook(facts)) resumeLook(run);
   auto choice = chooseNight(facts);
   for (; std::holds_alternative<NightNeed>(choice); choice = chooseNight(facts))
@@ -123,11 +124,16 @@ void openBackupRun(Planner& run) {
   const BackupParameters& parameters = context.parameters;
   Workspace workspace{context.repository.store(), context.repository.ledger(), context.repository.sealer()};
   takePrecedence(workspace, parameters.name);
-  const std::optional<SnapshotInfo> head = context.repository.head(parameters.name);
+  const std::optional<SnapshotInfo> head = snapshotToBuildOn(context.repository, parameters);
   state.result.sequence = context.repository.nextSequence(parameters.name);
+  if (head) {
+    const bool follows = head->sequence + 1 == state.result.sequence;
+    state.result.stepped_back_at = follows ? head->stepped_back_at : state.result.sequence;
+    if (!follows) state.rescan_reason = "the last snapshot is lost, or has been given up";
+  }
   tables[kDamagedTable] = context.repository.damagedFiles(parameters.name);
-  // The id zero stands for the last snapshot's catalog.
-  const bool catalog_damaged = foundBaseDamaged(run) || TableReader(run.cache, tables[kDamagedTable]).get(idKey({}));
+  // The id zero stands for the last snapshot's catalog. An earlier one's is read first, as by any full run.
+  const bool catalog_damaged = foundBaseDamaged(run) || (!state.stepsBack() && TableReader(run.cache, tables[kDamagedTable]).get(idKey({})));
   state.base = head;
   Bytes last_identity;
   if (head) {

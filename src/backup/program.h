@@ -11,6 +11,10 @@ std::unique_ptr<Program> makeBackup(Repository& repository, Source& source, Back
 // The same, over the source that the parameters name, which it opens on first use.
 std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters, Services& services);
 
+// The source's newest. A full run passes over those whose manifests are lost, since what it cannot read tonight should
+// keep the last copy that there is.
+std::optional<SnapshotInfo> snapshotToBuildOn(Repository& repository, const BackupParameters& parameters);
+
 // Refuses another filesystem than that of the source's last snapshot, unless the parameters accept it. Returns that
 // snapshot's identity, which is empty if it is damaged and the run is a full one.
 Bytes requireKinship(Repository& repository, Source& source, const BackupParameters& parameters,

@@ -26,7 +26,7 @@ bool meetsDamage(const std::function<void()>& read) try {
 ReportedFiles reportedFilesOf(Repository& repository, SnapshotReader& snapshot) {
   const SnapshotInfo& info = snapshot.snapshot().info;
   const Table reports = repository.damagedFiles(info.source);
-  const auto is_newer = [&](const Listed& each) { return each.sequence > info.sequence; };
+  const auto is_newer = [&](const Listed& each) { return each.sequence > info.sequence && !each.forgotten(); };
   if (reports.empty() || std::ranges::any_of(repository.listing(info.source), is_newer)) return {};
   ReportedFiles files;
   TableReader reported(snapshot.cache(), reports);

@@ -181,7 +181,8 @@ void order(Session& session, std::vector<SideSource>& sources) {
   std::map<std::string, Time> saved;
   try {
     within(kPatience, [&] {
-      for (const SnapshotInfo& head : session.repository().heads()) saved[head.source] = head.finished;
+      Repository& repository = session.repository();
+      for (const SnapshotInfo& head : repository.newestFor(repository.heads())) saved[head.source] = head.finished;
     });
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): each source tells of that itself
   }

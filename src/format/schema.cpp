@@ -191,6 +191,7 @@ struct Schema<SnapshotInfo> {
     visit(required(29), &SnapshotInfo::extract_of);
     visit(required(30), &SnapshotInfo::extracted_from);
     visit(optional(31), &SnapshotInfo::quiet_under);
+    visit(optional(32), &SnapshotInfo::stepped_back_at);
   }
 };
 

@@ -59,7 +59,7 @@ struct SnapshotInfo {
   uint64_t pending = 0;               // notes of work that the run did not get to
   uint64_t pending_bytes = 0;
   std::optional<Time> oldest_pending;
-  bool removed = false;                 // only in a head of the ledger: the source has no snapshot left
+  bool removed = false;                 // only in a head of the ledger: it has been given up
   std::optional<uint64_t> bytes_added;  // as in RunFacts, so that a list need not read manifests
   // Of an incomplete one: nothing that its predecessor had can have moved to where the run did not look.
   bool supersedes = false;
@@ -75,6 +75,9 @@ struct SnapshotInfo {
   std::string extracted_from;
   // Only in a vault, if its pull was compared and raised no alarm: the threshold in percent (upkeep/copy/alarm.h).
   std::optional<uint32_t> quiet_under;
+  // The sequence, in its origin, of the last night up to this one that built on an older snapshot than its predecessor.
+  // That night may use more of a pack than the predecessor did.
+  uint64_t stepped_back_at = 0;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }

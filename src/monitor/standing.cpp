@@ -18,7 +18,7 @@ std::string idOf(const std::optional<SnapshotInfo>& head) { return head ? head->
 }  // namespace
 
 void noteFailedBackup(Repository& repository, const std::string& source, bool is_expected, const std::string& message) {
-  const std::optional<SnapshotInfo> head = repository.head(source);
+  const std::optional<SnapshotInfo> head = repository.newest(source);
   if (!head && !is_expected) return;
   repository.requireOwnLedger();
   refuseIfCopy(repository);
@@ -50,10 +50,7 @@ std::vector<std::string> unsavedSources(const ExpectedSources& expected, const s
 }
 
 std::vector<SourceStanding> sourceStandings(Repository& repository, const ExpectedSources& expected) {
-  std::vector<SnapshotInfo> heads = repository.heads();
-  for (SnapshotInfo& head : heads) {
-    if (head.removed) head = repository.newestLeft(head.source).value_or(head);
-  }
+  std::vector<SnapshotInfo> heads = repository.newestFor(repository.heads());
   std::erase_if(heads, [](const SnapshotInfo& head) { return head.removed || !head.extract_of.empty(); });
   std::map<std::string, SourceStanding> by_name;
   for (const std::string& name : unsavedSources(expected, heads)) by_name[name] = {name};

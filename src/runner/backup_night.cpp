@@ -44,7 +44,7 @@ std::unique_ptr<Source> openWhatAnswers(Caller& caller, BackupParameters& parame
     if (error.fault() != Fault::kUnavailable || parameters.patience_ms == 0) throw;
     failure = std::current_exception();
   }
-  if (const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name))
+  if (const std::optional<SnapshotInfo> head = caller.repository().newest(parameters.name))
     parameters.bearings = bearingsIn(caller.repository().load(*head), parameters.location);
   std::unique_ptr<Source> source = parameters.bearings.empty() ? nullptr : openSourceOf(parameters);
   if (!source || !source->answersInPart()) std::rethrow_exception(failure);
@@ -155,7 +155,7 @@ bool releaseSource(Caller& caller, const BackupParameters& parameters) {
   const std::optional<Run> run = findRun(runner.workspace(), backupRunName(parameters.name));
   if (run && run->live())
     fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
-  if (!run && !caller.repository().head(parameters.name)) {
+  if (!run && !caller.repository().newest(parameters.name)) {
     fail(Fault::kNotFound, "{} was never backed up here; if it was under another name, give --name", parameters.name);
   }
   return releaseLog(parameters.location, logReader(caller.access().id, parameters.name));

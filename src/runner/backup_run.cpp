@@ -14,13 +14,11 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   const std::string ledger = access.ledger.empty() ? "" : access.ledger + '/' + access.id;
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, ledger});
   if (parameters.reader.empty()) parameters.reader = logReader(access.id, parameters.name);
-  std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
-  if (head && !head->removed && !head->extract_of.empty())
-    fail(Fault::kUsage, "{} holds the extracts of {}: give the source another --name", head->source, head->extract_of);
-  if (finishErasure(runner, parameters.name)) head = caller.repository().head(parameters.name);
+  if (const auto last = caller.repository().newest(parameters.name); last && !last->extract_of.empty())
+    fail(Fault::kUsage, "{} holds the extracts of {}: give the source another --name", last->source, last->extract_of);
+  finishErasure(runner, parameters.name);
   const auto prepare = [&](NewRun& run) {
-    if (!head && caller.repository().nextSequence(parameters.name) > 1)
-      head = caller.repository().newestLeft(parameters.name);
+    const std::optional<SnapshotInfo> head = snapshotToBuildOn(caller.repository(), parameters);
     if (head) requireKinship(caller.repository(), source, parameters, *head);
     parameters.changes = fetchChangeList(changes, caller.repository(), parameters);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
@@ -68,7 +66,7 @@ BackupResult resultOf(Caller& caller, Runner& runner, const Run& run, const Back
           latest && latest->id == run.id && latest->live() ? loadStage(runner.workspace(), *latest) : Stage();
       if (!stage.state.empty()) {
         result = backupResultOf(stage.state);
-      } else if (!caller.repository().head(parameters.name)) {
+      } else if (!caller.repository().newest(parameters.name)) {
         result.mode = BackupMode::kFull;
       }
     });

@@ -20,7 +20,7 @@ namespace {
 
 // Swapped arguments, or a timer that outlives a disaster, must not stop the backups. A copy takes no run's history.
 void requireNoOwnBackups(Repository& copy) {
-  for (const SnapshotInfo& head : copy.heads()) {
+  for (const SnapshotInfo& head : copy.newestFor(copy.heads())) {
     if (head.removed || head.arrival || listKeys(copy.store(), stored::kHistories.folder(head.id)).empty()) continue;
     fail(Fault::kFailed,
          "{0} has backups of its own, which a vault would stop. If that is meant, run `sheaf -r {0} set vault on`",

@@ -19,7 +19,7 @@ namespace {
 // A restore in order has left one for each path.
 void removeReceipts(Repository& repository, const std::string& source, const std::vector<Bytes>& path) {
   std::set<std::string> sources{source};
-  for (const SnapshotInfo& head : repository.heads()) {
+  for (const SnapshotInfo& head : repository.newestFor(repository.heads())) {
     if (head.extract_of == source) sources.insert(head.source);
   }
   std::set<std::string> snapshots;
@@ -120,13 +120,12 @@ void tidyAfterErasure(Repository& repository, const RunReport& report) {
   }
 }
 
-bool finishErasure(Runner& runner, const std::string& source) {
+void finishErasure(Runner& runner, const std::string& source) {
   const std::optional<Run> run = findRun(runner.workspace(), eraseRunName(source));
-  if (!run || run->state != Run::kDecided) return false;
+  if (!run || run->state != Run::kDecided) return;
   const RunReport report = runner.join(withParameters(runner.workspace(), *run));
   if (report.exit != Exit::kComplete)
     fail(Fault::kUnavailable, "{} must be finished first: {}", run->name, report.failure);
-  return true;
 }
 
 }  // namespace sheaf

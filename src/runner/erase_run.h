@@ -10,7 +10,6 @@ RunReport runErase(Caller& caller, const EraseParameters& parameters, const Runn
 void tidyAfterErasure(Repository& repository, const RunReport& report);
 
 // For a command that will build on the source's snapshots: finishes an erasure that was stopped while it published.
-// False if there is none.
-bool finishErasure(Runner& runner, const std::string& source);
+void finishErasure(Runner& runner, const std::string& source);
 
 }  // namespace sheaf

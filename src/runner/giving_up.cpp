@@ -20,7 +20,7 @@ namespace {
 // The registration stays only where a snapshot lets the next run go on from it.
 std::optional<UnreleasedLog> releaseUnusedLog(Repository& repository, const BackupParameters& parameters) {
   try {
-    if (const std::optional<SnapshotInfo> head = repository.head(parameters.name)) {
+    if (const std::optional<SnapshotInfo> head = repository.newest(parameters.name)) {
       const Handover last = readHandover(repository.load(*head));
       if (last.identity == parameters.identity && last.logs) return std::nullopt;
     }

@@ -21,7 +21,7 @@ void streamFile(const std::string& path, const std::function<void(const ReadSome
 
 std::string lastToken(Repository& repository, const std::string& source) {
   std::string token;
-  const std::optional<SnapshotInfo> head = repository.head(source);
+  const std::optional<SnapshotInfo> head = repository.newest(source);
   // A full run is the way past a damaged snapshot.
   const auto load = [&] { token = readHandover(repository.load(*head)).list_token; };
   if (head) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });

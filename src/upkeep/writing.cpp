@@ -108,7 +108,7 @@ size_t abortRunsIfStale(Repository& repository) {
 
 void admit(Repository& repository, const std::string& source) {
   Store& store = repository.store();
-  source.empty() ? void(repository.heads()) : void(repository.head(source));
+  source.empty() ? void(repository.heads()) : void(repository.headsOf(source));
   requireRecordedLedger(repository);
   withReserve(store, [&] { requireKnownPlace(repository); });
   Workspace workspace = workspaceOf(repository);

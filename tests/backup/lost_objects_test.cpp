@@ -148,7 +148,7 @@ TEST_P(LostPacks, AreFoundAmongTheBundlesOfManySources) {
 TEST_P(LostPacks, AreToldFromMovedOnesWhichAreThenWatched) {
   onSite(5, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem&) {
     const std::vector<std::string> runs = makeNights(site, 3);
-    movePacks(site, *site.repository.head(site.parameters.name), runs[1]);
+    movePacks(site, *site.repository.newest(site.parameters.name), runs[1]);
     EXPECT_TRUE(readsCatalogForPacks(site));
     EXPECT_FALSE(readsCatalogForPacks(site));
     ASSERT_GT(removeAll(*site.store, "moved/"), 0);

@@ -8,7 +8,7 @@ namespace {
 
 // Publishes the newest snapshot again, as if release 0.3.0 had made it, or the one with that revision.
 void passForOlder(MemorySite& site, uint64_t revision = 0) {
-  Snapshot snapshot = site.repository.load(*site.repository.head(site.parameters.name));
+  Snapshot snapshot = site.repository.load(*site.repository.newest(site.parameters.name));
   snapshot.facts.revision = revision;
   snapshot.info.id = randomName();
   ++snapshot.info.sequence;

@@ -54,7 +54,7 @@ TEST(Repository, PublishingBearsRepeatingAndRevivesNothing) {
     world.repository.publish(first);
     addListed(world.store, world.repository.sealer(), first);
     EXPECT_EQ(world.ids(), "bb ");
-    EXPECT_EQ(world.repository.head("home")->id, "bb");
+    EXPECT_EQ(world.repository.newest("home")->id, "bb");
     EXPECT_THAT(errorOf([&] { world.repository.findSnapshot("aa"); }).what(), HasSubstr("forgotten"));
     EXPECT_THAT(errorOf([&] { world.publish("cc", "home", 2, 3); }).what(), HasSubstr("taken its place"));
   });
@@ -93,11 +93,11 @@ TEST(Repository, RefusesAStaleLedgerUntilItIsRebuilt) {
     stale->swap("heads/home", Ledger::kAbsent, world.ledger->get("heads/home").bytes);
     world.publish("bb", "home", 2, 2);
     Repository repository(world.store, *stale, testKey());
-    EXPECT_THAT(errorOf([&] { repository.head("home"); }).what(), HasSubstr("older than the store"));
+    EXPECT_THAT(errorOf([&] { repository.newest("home"); }).what(), HasSubstr("older than the store"));
     EXPECT_THAT(errorOf([&] { repository.heads(); }).what(), HasSubstr("older than the store"));
     EXPECT_THAT(errorOf([&] { repository.publish({"cc", "home", 2}); }).what(), HasSubstr("older than the store"));
     EXPECT_EQ(repository.rebuildHeads().size(), 1);
-    EXPECT_EQ(repository.head("home")->id, "bb");
+    EXPECT_EQ(repository.newest("home")->id, "bb");
     EXPECT_TRUE(repository.rebuildHeads().empty());
   });
 }

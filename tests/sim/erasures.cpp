@@ -268,7 +268,7 @@ class ErasingSite {
   // Without a night that has come after the erasure.
   RowsById searched(Servers& servers, const EraseResult& result) {
     RowsById rows = expected_[&servers];
-    if (rows.size() == result.erasure.snapshots + 1) rows.erase(servers.truth.head(kName)->id);
+    if (rows.size() == result.erasure.snapshots + 1) rows.erase(servers.truth.newest(kName)->id);
     return rows;
   }
 

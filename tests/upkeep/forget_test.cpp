@@ -212,7 +212,7 @@ TEST(Forget, ASourceCanBeRemovedAndItsNameUsedAgain) {
     EXPECT_THAT(errorOf([&] { forget(site.repository, all); }).what(), HasSubstr("is open"));
     abortRun(site.workspace, "backup-home");
     EXPECT_EQ(forget(site.repository, all).decisions.size(), 2);
-    EXPECT_FALSE(site.repository.head("home"));
+    EXPECT_FALSE(site.repository.newest("home"));
 
     // It may have opened just before the removal.
     openRun(site.workspace, "backup-home", "backup", {});

@@ -62,7 +62,7 @@ TEST(ShortListing, TheLatestAndTheParentAreTheNewest) {
   forEachHidden([](Site& site, const std::vector<std::string>& ids) {
     EXPECT_EQ(site.repository.findSnapshot("latest").id, ids.back());
     EXPECT_EQ(site.repository.findSnapshot(ids.back().substr(0, 8), "home").id, ids.back());
-    EXPECT_EQ(site.repository.head("home")->id, ids.back());
+    EXPECT_EQ(site.repository.newest("home")->id, ids.back());
   });
 }
 

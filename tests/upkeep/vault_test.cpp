@@ -272,7 +272,7 @@ class Model {
       if (held.contains(id) && !whole) alarms.insert(id);
     }
     EXPECT_EQ(held, std::multiset(alarms.begin(), alarms.end()));
-    EXPECT_TRUE(arrivals_.empty() || vault.repository.head("home")->sequence == arrivals_.size());
+    EXPECT_TRUE(arrivals_.empty() || vault.repository.newest("home")->sequence == arrivals_.size());
   }
 
   void expectKept(Vault& vault, int today) {

@@ -87,7 +87,7 @@ void leaveFirstSecond(const Planner& run) {
 
 const Handover* predecessor(BackupContext& context, const BackupState& state) {
   if (state.base) return &context.handover(state);
-  const BackupState last{.base = context.repository.head(context.parameters.name)};
+  const BackupState last{.base = context.repository.newest(context.parameters.name)};
   const Handover* found = nullptr;
   const auto load = [&] {
     const Handover& handover = context.handover(last);

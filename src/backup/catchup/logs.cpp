@@ -247,8 +247,8 @@ void LogCopies::follow(uint64_t sequence) {
       // The batch is durable, so if there is no mark yet, stop() will find it.
       stopped = !keysIn("stop/").empty();
       // The mark is removed with the copies, but only after the snapshot has become the head.
-      const std::optional<SnapshotInfo> head = context_.repository.head(context_.parameters.name);
-      stopped = stopped || (head && head->sequence >= sequence);
+      const std::vector<SnapshotInfo> heads = context_.repository.headsOf(context_.parameters.name);
+      stopped = stopped || (!heads.empty() && heads[0].sequence >= sequence);
       if (!stopped) logs_.clear(*copied);
     });
   }

@@ -60,6 +60,8 @@ struct BackupState {
   bool lacksALog() const { return logged && !catch_up.silent.empty(); }
   // Whether things may have moved that the run has no record of.
   bool missesRecords() const { return closing.lost_log || lacksALog(); }
+  // Whether the night before is lost or given up. What that had met and mended is not known, so all is stored again.
+  bool stepsBack() const { return result.stepped_back_at > 0 && result.stepped_back_at == result.sequence; }
   // Whether the catalog may have rows that this walk has not written.
   bool walksOverRows() const { return base || restarts > 0; }
   // Whether the run is walking, with nothing to compare the tree with.

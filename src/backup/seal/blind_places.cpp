@@ -119,15 +119,8 @@ void addPlaces(Doubt& doubt, const std::vector<ObjectId>& more) {
 
 Snapshot lastSnapshot(Planner& run) {
   if (run.state.base) return run.context.base(run.state);
-  Repository& repository = run.context.repository;
-  Snapshot last;
-  if (run.state.result.sequence == 1) return last;
-  const std::vector<Listed> listing = repository.listing(run.context.parameters.name);
-  for (auto listed = listing.rbegin(); listed != listing.rend() && last.info.id.empty(); ++listed) {
-    for (const SnapshotInfo& info : repository.describe({*listed}, [](const Error& /*damage*/) {}))
-      tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { last = repository.load(info); }); });
-  }
-  return last;
+  if (run.state.result.sequence == 1) return {};
+  return run.context.repository.newestReadable(run.context.parameters.name).value_or(Snapshot{});
 }
 
 void markIfBlind(const Note& note, const std::optional<ObjectRecord>& record, const Trust& trust, Step& step) {

@@ -89,7 +89,7 @@ std::optional<Previous> Walk::matchByPath(const Node& node) {
   std::optional<Previous> match = node.former ? reusableRecord(node.former) : std::nullopt;
   if (!match || match->record.attributes.type != FileType::kRegular) return std::nullopt;
   match->contents_valid = match->attributes_valid = false;
-  match->superseded = context_.parameters.full;
+  match->superseded = context_.parameters.full || state.stepsBack();
   return match;
 }
 

@@ -81,7 +81,7 @@ EraseParameters parametersOf(Session& session, const Options& options) {
   const auto isOfIt = [&](const SnapshotInfo& head) {
     return head.source == parameters.source || head.extract_of == parameters.source;
   };
-  const std::vector<SnapshotInfo> heads = session.repository().heads();
+  const std::vector<SnapshotInfo> heads = session.repository().newestFor(session.repository().heads());
   for (const SnapshotInfo& head : heads) {
     if (head.source == parameters.source && !head.extract_of.empty())
       fail(Fault::kUsage, "{} holds extracts, which are erased with their source: give --source {}", head.source,

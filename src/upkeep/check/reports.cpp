@@ -91,10 +91,13 @@ void endReports(Repository& repository, const SnapshotInfo& newest, const std::s
     return true;
   };
   const bool is_backed_up = newest.extract_of.empty() && !newest.arrival;
+  // Once a later one has been given up, the next backup stores everything again anyway.
+  const auto is_later = [&](const Listed& listed) { return listed.sequence > newest.sequence && listed.forgotten(); };
+  const bool is_awaited = is_backed_up && std::ranges::none_of(repository.listing(newest.source), is_later);
   for (const std::string& key : keys) {
     lossIn([&] {
       const Table rows = loadDamageReport(repository, key);
-      if (is_backed_up && !isExplained(rows)) return;
+      if (is_awaited && !isExplained(rows)) return;
       removeWithTwins(repository.store(), {key});
       // An open backup may be reading its rows.
       for (const Segment& segment : is_backed_up ? Table() : rows) {

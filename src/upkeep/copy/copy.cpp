@@ -173,12 +173,13 @@ class CopyProgram final : public Program {
       if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
-        if (alarms.before.contains(original.id) && !head.removed)
-          raiseAlarm(destination_, head, alarms.before.at(original.id));
+        const SnapshotInfo before = destination_.newestFor({head}).front();
+        if (alarms.before.contains(original.id) && !before.removed)
+          raiseAlarm(destination_, before, alarms.before.at(original.id));
         if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
-          holdBaseline(state.baselines.at(original.source), head, alarms.baselines.at(original.source));
+          holdBaseline(state.baselines.at(original.source), before, alarms.baselines.at(original.source));
         auto snapshot = decode<Snapshot>(*manifest);
-        snapshot.info = arrived(original, state.bases[original.source], now, parameters_.guards.vault);
+        snapshot.info = arrived(original, state.newestFor(state.bases[original.source]), now, parameters_.guards.vault);
         if (alarms.quiet.contains(original.source)) snapshot.info.quiet_under = parameters_.guards.alarm_percent;
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
@@ -238,6 +239,9 @@ class CopyProgram final : public Program {
   void plan(Stage& stage, State& state) {
     // It stays open, with what it has fetched.
     if (state.snapshots.empty() && !state.damaged.empty()) failForDamage(state.damaged.back().why);
+    for (const auto& [source, head] : state.bases) {
+ if (head.removed) state.left[source] = destination_.newestFor({head}).front();
+}
     stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
     parameters_.guards.most_new_bytes == UINT64_MAX ? beginCopying(stage, state) : measureCatalogs(stage, state);
   }

@@ -58,8 +58,10 @@ class CopyWorker final : public Worker {
     for (const SnapshotInfo& info : state.snapshots) {
       sources_.insert(info.extract_of.empty() ? info.source : info.extract_of);
       has_extracts_ |= !info.extract_of.empty();
+      const auto base = state.bases.find(info.source);
+      has_gap_ |= base != state.bases.end() && (base->second.removed || base->second.stepped_back_at != info.stepped_back_at);
     }
-    for (const auto& [source, head] : state.bases) has_extracts_ |= sources_.contains(head.extract_of);
+    for (const auto& [source, head] : state.bases) has_extracts_ |= sources_.contains(state.newestFor(head).extract_of);
     if (state.phase != Phase::kSeal) return;
     const CheckRecord last_check = loadCheckRecord(destination_).value_or(CheckRecord{});
     suspects_.insert(last_check.damaged_packs.begin(), last_check.damaged_packs.end());
@@ -166,7 +168,7 @@ class CopyWorker final : public Worker {
   bool mayWiden(const PackUse& use) {
     const auto isPulled = [&](const Erasure& erasure) { return sources_.contains(erasure.source); };
     const std::vector<Erasure> erasures = listErasures(destination_);
-    if (has_extracts_) return std::ranges::none_of(erasures, isPulled);
+    if (has_extracts_ || has_gap_) return std::ranges::none_of(erasures, isPulled);
     return erasures.empty() && !damageIn([&] { readCompacted(destination_, copies_, use); });
   }
 
@@ -281,6 +283,7 @@ class CopyWorker final : public Worker {
   bool is_cold_;
   std::set<std::string> sources_;  // that it pulls
   bool has_extracts_ = false;      // of those
+  bool has_gap_ = false;  // one of those was not built on the copy's newest
   std::set<PackId> suspects_;
 };
 
@@ -291,7 +294,8 @@ std::map<size_t, Comparison> comparisonsOf(const State& state) {
   for (const SnapshotInfo& info : state.snapshots) later[info.source].push_back(info.id);
   std::map<size_t, Comparison> comparisons;
   size_t place = 0;
-  for (const auto& [source, head] : state.bases) {
+  for (const auto& [source, base] : state.bases) {
+    const SnapshotInfo head = state.newestFor(base);
     // Extracts lie months apart, and the nights that they are made of have been compared.
     if (head.removed || !head.extract_of.empty() || !later.contains(source)) continue;
     comparisons[place] = {head, later[source]};

@@ -90,7 +90,9 @@ class Sides {
 
 std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& copy, const std::string& source,
                                                 const std::vector<SnapshotInfo>& due) {
-  const SnapshotInfo head = copy.head(source).value_or(SnapshotInfo());
+  // The origin has built on it, even if the copy has given it up.
+  const std::vector<SnapshotInfo> heads = copy.headsOf(source);
+  const SnapshotInfo head = heads.empty() ? SnapshotInfo() : heads[0];
   std::vector<Erasure> erasures = listErasures(copy, source);
   std::erase_if(erasures, [&](const Erasure& own) {
     return own.last_sequence > 0 ? head.sequence > own.last_sequence : head.arrival && head.arrival->pulled > own.time;
@@ -114,7 +116,7 @@ std::vector<std::string> copyTrails(Repository& origin, Repository& copy, const 
   });
   std::vector<std::string> without_room;
   for (auto& [name, wanted] : sizes) {
-    if ((!source.empty() && name != source) || !copy.head(name)) continue;
+    if ((!source.empty() && name != source) || !copy.newest(name)) continue;
     for (const std::string& twin : listKeys(copy.store(), twinKey(stored::kTrails.folder(name))))
       wanted.erase(std::string(firstOfPair(twin)));
     uint64_t bytes = 0;

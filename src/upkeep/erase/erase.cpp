@@ -67,8 +67,8 @@ class Erase final : public filter::Filter {
       state.snapshots.push_back({.info = *info, .stays = !listed.holds.empty()});
     }
     if (selection.elsewhere == Elsewhere::kLeave) return;
-    const auto head = std::ranges::find(heads, parameters_.source, &SnapshotInfo::source);
-    if (head != heads.end() && !head->removed && hasUnknownMounts(repository.load(*head))) {
+    const std::optional<SnapshotInfo> newest = repository.newest(parameters_.source);
+    if (newest && hasUnknownMounts(repository.load(*newest))) {
       state.refusal =
           "no backup has noted yet whether the ids of the crossed mounts last, so other names cannot be found there. "
           "Let one backup go through the whole source first, or give --keep-elsewhere";
@@ -132,12 +132,7 @@ class Erase final : public filter::Filter {
   // The source's snapshots and its extracts, as far as they are not forgotten.
   std::vector<Listed> listingOf(std::vector<SnapshotInfo> heads) {
     std::vector<Listed> listing = repository.listingUpTo(heads);
-    // A ledger that was rebuilt after the newest extract was given up does not know whose the others are.
-    for (const Listed& listed : listing) {
-      const auto head = std::ranges::find(heads, listed.source, &SnapshotInfo::source);
-      if (head != heads.end() && head->removed && head->extract_of.empty() && !listed.forgotten())
-        head->extract_of = extractOf(repository.store(), repository.sealer(), listed);
-    }
+    heads = repository.newestFor(std::move(heads));
     std::erase_if(heads, [&](const SnapshotInfo& head) { return head.extract_of != parameters_.source; });
     std::erase_if(listing, [&](const Listed& listed) {
       return listed.source != parameters_.source &&
@@ -172,7 +167,7 @@ class Erase final : public filter::Filter {
                     .time = wallClock(),
                     .everywhere = selection.elsewhere == Elsewhere::kChoose,
                     .snapshots = state.snapshots.size()};
-    erasure.last_sequence = repository.head(parameters_.source).value_or(SnapshotInfo()).sequence;
+    erasure.last_sequence = repository.nextSequence(parameters_.source) - 1;
     std::set<std::string> followed;
     for (const std::string& key : state.trails) followed.insert(runOfTrail(key));
     erasure.followed.assign(followed.begin(), followed.end());

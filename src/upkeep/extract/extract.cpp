@@ -77,7 +77,7 @@ class Extract final : public filter::Filter {
       const auto snapshot = decode<Snapshot>(prepared);
       if (repository.nextSequence(parameters_.into) <= snapshot.info.sequence)
         return repository.publish(repository.stageManifest(snapshot, services.run));
-      const std::optional<SnapshotInfo> head = repository.head(parameters_.into);
+      const std::optional<SnapshotInfo> head = repository.newest(parameters_.into);
       if (head && head->id == snapshot.info.id) repository.publish(*head);
     });
   }

@@ -42,11 +42,6 @@ std::vector<RetentionClass> otherClasses(Repository& repository, const SnapshotL
   return classes;
 }
 
-// Once the newest extract has been given up, the one before stands for it.
-std::vector<SnapshotInfo> headsOfExtracts(const SnapshotList& list, const std::string& into) {
-  return list.headOf(into).id.empty() && list.by_source.contains(into) ? std::vector{list.of(into).back()} : list.heads;
-}
-
 class ClassPlan {
  public:
   ClassPlan(Repository& repository, const SnapshotList& list, const std::string& source, const RetentionClass& of)
@@ -54,7 +49,7 @@ class ClassPlan {
         source_(source),
         into_(of.sourceFor(source)),
         class_(of),
-        series_(headsOfExtracts(list, into_), list.listing, source, into_),
+        series_(list.heads, list.listing, source, into_),
         extracts_(list.of(into_)),
         later_(series_.laterOf(list.of(source))),
         newest_(list.by_source.at(source).back()),

@@ -5,6 +5,7 @@
 #include "base/fiber.h"
 #include "base/retry.h"
 #include "repository/config.h"
+#include "repository/damage.h"
 #include "repository/graveyards.h"
 #include "repository/holds.h"
 #include "repository/listing.h"
@@ -31,21 +32,20 @@ void requireNotHeld(Repository& repository, const Listed& listed) {
        describeHolds(repository, listed), listed.id);
 }
 
-bool isNewest(const std::vector<Listed>& listing, const Listed& listed) {
-  return std::ranges::none_of(
-      listing, [&](const Listed& other) { return other.source == listed.source && other.sequence > listed.sequence; });
+bool isFoundDamaged(Repository& repository, const SnapshotInfo& info) {
+  const auto has = [&](const DamagedStretch& each) { return each.first > 0 && each.has(info.source, info.sequence); };
+  return std::ranges::any_of(loadCheckRecord(repository).value_or(CheckRecord{}).stretches, has);
 }
 
-// Nothing can build on an extract, or on a lost manifest. And a source that is retired gets no other snapshot.
-void requireDispensable(Repository& repository, const std::vector<SnapshotInfo>& heads, const Listed& newest,
-                        bool force) {
-  const auto head = std::ranges::find(heads, newest.id, &SnapshotInfo::id);
-  const bool may_go = head != heads.end() && (!head->extract_of.empty() || lossIn([&] { repository.load(*head); }));
+// Nothing can build on an extract, or on a lost manifest. And a retired source gets no snapshot that mends its damage.
+void requireDispensable(Repository& repository, const SnapshotInfo& newest, bool force) {
+  const bool may_go =
+      !newest.extract_of.empty() || isFoundDamaged(repository, newest) || lossIn([&] { repository.load(newest); });
   if (may_go && force) return;
   if (may_go) {
     fail(Fault::kFailed, "snapshot {} is the newest of {}, so it stays unless --force is given{}", newest.id,
          newest.source,
-         head->extract_of.empty() ? ". What only that one has is then lost, and the next backup stores everything "
+         newest.extract_of.empty() ? ". What only that one has is then lost, and the next backup stores everything "
                                     "again. Unless the source is retired, back it up first"
                                   : "");
   }
@@ -104,6 +104,14 @@ void removeHead(Repository& repository, const std::vector<SnapshotInfo>& heads, 
   bool removed = head == heads.end();
   if (!removed) withReserve(repository.store(), [&] { removed = repository.removeHead(*head); });
   if (!removed) fail(Fault::kFailed, "{} has just got another snapshot, so nothing was forgotten", source);
+}
+
+// Reports name only files of the newest snapshot. Until a check or a backup, any of this one may be the damaged ones.
+void reportWhatIsLeft(Repository& repository, const std::string& source) {
+  const std::optional<SnapshotInfo> left = repository.newest(source);
+  if (!left || !isFoundDamaged(repository, *left)) return;
+  std::optional<ObjectId> whole{ObjectId{}};
+  tryWriting("the damage", [&] { reportDamage(repository, source, [&] { return std::exchange(whole, std::nullopt); }); });
 }
 
 // An older release would take the gathered ones for lost.
@@ -166,8 +174,8 @@ void readSources(Repository& repository, const ForgetOptions& options, std::vect
 }
 
 // It only plans while the report has extracts to make.
-// Nothing, and nothing is forgotten, if a snapshot that it went by has been forgotten or written anew meanwhile. What
-// prune has taken of that one may have held the reason to keep another.
+// Nothing, and nothing is forgotten, if a snapshot that it went by has come, been forgotten or written anew meanwhile.
+// What prune has taken of that one may have held the reason to keep another.
 std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOptions& options) {
   const bool by_policy = options.policy != RetentionPolicy{};
   if (std::ranges::count(std::array{by_policy, !options.names.empty(), options.all}, true) != 1) {
@@ -180,7 +188,8 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
   std::vector<SnapshotInfo> heads;
   std::vector<Listed> listing;
   readSources(repository, options, heads, listing);
-  std::erase_if(listing, [&](const Listed& listed) { return !covers(options, heads, listed.source); });
+  const std::vector<SnapshotInfo> newest = repository.newestFor(heads);
+  std::erase_if(listing, [&](const Listed& listed) { return !covers(options, newest, listed.source); });
   repository.addUnlistedTombstones(listing);
   for (Listed& listed : listing) {
     const std::vector<std::string> lapsed = takeLapsedHolds(repository, listed);
@@ -190,7 +199,7 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
     if (by_policy) report.problems.emplace_back(damage.what());
   });
   if (by_policy) {
-    SnapshotList list{heads, listing, isSet(repository.store(), kVaultSetting)};
+    SnapshotList list{newest, listing, isSet(repository.store(), kVaultSetting)};
     list.damage = {loadCheckRecord(repository).value_or(CheckRecord{}), listing};
     for (const SnapshotInfo& info : snapshots) list.by_source[info.source].push_back(info);
     decideByPolicy(repository, list, options, report);
@@ -206,8 +215,10 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
     const Listed& listed =
         findListed(listing, name == "latest" ? repository.findSnapshot(name, options.source).id : name);
     requireNotHeld(repository, listed);
-    if (isNewest(listing, listed)) {
-      requireDispensable(repository, heads, listed, options.force);
+    const auto head = std::ranges::find(heads, listed.source, &SnapshotInfo::source);
+    if (head == heads.end() || listed.sequence > head->sequence) return std::nullopt;
+    if (const auto last = std::ranges::find(newest, listed.id, &SnapshotInfo::id); last != newest.end() && !last->removed) {
+      requireDispensable(repository, *last, options.force);
       beheaded.insert(listed.source);
     }
     const auto same = [&](const Decision& other) { return other.info.id == listed.id; };
@@ -217,7 +228,10 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
   if (options.dry_run || !report.extracts.empty()) return report;
 
   for (const std::string& consent : report.consents) recordConsent(repository.store(), consent);
-  for (const std::string& source : beheaded) removeHead(repository, heads, source);
+  for (const std::string& source : beheaded) {
+ removeHead(repository, heads, source);
+ if (!options.all) reportWhatIsLeft(repository, source);
+}
   // What stays must be restorable from the store alone.
   if (!options.all) repository.relist(listing);
   const auto forgetIfDue = [&](size_t i) {

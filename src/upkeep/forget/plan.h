@@ -9,7 +9,7 @@ namespace sheaf {
 
 // One reading of the list of snapshots.
 struct SnapshotList {
-  std::vector<SnapshotInfo> heads;
+  std::vector<SnapshotInfo> heads;  // as Repository::newestFor() gives them
   std::vector<Listed> listing;
   bool is_vault = false;
   KnownDamage damage;

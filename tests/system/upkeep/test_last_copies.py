@@ -119,12 +119,14 @@ def test_a_lost_manifest_does_not_take_what_waits_in_lost_along(repo, tree):
     (tree / "closed").chmod(0o700)
     night(repo, tree, code=3)
     (tree / "files/0").rename(tree / "closed/0")
-    readable, damaged = (night(repo, tree, code=3) for _ in range(2))
+    _, damaged = (night(repo, tree, code=3) for _ in range(2))
     for folder in ("manifests", "twin/manifests"):
         shutil.rmtree(repo.path / folder / damaged)
     night(repo, tree, "--full", code=3)
     repo("forget", damaged)
-    assert readable in kept(repo)
+    kept(repo, "--prune", *SMALL)
+    [lost] = [path for path in repo("ls", "latest", "--with-lost", "-R", "-0").out.split(b"\0") if path.endswith(b"/0")]
+    assert repo("dump", "latest", os.fsdecode(lost), "--with-lost", code=None).out == b"text"
 
 
 @needs_root
@@ -135,7 +137,7 @@ def test_a_sound_version_outlasts_a_night_that_cannot_read_the_damaged_file(repo
     damaged = night(repo, tree, "--full")
     shutil.rmtree(repo.path / "packs" / damaged)
     repo("check", *SMALL, code=1)
-    repo("forget", damaged, "--force", code=1)
+    repo("forget", damaged, code=1)
     shutil.chown(file, NOBODY)
     file.chmod(0o600)
     night(repo, tree, code=3)
@@ -145,7 +147,6 @@ def test_a_sound_version_outlasts_a_night_that_cannot_read_the_damaged_file(repo
     kept(repo)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a lost manifest lets the newest go")
 def test_the_damaged_newest_snapshot_of_a_retired_source_can_be_given_up(repo, tree):
     repo("forget", night(repo, tree), "--force", code=1)
     damaged = night(repo, tree, "--full")

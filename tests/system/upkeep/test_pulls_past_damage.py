@@ -97,7 +97,6 @@ def test_a_failed_copy_of_one_source_does_not_stop_that_of_another(repo, tmp_pat
     assert [line["id"] for line in repo.json("-r", copy, "snapshots")] == [other]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a source without its head counts as new")
 def test_a_vault_that_has_given_up_its_newest_still_raises_the_alarm(repo, tmp_path):
     night(repo, tmp_path / "home")
     newest = repo.backup(tmp_path / "home", "--name", "home", *SMALL)["snapshot"]
