@@ -5,7 +5,9 @@
 namespace sheaf {
 namespace {
 
-bool isFull(const NightFacts& facts) { return !facts.base || facts.steps_back || (facts.parameters.full && !facts.last.full_goes_on); }
+bool isFull(const NightFacts& facts) {
+  return !facts.base || facts.steps_back || (facts.parameters.full && !facts.last.full_goes_on);
+}
 
 // False if the last night's look is of no use to this one.
 bool mayGoOn(const NightFacts& facts) {

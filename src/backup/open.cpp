@@ -133,7 +133,8 @@ void openBackupRun(Planner& run) {
   }
   tables[kDamagedTable] = context.repository.damagedFiles(parameters.name);
   // The id zero stands for the last snapshot's catalog. An earlier one's is read first, as by any full run.
-  const bool catalog_damaged = foundBaseDamaged(run) || (!state.stepsBack() && TableReader(run.cache, tables[kDamagedTable]).get(idKey({})));
+  const bool catalog_damaged =
+      foundBaseDamaged(run) || (!state.stepsBack() && TableReader(run.cache, tables[kDamagedTable]).get(idKey({})));
   state.base = head;
   Bytes last_identity;
   if (head) {

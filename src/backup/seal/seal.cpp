@@ -92,7 +92,9 @@ AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters
 
 // A file that is deleted may be a pending one under a new id.
 // Where ids go by path, a new file takes the id of one that has moved, and nothing counts as dropped.
-bool supersedesBase(const Planner& run) { return run.state.base && !run.state.stepsBack() && !idsMayRecur(run) && keepsAllItDropped(run); }
+bool supersedesBase(const Planner& run) {
+  return run.state.base && !run.state.stepsBack() && !idsMayRecur(run) && keepsAllItDropped(run);
+}
 
 ByteSum bytesAfter(const Planner& run) { return run.handover().bytes + totalsOf(run).bytes; }
 
@@ -220,7 +222,7 @@ void stageSnapshot(Planner& run) {
                    .files = base.files + totals.files,
                    .directories = base.directories + totals.directories,
                    .bytes = bytesAfter(run).value(),
- .stepped_back_at = state.result.stepped_back_at};
+                   .stepped_back_at = state.result.stepped_back_at};
   describeLacks(run, snapshot.info);
   snapshot.info.supersedes = snapshot.info.pending > 0 && supersedesBase(run);
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;

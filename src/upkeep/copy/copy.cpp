@@ -240,8 +240,8 @@ class CopyProgram final : public Program {
     // It stays open, with what it has fetched.
     if (state.snapshots.empty() && !state.damaged.empty()) failForDamage(state.damaged.back().why);
     for (const auto& [source, head] : state.bases) {
- if (head.removed) state.left[source] = destination_.newestFor({head}).front();
-}
+      if (head.removed) state.left[source] = destination_.newestFor({head}).front();
+    }
     stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
     parameters_.guards.most_new_bytes == UINT64_MAX ? beginCopying(stage, state) : measureCatalogs(stage, state);
   }

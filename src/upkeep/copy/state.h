@@ -63,9 +63,11 @@ struct State {
   uint64_t blamer = 0;                            // the program that last began to look for such
   bool has_fetched = false;                       // the packs of the plan before that
   std::map<std::string, SnapshotInfo> baselines;  // by source (alarm.h)
-  std::map<std::string, SnapshotInfo> left;  // Repository::newestFor() those `bases` that are removed
+  std::map<std::string, SnapshotInfo> left;       // Repository::newestFor() those `bases` that are removed
 
-  SnapshotInfo newestFor(const SnapshotInfo& base) const { return left.contains(base.source) ? left.at(base.source) : base; }
+  SnapshotInfo newestFor(const SnapshotInfo& base) const {
+    return left.contains(base.source) ? left.at(base.source) : base;
+  }
 };
 
 // A head, or a baseline, that a vault compares with what comes after it.

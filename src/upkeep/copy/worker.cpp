@@ -59,7 +59,8 @@ class CopyWorker final : public Worker {
       sources_.insert(info.extract_of.empty() ? info.source : info.extract_of);
       has_extracts_ |= !info.extract_of.empty();
       const auto base = state.bases.find(info.source);
-      has_gap_ |= base != state.bases.end() && (base->second.removed || base->second.stepped_back_at != info.stepped_back_at);
+      has_gap_ |=
+          base != state.bases.end() && (base->second.removed || base->second.stepped_back_at != info.stepped_back_at);
     }
     for (const auto& [source, head] : state.bases) has_extracts_ |= sources_.contains(state.newestFor(head).extract_of);
     if (state.phase != Phase::kSeal) return;
@@ -283,7 +284,7 @@ class CopyWorker final : public Worker {
   bool is_cold_;
   std::set<std::string> sources_;  // that it pulls
   bool has_extracts_ = false;      // of those
-  bool has_gap_ = false;  // one of those was not built on the copy's newest
+  bool has_gap_ = false;           // one of those was not built on the copy's newest
   std::set<PackId> suspects_;
 };
 

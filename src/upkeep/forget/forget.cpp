@@ -46,8 +46,8 @@ void requireDispensable(Repository& repository, const SnapshotInfo& newest, bool
     fail(Fault::kFailed, "snapshot {} is the newest of {}, so it stays unless --force is given{}", newest.id,
          newest.source,
          newest.extract_of.empty() ? ". What only that one has is then lost, and the next backup stores everything "
-                                    "again. Unless the source is retired, back it up first"
-                                  : "");
+                                     "again. Unless the source is retired, back it up first"
+                                   : "");
   }
   fail(Fault::kFailed,
        "snapshot {} is the newest of {}, which the next backup builds on, so it stays. `sheaf forget --source {} "
@@ -111,7 +111,8 @@ void reportWhatIsLeft(Repository& repository, const std::string& source) {
   const std::optional<SnapshotInfo> left = repository.newest(source);
   if (!left || !isFoundDamaged(repository, *left)) return;
   std::optional<ObjectId> whole{ObjectId{}};
-  tryWriting("the damage", [&] { reportDamage(repository, source, [&] { return std::exchange(whole, std::nullopt); }); });
+  tryWriting("the damage",
+             [&] { reportDamage(repository, source, [&] { return std::exchange(whole, std::nullopt); }); });
 }
 
 // An older release would take the gathered ones for lost.
@@ -217,7 +218,8 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
     requireNotHeld(repository, listed);
     const auto head = std::ranges::find(heads, listed.source, &SnapshotInfo::source);
     if (head == heads.end() || listed.sequence > head->sequence) return std::nullopt;
-    if (const auto last = std::ranges::find(newest, listed.id, &SnapshotInfo::id); last != newest.end() && !last->removed) {
+    if (const auto last = std::ranges::find(newest, listed.id, &SnapshotInfo::id);
+        last != newest.end() && !last->removed) {
       requireDispensable(repository, *last, options.force);
       beheaded.insert(listed.source);
     }
@@ -229,9 +231,9 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
 
   for (const std::string& consent : report.consents) recordConsent(repository.store(), consent);
   for (const std::string& source : beheaded) {
- removeHead(repository, heads, source);
- if (!options.all) reportWhatIsLeft(repository, source);
-}
+    removeHead(repository, heads, source);
+    if (!options.all) reportWhatIsLeft(repository, source);
+  }
   // What stays must be restorable from the store alone.
   if (!options.all) repository.relist(listing);
   const auto forgetIfDue = [&](size_t i) {
