@@ -157,6 +157,12 @@ Status Node::status(int flags) const {
   return status;
 }
 
+Time Node::birth() const {
+  Status status;
+  checked(::statx(fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &status));
+  return (status.stx_mask & STATX_BTIME) != 0 ? timeOf(status.stx_btime) : Time{};
+}
+
 void Node::refresh(Status& status, int flags) const {
   const uint64_t mount = status.stx_mnt_id;
   checked(::statx(fd(), "", AT_EMPTY_PATH | flags, kStatusButAtime, &status));

@@ -71,6 +71,8 @@ class Node {
   void close() { checked(::close(fd_.release())); }
 
   Status status(int flags = 0) const;
+  // Zero if the filesystem does not tell.
+  Time birth() const;
   // The same, but it keeps the mount's id, which an old kernel tells only by further calls.
   void refresh(Status& status, int flags = 0) const;
   // Asks for no attribute, so that it also works on a mount that refuses this user or has lost its server.

@@ -115,9 +115,7 @@ ObjectId Volume::identifyUnmixed(const Node& node, const Status& status, FileHan
 uint32_t Volume::generationWithoutHandle(const Node& node, const Status& status) const {
   // There a directory is born again when something below it is first changed.
   if (traits_.handles == Traits::kOverlay && S_ISDIR(status.stx_mode)) return 0;
-  Status birth;
-  checked(::statx(node.fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &birth));
-  const Time born = (birth.stx_mask & STATX_BTIME) != 0 ? timeOf(birth.stx_btime) : Time{};
+  const Time born = node.birth();
   return hash32(packed(born.seconds, born.nanoseconds, status.stx_dev_minor - device_minor_));
 }
 

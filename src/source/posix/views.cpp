@@ -147,10 +147,7 @@ bool lacksPlace(const Node& live, const Node& root, ByteView path) {
     if (errno == EACCES) return false;
     return parent || above.empty() ? isListed(live, path) : lacksPlace(live, root, above);
   }
-  const auto inode = [](const Node& node) {
-    const Status status = node.status(AT_STATX_DONT_SYNC);
-    return std::pair(status.stx_ino, timeOf(status.stx_btime));
-  };
+  const auto inode = [](const Node& node) { return std::pair(node.status(AT_STATX_DONT_SYNC).stx_ino, node.birth()); };
   // A view that is a copy has inodes of its own.
   if (place.mountId() != root.mountId() || inode(root) != inode(live)) return false;
   return inode(parent) != inode(checked(live.openBeneath(above, O_PATH))) && !isEmpty(place);
