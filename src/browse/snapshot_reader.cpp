@@ -107,6 +107,12 @@ std::optional<SnapshotEntry> SnapshotReader::find(ByteView path) {
   return entry;
 }
 
+std::optional<FileType> SnapshotReader::excludedType(ObjectId parent, ByteView name) {
+  const std::optional<Bytes> value = names_.get(nameKey(parent, name));
+  const NameRow row = value ? decodeName(*value) : NameRow{};
+  return row.excluded ? std::optional(row.type) : std::nullopt;
+}
+
 bool SnapshotReader::excludes(ByteView path) {
   ObjectId directory = root();
   for (const ByteView name : splitPath(path)) {

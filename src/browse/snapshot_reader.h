@@ -54,6 +54,8 @@ class SnapshotReader {
 
   // Symbolic links are not followed.
   std::optional<SnapshotEntry> find(ByteView path);
+  // The type of what the run met under that name, if it left that out by a rule.
+  std::optional<FileType> excludedType(ObjectId parent, ByteView name);
   // Whether the run met the path, or a directory on the way to it, and left that out by a rule.
   bool excludes(ByteView path);
   // Throws an Error(kNotFound) that names the cause.

@@ -73,12 +73,12 @@ bool isChange(const Difference& difference) {
 
 class SourceDiffWorker final : public Worker {
  public:
-  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data,
+  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data, std::vector<Bytes> tags,
                    SegmentCache& scratch, Table linked)
       : snapshot_(snapshot),
         contents_(contents),
         source_(source),
-        read_data_(read_data),
+        read_data_(read_data), tags_(std::move(tags)),
         linked_(scratch, std::move(linked)) {}
 
   size_t width() const override { return kWidth; }
@@ -219,13 +219,14 @@ class SourceDiffWorker final : public Worker {
 
   void findAdded(Pair pair, Directory& directory, Step& step) {
     const size_t names = namesAtOnce(pair);
+    const bool has_lost_tag = pair.saved && hasLostTag(pair.saved, directory);
     size_t added_names = 0;
     for (size_t pages = 0;
          (pages < kPagesPerTask && added_names < names) || directory.cookies().kind == Cookies::kStream; ++pages) {
       DirectoryPage page;
       if (!check(directory.list(pair.position, names, page), pair.path, step)) return;
       std::ranges::sort(page.entries, {}, &DirectoryEntry::name);
-      if (pair.saved) dropSaved(pair.saved, page.entries);
+      if (pair.saved) dropSaved(pair.saved, has_lost_tag, page.entries);
       added_names += page.entries.size();
       parallelFor(page.entries.size(), lanes(), [&](size_t i) {
         Pair added{joinPath(pair.path, page.entries[i].name), {}, Handle{}};
@@ -240,8 +241,20 @@ class SourceDiffWorker final : public Worker {
     step.spawn(makeTask(TaskKind::kLive, pair));
   }
 
-  // An excluded name is not new. That of a file which was never read is.
-  void dropSaved(ObjectId directory, std::vector<DirectoryEntry>& entries) {
+  bool hasLostTag(ObjectId saved, Directory& live) {
+    bool had_one = false;
+    for (const Bytes& name : tags_) {
+      if (!snapshot_.lookUp(saved, name)) continue;
+      had_one = true;
+      Handle handle;
+      FileType type = FileType::kUnknown;
+      if (!live.lookUp(name, handle, type).gone()) return false;
+    }
+    return had_one;
+  }
+
+  // A name that is still excluded is not new. That of a file which was never read is.
+  void dropSaved(ObjectId directory, bool has_lost_tag, std::vector<DirectoryEntry>& entries) {
     const bool any_skipped = !snapshot_.snapshot().tables.at(kNotesTable).empty();
     Cursor names = snapshot_.names().scan(prefixRange(idKey(directory)));
     std::erase_if(entries, [&](const DirectoryEntry& entry) {
@@ -249,7 +262,9 @@ class SourceDiffWorker final : public Worker {
       names.seek(key);
       if (names.row() == nullptr || names.row()->key != key) return false;
       const NameRow row = decodeName(names.row()->value);
-      return row.excluded || !any_skipped || !isNoted(row.id) ||
+      const bool has_types = row.type != FileType::kUnknown && entry.type != FileType::kUnknown;
+      if (row.excluded) return !has_lost_tag && (!has_types || row.type == entry.type);
+      return !any_skipped || !isNoted(row.id) ||
              snapshot_.requireRecord(row.id).data != ObjectRecord::kMissing;
     });
   }
@@ -279,6 +294,7 @@ class SourceDiffWorker final : public Worker {
   ContentReader& contents_;
   Source& source_;
   bool read_data_;
+  std::vector<Bytes> tags_;
   TableReader linked_;
 };
 
@@ -291,7 +307,7 @@ class SourceDiffProgram final : public Program {
         contents_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         source_(std::move(source)),
-        read_data_(parameters.read_data) {}
+        read_data_(parameters.read_data), tags_(parameters.tags) {}
 
   // What it had found would be out of date.
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {Resumption::kReplace}; }
@@ -314,7 +330,7 @@ class SourceDiffProgram final : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
-    return std::make_unique<SourceDiffWorker>(snapshot_, contents_, *source_, read_data_, scratch_,
+    return std::make_unique<SourceDiffWorker>(snapshot_, contents_, *source_, read_data_, tags_, scratch_,
                                               tableOf(stage.tables, kLinked));
   }
 
@@ -325,6 +341,7 @@ class SourceDiffProgram final : public Program {
   SnapshotReader snapshot_;
   std::unique_ptr<Source> source_;
   bool read_data_;
+  std::vector<Bytes> tags_;
 };
 
 }  // namespace

@@ -170,6 +170,21 @@ bool isAtHome(const Vantage::Machine& opener, const Vantage::Machine& here, bool
          (resumes || opener.boot != here.boot || opener.mount_namespace == here.mount_namespace);
 }
 
+// A mount point cannot be renamed, but a directory above it can.
+bool hasMovedWithItsDirectory(const Vantage& opener, const Vantage& here, const Bytes& place) {
+  const Vantage::Filesystem& begun = opener.mounts.at(place);
+  const auto shows_it = [&](const Vantage& vantage, const Bytes& path) {
+    const auto mount = vantage.mounts.find(path);
+    return mount != vantage.mounts.end() && mount->second.name == begun.name && mount->second.server == begun.server &&
+           mount->second.device == begun.device;
+  };
+  if (shows_it(here, place)) return false;
+  return std::ranges::any_of(here.mounts, [&](const auto& mount) {
+    const Bytes& path = mount.first;
+    return shows_it(here, path) && !shows_it(opener, path) && fs::path(path).filename() == fs::path(place).filename();
+  });
+}
+
 }  // namespace
 
 Vantage vantageOn(const std::string& directory) {
@@ -280,6 +295,7 @@ std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& h
     if (begun.idle) continue;
     const std::string path = fs::path(directory) / place;
     const auto own = here.mounts.find(place);
+    if (at_home && hasMovedWithItsDirectory(opener, here, place)) continue;
     if (own == here.mounts.end())
       return fmt::format("{} was a mount point when the run began: is it mounted here?", path);
     if (auto difference = how.crosses ? compare(path, begun, own->second, true) : std::nullopt) return difference;

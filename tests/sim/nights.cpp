@@ -345,11 +345,13 @@ class Site {
     const auto is_silent = [&](const Place& place) {
       return silent_names_.contains(place) || filesystem_.isOutOfReach(place.parent);
     };
+    // A walk that could not register with every log has only its listings for a proof.
+    const bool lacked_log = filesystem_.metadata_server_down && info.proof == Proof::kRelisting;
+    rescan_lacked_log_ = lacked_log || (rescan_lacked_log_ && info.newest_time);
     for (Note note : rows.notes) {
       const Lack lack = lackOf(note);
       if (lack.why == Lack::kSkipped || lack.isPending()) continue;
-      // A walk that could not register with every log has only its listings for a proof.
-      const bool lacked_log = filesystem_.metadata_server_down && info.proof == Proof::kRelisting;
+      if (lack.why == Lack::kUnproved && rescan_lacked_log_ && note.id == rows.root && note.error == 0) continue;
       if (lack.why == Lack::kUnproved && (lacked_log || info.verdict == Verdict::kIncomplete)) continue;
       // One that left its name before the run saw it is listed as name~id in the root, which is then blind.
       if (const Bytes& name = note.place.name; !note.id && name.find('~') != Bytes::npos) {
@@ -445,6 +447,7 @@ class Site {
   bool lacks_log_ = false;            // the last night has walked, and perhaps could not register
   std::set<ObjectId> silenced_;       // what outages have hidden since it was last tried
   std::set<ObjectId> once_silenced_;  // since the last complete night
+  bool rescan_lacked_log_ = false;  // on any of its nights
   std::set<Place> silent_names_;      // that have led to the server that is down tonight
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;

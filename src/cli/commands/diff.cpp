@@ -155,8 +155,8 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
 // It is not resumed, since what it had found would be out of date.
 Exit diffWithSource(Session& session, const DiffOptions& options) {
   const SnapshotInfo saved = options.before.findWhole(session, absoluteLocation(options.after));
-  const bool cross_mounts = rulesOf(session.repository().load(saved)).cross_mounts;
-  const SourceDiffParameters parameters{saved, {absoluteLocation(options.after), cross_mounts}, options.read_data};
+  const SavedRules rules = rulesOf(session.repository().load(saved));
+  const SourceDiffParameters parameters{.snapshot = saved, .source = {absoluteLocation(options.after), rules.cross_mounts}, .read_data = options.read_data, .tags = rules.tags().names()};
   openSource(parameters.source);
   const SnapshotInfo& info = parameters.snapshot;
   ScratchRun scratch(session, options.runner,

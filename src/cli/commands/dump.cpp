@@ -71,7 +71,10 @@ Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes&
   const std::vector<Gap> own = gapsAt(snapshot, path);
   for (const auto& [kind, cause, meaning] : own) {
     const std::string why = meaning.empty() ? cause : fmt::format("it {}", meaning);
-    warn(fmt::format("{}{}{}. `sheaf explain` tells more", kLeads.at(kind), why.empty() ? "" : ": ", why));
+    // A file that could be dumped lacks nothing itself.
+    const bool is_above = kind == Gap::kMissing && !top.isDirectory();
+    const char* lead = is_above ? "this may be an earlier version, since it lies where the backup has missed" : kLeads.at(kind);
+    warn(fmt::format("{}{}{}. `sheaf explain` tells more", lead, why.empty() ? "" : ": ", why));
   }
   if (!top.isDirectory()) return own.empty() ? Exit::kComplete : Exit::kPartial;
   uint64_t gaps = 0;

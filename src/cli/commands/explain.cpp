@@ -212,6 +212,8 @@ std::optional<Explanation> explainAbsent(Repository& repository, SnapshotReader&
   const auto match = [&](bool is_directory) {
     return rules.compiled.match(way.exclude_state, way.missing, is_directory);
   };
+  if (const auto type = snapshot.excludedType(way.reached, way.missing); type && *type != FileType::kUnknown)
+    was_directory = *type == FileType::kDirectory;
   const bool is_directory = way.goes_on || was_directory.value_or(false);
   std::optional<size_t> rule = match(is_directory);
   const bool only_as_directory = !rule && !is_directory && !was_directory;

@@ -1,6 +1,7 @@
 """An answer about a directory counts what is lacking below it."""
 
 import os
+import shutil
 
 from mounts import Local, needs_root
 from nights.test_long_looks import short_night
@@ -77,3 +78,21 @@ def test_what_is_only_excluded_is_not_called_deleted(repo, tmp_path):
     lines = repo.json("find", "--deleted", "--type", "f")
     assert {line["path"]: [fate for fate in ("deleted", "excluded") if line[fate]] for line in lines} == {
         path: [fate] for path, fate in fates.items()}
+
+
+def test_an_exclusion_counts_only_for_what_it_has_left_out(repo, tmp_path):
+    source = tmp_path / "source"
+    options = ("--exclude", "build/", "--exclude-if-present", ".nobackup", *SMALL)
+    for name in ("a/build", "b/build/file", "c/file", "c/.nobackup", "d/file", "d/.nobackup"):
+        write(source / name, b"x")
+    repo.backup(source, *options)
+    (source / "a/build").unlink()
+    write(source / "a/build/file", b"x")
+    repo.backup(source, *options)
+    assert repo.json("explain", source / "a/build")[0]["state"] == "excluded"
+
+    shutil.rmtree(source / "b/build")
+    write(source / "b/build", b"precious")
+    (source / "c/.nobackup").unlink()
+    lines = repo("diff", "latest", source, code=None).stdout.splitlines()
+    assert [line for line in lines if line.startswith("+")] == ["+ b/build", "+ c/file"]

@@ -85,6 +85,16 @@ def test_explain_tells_why_a_file_was_skipped(repo, home):
         assert (line["state"], line["reason"]) == (state, "unreadable")
 
 
+@needs_root
+def test_dump_does_not_say_that_a_file_lacks_what_its_directory_does(repo, home):
+    (home / "bob").chmod(0)
+    without_privilege = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
+    repo.start("backup", home, "--name", "home", prefix=without_privilege).wait(code=3)
+    result = repo("dump", "latest", "bob/mail", code=3)
+    assert result.out == (home / "bob/mail").read_bytes()
+    assert "earlier version" in result.stderr and "not whole" not in result.stderr
+
+
 def test_a_path_of_a_snapshot_becomes_the_target(repo, home, tmp_path):
     repo("restore", "latest:ann/thesis", tmp_path / "thesis")
     assert_same(home / "ann/thesis", tmp_path / "thesis")

@@ -214,3 +214,17 @@ def test_a_mount_that_comes_on_an_empty_directory_after_the_walk_has_its_name(re
         write(tree / "above/new")
     backup.wait(0)
     assert b"above/data/f0" in repo.paths()
+
+
+@pytest.mark.parametrize("held", ["above", "large"])
+def test_a_stopped_run_resumes_after_a_rename_above_its_mount(repo, owned, tree, held):
+    fill(owned(Local, "tmpfs", fill(tree / "above") / "data").path / "project")
+    write(tree / "large", bytes(5 << 20))
+    with held_at(tree / held, repo, tree, "--cross-mounts") as backup:
+        backup.kill()
+    (tree / "above").rename(tree / "renamed")
+    try:
+        repo.backup(tree, *CROSS)
+        assert_restores_as(repo, tree)
+    finally:
+        (tree / "renamed").rename(tree / "above")
