@@ -73,12 +73,13 @@ bool isChange(const Difference& difference) {
 
 class SourceDiffWorker final : public Worker {
  public:
-  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data, std::vector<Bytes> tags,
-                   SegmentCache& scratch, Table linked)
+  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data,
+                   std::vector<Bytes> tags, SegmentCache& scratch, Table linked)
       : snapshot_(snapshot),
         contents_(contents),
         source_(source),
-        read_data_(read_data), tags_(std::move(tags)),
+        read_data_(read_data),
+        tags_(std::move(tags)),
         linked_(scratch, std::move(linked)) {}
 
   size_t width() const override { return kWidth; }
@@ -264,8 +265,7 @@ class SourceDiffWorker final : public Worker {
       const NameRow row = decodeName(names.row()->value);
       const bool has_types = row.type != FileType::kUnknown && entry.type != FileType::kUnknown;
       if (row.excluded) return !has_lost_tag && (!has_types || row.type == entry.type);
-      return !any_skipped || !isNoted(row.id) ||
-             snapshot_.requireRecord(row.id).data != ObjectRecord::kMissing;
+      return !any_skipped || !isNoted(row.id) || snapshot_.requireRecord(row.id).data != ObjectRecord::kMissing;
     });
   }
 
@@ -307,7 +307,8 @@ class SourceDiffProgram final : public Program {
         contents_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         source_(std::move(source)),
-        read_data_(parameters.read_data), tags_(parameters.tags) {}
+        read_data_(parameters.read_data),
+        tags_(parameters.tags) {}
 
   // What it had found would be out of date.
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {Resumption::kReplace}; }

@@ -16,8 +16,8 @@ constexpr std::string_view kUnreadCounter = "files_unread";
 struct SourceDiffParameters {
   SnapshotInfo snapshot;
   SourceOptions source;
-  bool read_data = false;  // also of files whose size, time and version agree
-  Bytes vantage;           // what the opening command saw (runner/vantage.h)
+  bool read_data = false;   // also of files whose size, time and version agree
+  Bytes vantage;            // what the opening command saw (runner/vantage.h)
   std::vector<Bytes> tags;  // the names of the files for which the backup left a directory's others out
 };
 

@@ -447,7 +447,7 @@ class Site {
   bool lacks_log_ = false;            // the last night has walked, and perhaps could not register
   std::set<ObjectId> silenced_;       // what outages have hidden since it was last tried
   std::set<ObjectId> once_silenced_;  // since the last complete night
-  bool rescan_lacked_log_ = false;  // on any of its nights
+  bool rescan_lacked_log_ = false;    // on any of its nights
   std::set<Place> silent_names_;      // that have led to the server that is down tonight
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;

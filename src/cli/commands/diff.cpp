@@ -156,7 +156,10 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
 Exit diffWithSource(Session& session, const DiffOptions& options) {
   const SnapshotInfo saved = options.before.findWhole(session, absoluteLocation(options.after));
   const SavedRules rules = rulesOf(session.repository().load(saved));
-  const SourceDiffParameters parameters{.snapshot = saved, .source = {absoluteLocation(options.after), rules.cross_mounts}, .read_data = options.read_data, .tags = rules.tags().names()};
+  const SourceDiffParameters parameters{.snapshot = saved,
+                                        .source = {absoluteLocation(options.after), rules.cross_mounts},
+                                        .read_data = options.read_data,
+                                        .tags = rules.tags().names()};
   openSource(parameters.source);
   const SnapshotInfo& info = parameters.snapshot;
   ScratchRun scratch(session, options.runner,

@@ -73,7 +73,8 @@ Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes&
     const std::string why = meaning.empty() ? cause : fmt::format("it {}", meaning);
     // A file that could be dumped lacks nothing itself.
     const bool is_above = kind == Gap::kMissing && !top.isDirectory();
-    const char* lead = is_above ? "this may be an earlier version, since it lies where the backup has missed" : kLeads.at(kind);
+    const char* lead =
+        is_above ? "this may be an earlier version, since it lies where the backup has missed" : kLeads.at(kind);
     warn(fmt::format("{}{}{}. `sheaf explain` tells more", lead, why.empty() ? "" : ": ", why));
   }
   if (!top.isDirectory()) return own.empty() ? Exit::kComplete : Exit::kPartial;
