@@ -51,8 +51,9 @@ Census::Finding compare(ByteView page, const CensusEntry& now) {
 }
 
 Layout layoutOf(CensusPage page, const Clocks& clocks) {
-  if (clocks.data.empty()) return {};
-  const uint32_t server = std::next(clocks.data.begin(), static_cast<int>(page.number % clocks.data.size()))->first;
+  const auto& servers = clocks.shown.data;
+  if (servers.empty()) return {};
+  const uint32_t server = std::next(servers.begin(), static_cast<int>(page.number % servers.size()))->first;
   return {{{.end = UINT64_MAX, .stripe_size = kMiB, .stripe_count = 1, .servers = {server}}}};
 }
 

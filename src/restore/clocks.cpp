@@ -10,7 +10,6 @@ namespace {
 
 // A target cuts a count of stripes to the servers that it has.
 constexpr uint32_t kAllServers = 256;
-constexpr int kMostRounds = 5;
 constexpr Duration kPatience = 20s;
 
 Attributes probeOn(uint32_t stripes, std::vector<uint32_t> servers = {}) {
@@ -26,48 +25,27 @@ std::unique_ptr<TargetObject> make(TargetObject* directory, ByteView name, const
   return made;
 }
 
-// The seconds that each clock shows. In a striped directory, the number that a name starts with picks the server.
-Clocks readClocks(TargetObject& striped, uint32_t stripes, std::vector<uint32_t>& data_servers, int round) {
-  Clocks shown;
-  parallelFor(stripes, kAllServers, [&](size_t i) {
-    const std::unique_ptr<TargetObject> file =
-        make(&striped, fmt::format("{}-{}", i, round), {.type = FileType::kSymlink, .mode = 0777, .link_target = "."});
-    shown.metadata[file->metadataServer()] = file->status().ctime.seconds;
-  });
-  parallelFor(data_servers.size(), kAllServers, [&](size_t i) {
-    const uint32_t server = data_servers[i];
-    const auto probe = [&] {
-      const Time stamp = make(&striped, fmt::format("{}-{}-data", i, round), probeOn(1, {server}))->stampOfWrite();
-      shown.data[server] = stamp.seconds;
-    };
-    try {
-      within(kPatience, [&] { tolerate(Fault::kUnavailable, probe); });
-    } catch (const TargetError&) {  // NOLINT(bugprone-empty-catch): see below
-    }
-  });
-  // One that is down or full takes no user's write either, and what it takes later the census shows.
-  std::erase_if(data_servers, [&](uint32_t server) { return !shown.data.contains(server); });
-  return shown;
+Time timeAt(int64_t nanoseconds) {
+  constexpr int64_t kSecond = 1s / 1ns;
+  return {nanoseconds / kSecond, static_cast<uint32_t>(nanoseconds % kSecond)};
 }
 
-int64_t aheadOf(const std::map<uint32_t, int64_t>& clocks, uint32_t server) {
-  return clocks.contains(server) ? clocks.at(server) : 0;
-}
+int64_t slowestOf(const ChangeTimes& shown) { return std::ranges::min(shown.metadata | std::views::values); }
 
 }  // namespace
 
-Time Clocks::ofChange(const TargetObject& object, Time stamp) const {
-  const int64_t ahead = std::min(aheadOf(metadata, object.metadataServer()), aheadOf(metadata, object.serverOfName()));
-  return {stamp.seconds - ahead, stamp.nanoseconds};
-}
+Time Clocks::time() const { return timeAt(slowestOf(shown)); }
 
-Time Clocks::ofWrite(const Layout& layout, Time stamp) const {
-  std::optional<int64_t> least;
-  for (const LayoutExtent& extent : layout.extents) {
-    for (const uint32_t server : extent.servers) least = std::min(least.value_or(INT64_MAX), aheadOf(data, server));
+Time Clocks::lastChange(TargetObject& object, Time ctime) const {
+  const ChangeTimes times = areMany() ? object.changeTimes() : ChangeTimes();
+  if (times.metadata.empty()) return ctime;
+  const int64_t slowest = slowestOf(shown);
+  int64_t last = 0;
+  for (const auto kind : {&ChangeTimes::metadata, &ChangeTimes::data}) {
+    for (const auto& [server, time] : times.*kind)
+      last = std::max(last, time - ((shown.*kind).contains(server) ? (shown.*kind).at(server) - slowest : 0));
   }
-  if (!least && !data.empty()) least = std::ranges::min(data | std::views::values);
-  return {stamp.seconds - least.value_or(0), stamp.nanoseconds};
+  return timeAt(last);
 }
 
 Clocks measureClocks(const std::string& location, const Handle& directory, ByteView name) {
@@ -78,19 +56,28 @@ Clocks measureClocks(const std::string& location, const Handle& directory, ByteV
            {.type = FileType::kDirectory, .mode = 0700, .layout = {.directory_stripes = kAllServers}});
   const uint32_t stripes = std::max(striped->attributes().layout.directory_stripes, 1U);
   const Attributes wide = probeOn(kAllServers);
-  std::vector<uint32_t> data_servers =
+  const std::vector<uint32_t> data_servers =
       make(striped.get(), "wide", wide)->setAttributes(wide).attributes.layout.extents.at(0).servers;
-  // Stamps are whole seconds. Two equal rounds show that no clock has ticked between them.
-  Clocks clocks = readClocks(*striped, stripes, data_servers, 0);
-  for (int round = 1; round < kMostRounds; ++round) {
-    const Clocks last = std::exchange(clocks, readClocks(*striped, stripes, data_servers, round));
-    if (last.metadata == clocks.metadata && last.data == clocks.data) break;
-  }
-  const int64_t slowest = std::ranges::min(clocks.metadata | std::views::values);
-  for (auto* servers : {&clocks.metadata, &clocks.data}) {
-    for (auto& [server, seconds] : *servers) seconds -= slowest;
-  }
-  return clocks;
+  ChangeTimes shown;
+  // In a striped directory, the number that a name starts with picks the server.
+  parallelFor(stripes, kAllServers, [&](size_t i) {
+    const Attributes link{.type = FileType::kSymlink, .mode = 0777, .link_target = "."};
+    shown.metadata.merge(make(striped.get(), std::to_string(i), link)->changeTimes().metadata);
+  });
+  parallelFor(data_servers.size(), kAllServers, [&](size_t i) {
+    const auto probe = [&] {
+      const auto file = make(striped.get(), fmt::format("{}-data", i), probeOn(1, {data_servers[i]}));
+      file->write({{{0, 1}}, Bytes(1, '1')}, 1);
+      file->close();
+      shown.data.merge(file->changeTimes().data);
+    };
+    try {
+      within(kPatience, [&] { tolerate(Fault::kUnavailable, probe); });
+    } catch (const TargetError&) {  // NOLINT(bugprone-empty-catch)
+      // One that is down or full takes no user's write either, and what it takes later the census shows.
+    }
+  });
+  return {shown};
 }
 
 }  // namespace sheaf::restoring

@@ -24,10 +24,7 @@ void judgePlace(Context& context, TargetDirectory& judged, ObjectId saved_id, Ta
   Originals& originals = context.originals;
   if (context.parameters.overwrite == Overwrite::kNever || judged.came_later) return;
   if (directory.liesApartFrom(parent)) judged.clock_lag.reset();
-  if (!judged.clock_lag && !directory.isLocal()) {
-    judged.clock_lag = originals.measureLag(directory);
-    originals.noteChanged(judged, directory, found);
-  }
+  if (!judged.clock_lag && !directory.isLocal()) originals.setLag(judged, directory, found);
   judged.came_later =
       !holdsOwnData(context, saved_id) &&
       originals.mayHaveCome(asOnSharedWay(judged, context.parameters, place), parent, place.name, directory, found);

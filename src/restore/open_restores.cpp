@@ -8,6 +8,7 @@
 #include "repository/holds.h"
 #include "repository/listing.h"
 #include "restore/worker.h"
+#include "target/posix/spellings.h"
 
 namespace sheaf {
 
@@ -49,6 +50,10 @@ OpenRestore OpenRestore::of(const RestoreParameters& parameters) {
 
 namespace {
 
+bool hasRecordOf(const OpenRestore& other, const std::string& place) {
+  return isTargetDirectory(place + '/' + restoring::topNameOf(other.name));
+}
+
 // Another machine has other paths and other device numbers, so only the record that it has left shows its target.
 std::optional<std::string> findByRecord(const OpenRestore& other, const RestoreParameters& own) {
   const std::string& location = own.target.location;
@@ -61,24 +66,60 @@ std::optional<std::string> findByRecord(const OpenRestore& other, const RestoreP
   if (pathWithin(other.top, own.wishes.top))
     places.push_back(location + '/' + normalPath(other.top.substr(own.wishes.top.size())));
   const auto found = std::ranges::find_if(places, [&](const std::string& place) {
-    return isTargetDirectory(place + '/' + restoring::topNameOf(other.name));
+    return hasRecordOf(other, place);
   });
   return found == places.end() ? std::nullopt : std::optional(*found);
 }
 
-// Whether this machine has mounted only a part of a server's tree, which ends less than so many names above the target.
-bool cannotSeeUp(Target& target, const std::string& location, size_t names) {
-  if (!location.starts_with('/')) return false;
+// Whether only a part of a tree is mounted here, and the rest may hold a directory from which `way` leads to the target.
+bool cannotSeeUp(const OpenRestore& other, Target& target, const std::string& location, const Bytes& way, const posix::Spellings& spellings) {
   std::filesystem::path above = location;
-  for (; names > 0; --names) above = above.parent_path();
+  for (size_t names = splitPath(way).size(); names > 0; --names) above = above.parent_path();
   bool cannot = false;
   std::ignore = restoring::catchTrouble({}, [&] {
     const auto own = restoring::openObject(target, target.root(), FileType::kDirectory);
-    if (own->isLocal()) return;
+    const std::optional<std::string> inner = spellings.inPartialMount(location);
+    const bool fits = inner && (inner->ends_with('/' + way) || ('/' + way).ends_with(*inner));
+    if (own->isLocal() && (!fits || hasRecordOf(other, other.target))) return;
     const std::unique_ptr<Target> outer = openTarget({above});
     cannot = own->liesApartFrom(*restoring::openObject(*outer, outer->root(), FileType::kDirectory));
   });
   return cannot;
+}
+
+bool overlap(const std::string& one, const std::string& other) {
+  return pathWithin(normalPath(one), normalPath(other)) || pathWithin(normalPath(other), normalPath(one));
+}
+
+// What those paths cover of `top`, as paths from there.
+std::vector<Bytes> partsOf(const Bytes& top, const std::vector<Bytes>& paths) {
+  std::vector<Bytes> parts;
+  for (const Bytes& path : paths) {
+    if (pathWithin(top, path)) coverPath(parts, "");
+    if (pathWithin(path, top)) coverPath(parts, normalPath(path.substr(top.size())));
+  }
+  return parts;
+}
+
+// False unless a bind mount hides that one target holds the other.
+bool respell(OpenRestore& other, const std::string& location, const posix::Spellings& spellings) {
+  const auto spell_within = [&](const std::string& inner, const std::string& outer, std::string& spelled) {
+    const std::vector<std::string> paths = spellings.of(inner);
+    const auto found = std::ranges::find_if(paths, [&](const auto& path) { return posix::pathBelow(outer, path).has_value(); });
+    if (found != paths.end()) spelled = *found;
+    return found != paths.end();
+  };
+  return spell_within(other.target, location, other.target) || spell_within(location, other.target, other.own_target);
+}
+
+// What bind mounts show at or below `location` of all that the other may replace.
+std::vector<Bytes> boundParts(const OpenRestore& other, const std::string& location, const posix::Spellings& spellings) {
+  std::vector<Bytes> shown;
+  for (const Bytes& path : other.overwritten) {
+    for (const std::string& top : spellings.ofAllBelow('/' + normalPath(joinPath(other.target, path))))
+      shown.push_back(normalPath(top));
+  }
+  return partsOf(normalPath(location), shown);
 }
 
 }  // namespace
@@ -86,22 +127,24 @@ bool cannotSeeUp(Target& target, const std::string& location, size_t names) {
 void seeFromHere(OpenRestore& other, Target* target, const RestoreParameters& own) {
   const std::string& location = own.target.location;
   other.target = spelledAs(location, other.target);
-  const Bytes ours = normalPath(location);
-  if (target == nullptr || other.overwritten.empty() || own.overwritten.empty() ||
-      pathWithin(ours, normalPath(other.target)) || pathWithin(normalPath(other.target), ours))
+  if (target == nullptr || other.overwritten.empty() || own.overwritten.empty() || overlap(location, other.target))
     return;
   if (const std::optional<std::string> found = findByRecord(other, own)) {
     other.target = *found;
   } else {
-    if (!pathWithin(own.wishes.top, other.top)) return;
-    // It may be at work above this machine's mount, and nothing here could show that it is not.
-    const Bytes way = normalPath(own.wishes.top.substr(other.top.size()));
-    if (!cannotSeeUp(*target, location, splitPath(way).size())) return;
-    other.target = location;
-    for (const Bytes& path : std::exchange(other.overwritten, {})) {
-      if (pathWithin(way, path)) other.overwritten.emplace_back();
-      if (pathWithin(path, way)) other.overwritten.push_back(normalPath(path.substr(way.size())));
+    if (!location.starts_with('/')) return;
+    const posix::Spellings spellings;
+    const bool has_these_mounts = other.host == own.host && other.target.starts_with('/');
+    if (has_these_mounts && respell(other, location, spellings)) return;
+    std::vector<Bytes> parts = has_these_mounts ? boundParts(other, location, spellings) : std::vector<Bytes>();
+    if (parts.empty() && pathWithin(own.wishes.top, other.top)) {
+      // It may be at work above what is mounted here, and nothing here could show that it is not.
+      const Bytes way = normalPath(own.wishes.top.substr(other.top.size()));
+      if (cannotSeeUp(other, *target, location, way, spellings)) parts = partsOf(way, other.overwritten);
     }
+    if (parts.empty()) return;
+    other.target = location;
+    other.overwritten = std::move(parts);
   }
   other.host = own.host;
   if (other.target == location) other.root = OpenRestore::of(own).root;

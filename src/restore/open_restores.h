@@ -24,6 +24,8 @@ struct OpenRestore {
   std::string host;
   bool is_small = false;
   Bytes top;
+  // Not stored. If a bind mount hides that the asking restore's target lies in this one: its path by way of this one.
+  std::string own_target;
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

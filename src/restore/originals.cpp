@@ -24,29 +24,30 @@ Bytes noteOnPlace(const TargetObject& parent, ByteView name, const TargetObject&
   return "place of " + encode(directory.handle().id) + encode(parent.handle().id) + Bytes(name);
 }
 
-Bytes noteOnQuiet(const TargetObject& directory, const Attributes& status, std::optional<Time> since) {
-  return "quiet " + encode(directory.handle().id) + encode(status.ctime) + encode(status.mtime) + encode(since);
-}
-
 // These go on from noteOn(). That the file's digest has been noted, and which it is.
 Bytes noteOnContents(const Bytes& file, ByteView digest = {}) { return "contents of " + file + Bytes(digest); }
 
 // That the restore has left the file with so many names, and with which ctime.
-Bytes noteOnNamesLeft(const Bytes& file, uint32_t links, std::optional<Time> ctime = {}) {
-  return "names of " + file + encode(links) + encode(ctime);
+Bytes noteOnNamesLeft(const Bytes& file, const Attributes& status) {
+  return "names of " + file + encode(status.links) + encode(std::optional(status.ctime));
 }
 
-// Up to the first, a file is read for each of its names. Beyond the second, one task might never get through it.
+// Up to this, a file is read for each of its names.
 constexpr uint64_t kMostBytesReadAgain = 16 * kMiB;
-constexpr uint64_t kMostBytesRead = kGiB;
 
+// Nothing if it cannot be read.
 std::optional<Bytes> digestOf(TargetObject& file, const Attributes& status) try {
+  if (const std::optional<uint64_t> version = file.dataVersion()) return encode(*version);
+  constexpr uint64_t kPiece = 256 * kKiB;
   XXH128_hash_t hash{};
   const uint64_t size = status.type == FileType::kRegular ? status.size : 0;
-  if (size > kMostBytesRead) return std::nullopt;
-  for (uint64_t at = 0; at < size; at += 256 * kKiB) {
-    const Bytes bytes =
-        file.read({at, std::min<uint64_t>(256 * kKiB, size - at)}) + encode(hash.high64) + encode(hash.low64);
+  for (uint64_t at = 0; at < size; at += kPiece) {
+    at = file.nextData(at) / kPiece * kPiece;
+    if (at >= size) break;
+    Bytes bytes = file.read({at, std::min(kPiece, size - at)});
+    // Whether zeros show as a hole may depend on what is cached.
+    if (bytes.find_first_not_of('\0') == Bytes::npos) continue;
+    bytes += encode(at) + encode(hash.high64) + encode(hash.low64);
     hash = XXH3_128bits(bytes.data(), bytes.size());
   }
   return encode(hash.high64) + encode(hash.low64);
@@ -119,12 +120,7 @@ bool Originals::isLater(const TargetDirectory& in, Time time) const {
 }
 
 bool Originals::isUnchanged(const TargetDirectory& in, TargetObject& object, const Attributes& status) const {
-  const Clocks& clocks = parameters_.clocks;
-  if (isLater(in, clocks.ofChange(object, status.ctime))) return false;
-  // A data server whose clock is behind moves only the mtime.
-  if (clocks.data.empty() || status.type != FileType::kRegular || status.mtime > status.ctime) return true;
-  const Layout layout = status.layout.extents.empty() ? object.attributes().layout : status.layout;
-  return !isLater(in, clocks.ofWrite(layout, status.mtime));
+  return !isLater(in, parameters_.clocks.lastChange(object, status.ctime));
 }
 
 bool Originals::hasNote(const Bytes& note) {
@@ -146,12 +142,28 @@ bool Originals::hasDirectory(const TargetDirectory& in, TargetObject& directory,
 }
 
 bool Originals::isAsNoted(TargetObject& file) {
-  const Attributes is = file.attributes();
-  const Bytes looks = noteOn(file, is);
-  if (hasNote(noteOnNamesLeft(looks, is.links, is.ctime))) return true;
-  if (!hasNote(noteOnContents(looks))) return hasNote(looks) && !hasNote(noteOnNamesLeft(looks, is.links));
-  const std::optional<Bytes> digest = digestOf(file, is);
-  return digest && hasNote(noteOnContents(looks, *digest));
+  // Other walkers move its ctime twice for each name that they replace.
+  constexpr int kMostReadingsInVain = 4;
+  constexpr Duration kPatienceWithWalker = 5s;
+  const Instant until = now() + kPatienceWithWalker;
+  for (int in_vain = 0; in_vain < kMostReadingsInVain;) {
+    const Attributes is = file.attributes();
+    const Bytes looks = noteOn(file, is);
+    if (hasNote(noteOnNamesLeft(looks, is))) return true;
+    if (!hasNote(noteOnContents(looks))) {
+      // It cannot be read, so only the walker that has changed it can vouch for it.
+      if (now() >= until) awaited_in_vain_ = noteOnNamesLeft(looks, is);
+      if (awaited_in_vain_ == noteOnNamesLeft(looks, is) || !hasNote(looks)) return false;
+      sleepFor(50ms);
+      continue;
+    }
+    const std::optional<Bytes> digest = digestOf(file, is);
+    if (!digest || !hasNote(noteOnContents(looks, *digest))) return false;
+    const Attributes after = file.status();
+    if (after.ctime == is.ctime) return true;
+    in_vain += after.links == is.links ? 1 : 0;
+  }
+  return false;
 }
 
 Originals::Proof Originals::proofOf(const TargetDirectory& in, ByteView name, TargetObject& file,
@@ -170,9 +182,14 @@ Overwrite Originals::ruleFor(const TargetDirectory& in, ByteView name, TargetObj
   return is_original ? rule : Overwrite::kNever;
 }
 
+Bytes Originals::noteOnQuiet(const TargetDirectory& in, TargetObject& directory, const Attributes& status) const {
+  const Time changed = parameters_.clocks.lastChange(directory, status.ctime);
+  return "quiet " + encode(directory.handle().id) + encode(changed) + encode(status.mtime) + encode(beginningIn(in));
+}
+
 bool Originals::isQuiet(const TargetDirectory& in, TargetObject& directory) {
   const Attributes status = directory.status();
-  return isUnchanged(in, directory, status) || hasNote(noteOnQuiet(directory, status, beginningIn(in)));
+  return isUnchanged(in, directory, status) || hasNote(noteOnQuiet(in, directory, status));
 }
 
 bool Originals::hasAnyToken(TargetObject& directory) {
@@ -249,23 +266,25 @@ void Originals::change(const TargetDirectory& in, TargetObject& directory, std::
   if (was_quiet) noteQuiet(in, directory);
 }
 
-void Originals::noteChanged(const TargetDirectory& in, TargetObject& directory, const Attributes& before) {
-  if (!isAsAtFirst(in, directory, before)) return;
+void Originals::setLag(TargetDirectory& judged, TargetObject& directory, const Attributes& before) {
+  const Time changed = parameters_.clocks.lastChange(directory, before.ctime);
+  judged.clock_lag = measureLag(directory);
+  if (isLater(judged, changed) || census_.find(CensusEntry::ofObject(directory, before)) > Census::kSame) return;
   note(directory, before);
-  noteQuiet(in, directory);
+  noteQuiet(judged, directory);
 }
 
 void Originals::noteQuiet(const TargetDirectory& in, TargetObject& directory) {
-  addNote(noteOnQuiet(directory, directory.status(), beginningIn(in)));
+  addNote(noteOnQuiet(in, directory, directory.status()));
 }
 
 void Originals::note(const TargetObject& object, const Attributes& attributes) { addNote(noteOn(object, attributes)); }
 
 // False if it has changed while it was read.
-bool Originals::noteFile(TargetObject& file, const Attributes& attributes) {
+bool Originals::noteFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes) {
   const Bytes looks = noteOn(file, attributes);
   const std::optional<Bytes> digest = digestOf(file, attributes);
-  if (file.status().ctime != attributes.ctime) return false;
+  if (file.status().ctime != attributes.ctime || !isUnchanged(in, file, attributes)) return false;
   if (digest) addNote(noteOnContents(looks, *digest));
   addNote(digest ? noteOnContents(looks) : looks);
   return true;
@@ -278,27 +297,25 @@ void Originals::noteBeforeLinking(const TargetDirectory& in, TargetObject& file)
   if (status.links < 2 || !isAsAtFirst(in, file, status)) return;
   Attributes attributes = file.attributes();
   attributes.ctime = status.ctime;
-  noteFile(file, attributes);
+  noteFile(in, file, attributes);
 }
 
 int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
                       absl::FunctionRef<int()> call) {
   if (status.links < 2 || status.type == FileType::kDirectory) return call();
+  const bool has_version = file.dataVersion().has_value();
   // It may have changed just now.
   const Attributes before = file.attributes();
   const Proof proof = proofOf(in, name, file, before);
   if (proof == Proof::kNone) return EEXIST;
   const Bytes looks = noteOn(file, before);
-  if (proof == Proof::kUntouched && !noteFile(file, before)) return EEXIST;
+  const auto is_still_untouched = [&] { return noteFile(in, file, before) && file.status().ctime == before.ctime; };
+  if (proof == Proof::kUntouched && !is_still_untouched() && !isAsNoted(file)) return EEXIST;
+  const bool is_read_again = !file.hasLastingId() || before.size <= kMostBytesReadAgain / before.links || has_version;
   if (const int error = call()) return error;
-  if (!file.hasLastingId() || (before.size <= kMostBytesReadAgain / before.links && hasNote(noteOnContents(looks))))
-    return 0;
+  if (is_read_again && hasNote(noteOnContents(looks))) return 0;
   // Another walker may have taken its last name.
-  unlessGone([&] {
-    const Attributes after = file.status();
-    addNote(noteOnNamesLeft(looks, after.links, after.ctime));
-    addNote(noteOnNamesLeft(looks, after.links));
-  });
+  unlessGone([&] { addNote(noteOnNamesLeft(looks, file.status())); });
   return 0;
 }
 
@@ -314,8 +331,8 @@ std::optional<uint32_t> Originals::closedModeOf(const TargetObject& directory, u
 }
 
 bool hasComeIntoSharedTarget(const RestoreParameters& parameters) {
-  const Bytes own = normalPath(parameters.target.location);
   return std::ranges::any_of(parameters.shared, [&](const SharedRestore& other) {
+    const Bytes own = normalPath(other.own_target);
     const Bytes above = normalPath(other.target);
     const auto target = pathWithin(own, above) ? openTargetOf(other, parameters.target) : nullptr;
     if (!target) return false;

@@ -6,8 +6,8 @@
 // the beginning.
 //
 // The restore itself moves the ctime of a directory which it works in, and of a file of which it
-// replaces one name. So it first leaves a note with the object's id and attributes, and a file's digest, and while
-// these stay as noted the object is still an original. Notes lie in the target, where they outlast a task that runs
+// replaces one name. So it first leaves a note with the object's id and attributes, and a file's digest or data
+// version, and while these stay as noted the object is still an original. Notes lie in the target, where they outlast a task that runs
 // twice and a lost scratch.
 //
 // Moving a directory leaves the ctimes below it alone. It moves its own, and its new parent's. So a directory was in
@@ -46,16 +46,14 @@ class Originals {
   bool isQuiet(const TargetDirectory& in, TargetObject& directory);
 
   // The rest write to the target.
-  // For the top of a mount, or below a root that has no clock to read. Nothing if nothing can be made in it.
-  std::optional<int64_t> measureLag(TargetObject& directory);
+  // For the top of a mount, or below a root that has no clock to read. It stays unknown if nothing can be made there.
+  void setLag(TargetDirectory& judged, TargetObject& directory, const Attributes& before);
   // For a directory that was in its place, before it is changed. A token also needs the right to write to it.
   void notePlace(TargetDirectory& judged, const TargetObject& parent, ByteView name, TargetObject& directory);
   void removeToken(TargetObject& directory);
   // Around a change that the restore makes to a directory, after which that has `mode`.
   void change(const TargetDirectory& in, TargetObject& directory, std::optional<uint32_t> mode,
               absl::FunctionRef<void()> call);
-  // Likewise after one, if the directory had `before` until then.
-  void noteChanged(const TargetDirectory& in, TargetObject& directory, const Attributes& before);
   void noteQuiet(const TargetDirectory& in, TargetObject& directory);
   // For an original.
   void note(const TargetObject& object, const Attributes& attributes);
@@ -81,6 +79,7 @@ class Originals {
   };
 
   std::optional<Time> beginningIn(const TargetDirectory& in) const;
+  std::optional<int64_t> measureLag(TargetObject& directory);
   bool isLater(const TargetDirectory& in, Time time) const;
   bool isUnchanged(const TargetDirectory& in, TargetObject& object, const Attributes& status) const;
   bool isAsAtFirst(const TargetDirectory& in, TargetObject& object, const Attributes& status);
@@ -88,8 +87,9 @@ class Originals {
   // How a file is known to be an original.
   enum class Proof : uint8_t { kNone, kUntouched, kNoted };
   Proof proofOf(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status);
-  bool noteFile(TargetObject& file, const Attributes& attributes);
+  bool noteFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes);
   bool isAsNoted(TargetObject& file);
+  Bytes noteOnQuiet(const TargetDirectory& in, TargetObject& directory, const Attributes& status) const;
   bool hasAnyToken(TargetObject& directory);
   bool hasNote(const Bytes& note);
   void addNote(Bytes note);
@@ -98,6 +98,7 @@ class Originals {
   Staging& staging_;
   std::set<Bytes>& unwritten_;
   std::vector<std::unique_ptr<Other>> others_;
+  Bytes awaited_in_vain_;  // a note
   Census census_{staging_, parameters_.snapshot.id, parameters_.staging.attempt.empty() ? &unwritten_ : nullptr};
 };
 

@@ -181,7 +181,7 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
     // The comparison vouches only for the file as it was when that began.
     if (occupant) occupant->found.ctime = large.seen.ctime;
     if ((occupant && settle(*occupant)) || work_.mode == FileWork::kAdopt) return;
-    return replaceLater(work_, record_, large.seen, step_);
+    return replaceLater(work_, record_, occupant ? occupant->judged(large.seen) : Sighting(), step_);
   }
   if (!holds) {
     const std::unique_ptr<TargetObject> staging = openObject(context_.target, large.staging, FileType::kDirectory);
@@ -276,7 +276,7 @@ bool Placement::linkName(TargetObject& file, const Sighting& seen) {
       keep(*occupant, occupant->evidence.looks_restored ? "link" : listOf(occupant->differences));
       return false;
     }
-    error = moveOver(file, slot.directory(), slot.name(), occupant ? Sighting::of(occupant->found) : Sighting());
+    error = moveOver(file, slot.directory(), slot.name(), occupant ? occupant->judged() : Sighting());
   }
   requireSuccess(error);
   return linked(/*written=*/true);
@@ -318,6 +318,7 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   if (decide(rule()) != Decision::kReplace) return occupant;
   const Overwrite its_rule = ruleFor(*occupant.object, occupant.found);
   occupant.changed_since = its_rule != rule() && mayReplace(rule(), saved_, occupant.found);
+  occupant.goes_by_rule = mayReplace(its_rule, saved_, occupant.found);
   decide(its_rule);
   return occupant;
 }
@@ -486,7 +487,7 @@ void Placement::complete(TargetObject& file, TargetObject& staging, const Staged
       staging.remove(temporary, FileType::kRegular);
       return;
     }
-    error = moveOver(file, staging, temporary, occupant ? Sighting::of(occupant->found) : Sighting());
+    error = moveOver(file, staging, temporary, occupant ? occupant->judged() : Sighting());
   }
   requireSuccess(error);
   countMovedIn(file, staged.read_back);
@@ -513,12 +514,13 @@ int Placement::moveOver(TargetObject& file, TargetObject& staging, const Bytes& 
   directory_.requireReplaceable();
   const std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
   if (!holder) return moveIn(file, staging, temporary);
-  const Attributes found = holder->status();
+  const LastLook seen = holder->look();
+  const Attributes& found = seen.status;
   const auto replace = [&] {
     return addName(
-        file, [&] { return replaceUnlessWritten(context_, directory_, name(), *holder, found, staging, temporary); });
+        file, [&] { return replaceUnlessWritten(context_, directory_, name(), *holder, seen, staging, temporary); });
   };
-  if (!mayReplace(ruleFor(*holder, found), saved_, found)) return Sighting::of(found) == judged ? replace() : EEXIST;
+  if (!mayReplace(ruleFor(*holder, found), saved_, found)) return Sighting::of(holder->status()) == judged ? replace() : EEXIST;
   if (context_.isVeiled(work_.directory)) return replace();
   return context_.originals.unlink(directory_.directory(), name(), *holder, found, replace);
 }

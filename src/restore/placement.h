@@ -62,6 +62,10 @@ class Placement {
     Evidence evidence;
     Decision decision = Decision::kKeep;
     bool changed_since = false;  // the rule would replace it, if it were an original
+    bool goes_by_rule = false;   // and so must still be an original when it goes
+
+    Sighting judged(const Sighting& seen) const { return goes_by_rule ? Sighting() : seen; }
+    Sighting judged() const { return judged(Sighting::of(found)); }
   };
 
   const Bytes& name() const { return work_.name(); }

@@ -4,6 +4,7 @@
 
 #include "base/retry.h"
 #include "browse/lost.h"
+#include "model/rights.h"
 #include "restore/entering.h"
 #include "restore/worker.h"
 #include "target/xattrs.h"
@@ -57,6 +58,7 @@ std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, Restor
   const bool plain = found.uid == parameters.own_user && found.mode == 0755;
   if ((plain || !parameters.selective) && isEmpty(root) && adopt(root, found, parameters)) return Origin::kNew;
   if (parameters.selective || stands_in || unseen) return Origin::kForeign;
+  if (entering == Entering::kTakeOver) originals.note(root, withMode(found, kUnfinishedMode));
   return enter(root, found, entering, parameters.own_user);
 }
 
@@ -64,8 +66,8 @@ std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, Restor
 // second on Lustre.
 Time awaitTick(Staging& staging, const Clocks& clocks) {
   constexpr Duration kLongestTick = 2s;
-  // Each server ticks at a moment of its own, so its offset is known only to a second.
-  if (!clocks.metadata.empty()) sleepFor(1s);
+  // They are read more finely than a ctime is kept.
+  if (clocks.areMany()) sleepFor(1s);
   const Time began = staging.readClock(clocks);
   Time time = began;
   for (Duration pause = 2ms, waited{}; time == began && waited < kLongestTick;

@@ -24,12 +24,12 @@ void putBack(Context& context, OpenDirectory& directory, ByteView name, TargetOb
 }  // namespace
 
 int replaceUnlessWritten(Context& context, OpenDirectory& directory, ByteView name, TargetObject& holder,
-                         const Attributes& seen, TargetObject& staging, ByteView temporary) {
-  const bool is_open = seen.type == FileType::kRegular && holder.keepBeyondItsName();
+                         const LastLook& seen, TargetObject& staging, ByteView temporary) {
+  const bool is_open = seen.status.type == FileType::kRegular && holder.keepBeyondItsName();
   const int error = staging.moveOver(temporary, directory.object(), name, holder, seen);
   bool was_written = false;
   if (error == 0 && is_open)
-    unlessGone([&] { was_written = Sighting::of(holder.status()).looks != Sighting::of(seen).looks; });
+    unlessGone([&] { was_written = !holder.look().isLike(seen); });
   if (!was_written) return error;
   putBack(context, directory, name, holder);
   return EEXIST;

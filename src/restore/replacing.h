@@ -4,9 +4,9 @@
 
 namespace sheaf::restoring {
 
-// Moves `temporary` over `holder`, whose status was `seen`. No rename has a condition, so a write may reach the holder
+// Moves `temporary` over `holder`, which was as `seen`. No rename has a condition, so a write may reach the holder
 // in the instant before. Then the name gets that work back, and the result is EEXIST. Throws TargetError.
 int replaceUnlessWritten(Context& context, OpenDirectory& directory, ByteView name, TargetObject& holder,
-                         const Attributes& seen, TargetObject& staging, ByteView temporary);
+                         const LastLook& seen, TargetObject& staging, ByteView temporary);
 
 }  // namespace sheaf::restoring

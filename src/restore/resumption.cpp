@@ -140,12 +140,13 @@ class Decider {
   void shareBeginningWith(const OpenRestore& other) {
     if (std::ranges::count(resumed_.shared, other.name, &SharedRestore::name) > 0) return;
     SharedRestore shared{other.name, other.root == own_.root ? own_.target : other.target, other.began};
-    const Bytes root = normalPath(own_.target);
+    shared.own_target = other.own_target.empty() ? own_.target : other.own_target;
+    const Bytes root = normalPath(shared.own_target);
     const auto below = [](const std::string& target, std::vector<Bytes> paths) {
       for (Bytes& path : paths) path = normalPath(joinPath(target, path));
       return paths;
     };
-    const std::vector<Bytes> ours = below(own_.target, own_.overwritten);
+    const std::vector<Bytes> ours = below(shared.own_target, own_.overwritten);
     const std::vector<Bytes> theirs =
         below(shared.target, other.overwrites.empty() ? other.overwritten : std::vector{Bytes()});
     const auto is_theirs = [&](const Bytes& path) {

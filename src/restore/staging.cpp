@@ -56,9 +56,7 @@ std::unique_ptr<TargetObject> makePrivate(TargetObject& parent, ByteView name, c
 
 Time timeOfProbe(TargetObject& directory, const Bytes& name, const Clocks& clocks) {
   const std::unique_ptr<TargetObject> probe = makePrivate(directory, name);
-  // A new directory has its time from the server of its name, which need not be its own.
-  if (!clocks.metadata.empty()) probe->adjust({.mode = S_IRWXU | S_ISVTX});
-  const Time time = clocks.ofChange(*probe, probe->status().ctime);
+  const Time time = clocks.lastChange(*probe, probe->status().ctime);
   directory.remove(name, FileType::kDirectory);
   return time;
 }
@@ -162,9 +160,9 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   const Time made = top->status().ctime;
   const Bytes probes = attempt_ + "-clocks";
   const Clocks clocks = measure(top->handle(), probes);
-  if (!clocks.metadata.empty()) removeTree(*top, probes, 1);
+  if (clocks.areMany()) removeTree(*top, probes, 1);
   if (!record.since) {
-    record.since = clocks.metadata.empty() ? made : timeOfProbe(*top, probes, clocks);
+    record.since = clocks.areMany() ? clocks.time() : made;
     const Bytes name = attempt_ + "-probe";
     record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}, {}), {}))->attributes());
     top->remove(name, FileType::kDirectory);

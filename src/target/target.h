@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/throttle.h"
 #include "model/attributes.h"
+#include "simfs/client/types.h"
 
 namespace sheaf {
 
@@ -49,6 +50,20 @@ struct ReadBack {
   int error = 0;          // the errno of the first thing that it refused. Other things it drops without a word.
 };
 
+using simfs::ChangeTimes;
+
+// A file as it was just before it was judged.
+struct LastLook {
+  // The ctime is left out, since a rename moves it.
+  bool isLike(const LastLook& other) const {
+    const auto looks = [](const Attributes& a) { return std::tie(a.mode, a.uid, a.gid, a.size, a.mtime); };
+    return looks(status) == looks(other.status) && data_version == other.data_version;
+  }
+
+  Attributes status;
+  std::optional<uint64_t> data_version;
+};
+
 class TargetObject;
 
 // Where a file is going to be moved. It may decide the file's server and its default layout.
@@ -74,9 +89,11 @@ class TargetObject {
   virtual bool mayBeOwn() const = 0;
   // Whether this machine's clock gives it its times.
   virtual bool isLocal() const { return true; }
-  // With Habits::has_many_clocks: the server whose clock gives it its ctime, and the one that did if it was moved here.
-  virtual uint32_t metadataServer() const { return 0; }
-  virtual uint32_t serverOfName() const { return metadataServer(); }
+  // Empty unless each of its servers has a clock of its own.
+  virtual ChangeTimes changeTimes() { return {}; }
+  // Every write changes it. Nothing where the target has no such thing, and for all but regular files.
+  virtual std::optional<uint64_t> dataVersion() { return std::nullopt; }
+  LastLook look() { return {status(), dataVersion()}; }
 
   // At least the type, mode, owner, size, times and link count, for one request at most, and from no client's cache.
   virtual Attributes status() = 0;
@@ -94,12 +111,6 @@ class TargetObject {
   virtual uint64_t nextData(uint64_t offset) = 0;
   // Writes the contents, and makes the file at least `size` long.
   virtual void write(const Contents& contents, uint64_t size) = 0;
-  // Writes a byte, closes the file, and returns the time that the write was given.
-  virtual Time stampOfWrite() {
-    write({{{0, 1}}, Bytes(1, '1')}, 1);
-    close();
-    return status().mtime;
-  }
   // A hint that many walkers are about to write all of these spans.
   virtual void allot(const std::vector<Span>& /*spans*/) {}
   // Ends all changes to a file. Only then are they sure to have worked, and to be covered by Target::sync().
@@ -134,9 +145,9 @@ class TargetObject {
   virtual int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) = 0;
   // A file, or an empty directory.
   virtual int remove(ByteView name, FileType type) = 0;
-  // A move over `holder`, whose status was `seen`. It gives EEXIST if it can tell that the name holds anything else.
-  virtual int moveOver(ByteView name, TargetObject& directory, ByteView new_name, const TargetObject& /*holder*/,
-                       const Attributes& /*seen*/) {
+  // A move over `holder`. It gives EEXIST if it can tell that the name holds anything but that, as it was seen.
+  virtual int moveOver(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& /*holder*/,
+                       const LastLook& /*seen*/) {
     return move(name, directory, new_name, IfTaken::kReplace);
   }
 

@@ -101,6 +101,24 @@ TEST(RestoreMeanwhile, ALargeFileIsLookedAtAgainBeforeItIsReplaced) {
   });
 }
 
+TEST(RestoreMeanwhile, AWriteBehindAnyReadingOfALinkedFileIsKept) {
+  for (int reading = 1; reading <= 8; ++reading) {
+    simulate([&] {
+      Scene scene;
+      ruin(scene, /*large=*/false);
+      const ObjectId theirs = scene.idOf({"d", "linked"});
+      int readings = 0;
+      scene.target->after_read = [&](ObjectId file) {
+        if (file != theirs || ++readings != reading) return;
+        kChanges.back()(scene.target->objects.at(theirs));
+        scene.target->touch(theirs);
+      };
+      scene.restore();
+      EXPECT_EQ(scene.target->objects.contains(theirs), readings >= reading) << reading;
+    });
+  }
+}
+
 TEST(RestoreMeanwhile, ALargeFileThatIsPublishedTwiceKeepsAChangeInBetween) {
   simulate([] {
     Scene scene;

@@ -89,6 +89,7 @@ class MemoryTarget final : public Target {
   std::map<ObjectId, Object> objects{{kRoot, {.attributes = {.type = FileType::kDirectory, .mode = 0755}}}};
   Habits how{.veils = true};
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
+  std::function<void(ObjectId)> after_read = [](ObjectId) {};
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
   std::function<bool()> may_take_room = [] { return true; };      // whether a quota lets one more file have data
   bool folds_case = false;
@@ -132,6 +133,7 @@ class MemoryTarget final : public Target {
     Bytes read(Span range) override {
       Bytes bytes(range.size, '\0');
       for (const auto& [offset, data] : reach().data) overlay({{{offset, data.size()}}, data}, range.offset, bytes);
+      target_.after_read(handle_.id);
       return bytes;
     }
 

@@ -21,6 +21,13 @@ void readRecords(ByteView reply, void* result) {
   for (Decoder in(reply); !in.done();) in.get(records.emplace_back());
 }
 
+void readChangeTimes(ByteView reply, void* result) {
+  auto& all = *static_cast<ChangeTimes*>(result);
+  auto part = decode<ChangeTimes>(reply);
+  all.metadata.merge(part.metadata);
+  all.data.merge(part.data);
+}
+
 Errno checkName(ByteView name) { return name.size() > kMaxNameBytes ? ENAMETOOLONG : 0; }
 
 }  // namespace
@@ -118,6 +125,20 @@ Errno Client::stat(Id id, Attributes& attributes) {
   return error;
 }
 
+Errno Client::getChangeTimes(Id id, ChangeTimes& times) {
+  Inode inode;
+  if (const Errno error = getAttributes(id, inode)) return error;
+  times = {};
+  Batch batch;
+  const auto ask = [&](Channel& server) { batch.send(server, Plain<Op::kGetChangeTime>{id}, readChangeTimes, &times); };
+  for (uint32_t stripe = 0; stripe < stripesOf(id); ++stripe) ask(metadataServer(id, stripe));
+  if (inode.attributes.type != FileType::kRegular) return batch.wait();
+  for (const LayoutExtent& extent : inode.attributes.layout.extents) {
+    for (const uint32_t server : extent.servers) ask(dataServer(server));
+  }
+  return batch.wait();
+}
+
 Errno Client::getData(const Inode& file, DataState& state) {
   return once(*this, [&](Batch& batch) { batch.getData(file, state); });
 }
@@ -160,9 +181,17 @@ Errno Client::unlink(Id directory, ByteView name) {
   return serverOfName(directory, name).call(Named<Op::kUnlink>{directory, name});
 }
 
+Errno Client::rename(const Rename& request) {
+  if (checkName(request.old_name) != 0 || checkName(request.name) != 0) return ENAMETOOLONG;
+  return serverOfName(request.directory, request.name).call(request);
+}
+
 Errno Client::rename(Id old_directory, ByteView old_name, Id directory, ByteView name, bool replace) {
-  if (checkName(old_name) != 0 || checkName(name) != 0) return ENAMETOOLONG;
-  return serverOfName(directory, name).call(Rename{old_directory, old_name, directory, name, replace});
+  return rename({old_directory, old_name, directory, name, replace ? Rename::kReplace : Rename::kFail});
+}
+
+Errno Client::exchange(Id old_directory, ByteView old_name, Id directory, ByteView name) {
+  return rename({old_directory, old_name, directory, name, Rename::kExchange});
 }
 
 Errno Client::setAttributes(Id id, const AttributeChange& change) {

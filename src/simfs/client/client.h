@@ -47,6 +47,7 @@ struct ClientOptions {
   bool remembers_outages = false;
 };
 
+struct Rename;
 struct Welcome;
 
 class Client {
@@ -81,6 +82,7 @@ class Client {
   // Several operations, for those who don't count them.
   Errno resolve(ByteView path, Entry& entry);  // from the root, following no symlink
   Errno stat(Id id, Attributes& attributes);   // whole: size, times, link target and xattrs
+  Errno getChangeTimes(Id id, ChangeTimes& times);
 
   // As in Batch, and waiting.
   Errno getData(const Inode& file, DataState& state);
@@ -101,6 +103,8 @@ class Client {
   Errno unlink(Id directory, ByteView name);
   // Atomic, also across servers. Without `replace` a name that is taken gives EEXIST.
   Errno rename(Id old_directory, ByteView old_name, Id directory, ByteView name, bool replace = true);
+  // Likewise, the two change places. EINVAL for a directory. It is logged as a rename, and a link of what that replaced.
+  Errno exchange(Id old_directory, ByteView old_name, Id directory, ByteView name);
   // Setting a regular file's mtime also costs one data operation for each stripe.
   Errno setAttributes(Id id, const AttributeChange& change);
   // No value removes it, or gives ENODATA.
@@ -134,6 +138,7 @@ class Client {
   Channel& serverOfName(Id directory, ByteView name);
   Channel& dataServer(uint32_t server);
   Channel& logServer(uint32_t server);
+  Errno rename(const Rename& request);
 
   Cluster cluster_;
   Settings settings_;

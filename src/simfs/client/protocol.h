@@ -62,9 +62,11 @@ enum class Op : uint8_t {
   kRename,
   kSetAttributes,
   kSetXattr,
+  // Any server's. The reply is its part of the ChangeTimes.
+  kGetChangeTime,
 };
-constexpr size_t kOpCount = static_cast<size_t>(Op::kSetXattr) + 1;
-constexpr bool isChange(Op op) { return op >= Op::kChangeData; }
+constexpr size_t kOpCount = static_cast<size_t>(Op::kGetChangeTime) + 1;
+constexpr bool isChange(Op op) { return op >= Op::kChangeData && op <= Op::kSetXattr; }
 
 // Lets a server see that it has made a change already.
 struct Once {
@@ -185,11 +187,12 @@ struct Link {
 
 struct Rename {
   static constexpr Op kOp = Op::kRename;
+  enum IfTaken : uint8_t { kFail, kReplace, kExchange };
   Id old_directory = 0;
   ByteView old_name;
   Id directory = 0;
   ByteView name;
-  bool replace = true;
+  IfTaken if_taken = kReplace;
 };
 
 struct SetAttributes {

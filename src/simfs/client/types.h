@@ -2,6 +2,7 @@
 
 // What simfs's clients and servers agree on.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,14 @@ struct DataState {
   std::optional<int64_t> ctime;
   bool operator==(const DataState&) const = default;
 };
+
+// When the servers last changed their parts of an object, each in nanoseconds by its own clock. 0 is never.
+struct ChangeTimes {
+  std::map<uint32_t, int64_t> metadata;
+  std::map<uint32_t, int64_t> data;
+};
+// The mount tells them, encoded. It is in no list of xattrs.
+constexpr const char* kChangeTimesXattr = "system.simfs.changed";
 
 // Completes a regular file's size and times, as stat(2) would show them.
 void merge(Attributes& attributes, const DataState& data);

@@ -201,8 +201,11 @@ void Mount::unlink(fuse_req_t request, Node parent, const char* name) {
 
 void Mount::rename(fuse_req_t request, Node parent, const char* name, Node new_parent, const char* new_name,
                    unsigned flags) {
+  const Id from = nodes_.idOf(parent);
+  const Id to = nodes_.idOf(new_parent);
+  if (flags == RENAME_EXCHANGE) return void(fuse_reply_err(request, client_.exchange(from, name, to, new_name)));
   require((flags & ~RENAME_NOREPLACE) != 0 ? EINVAL : 0);
-  fuse_reply_err(request, client_.rename(nodes_.idOf(parent), name, nodes_.idOf(new_parent), new_name, flags == 0));
+  fuse_reply_err(request, client_.rename(from, name, to, new_name, flags == 0));
 }
 
 // An open directory keeps its last page, which takes the kernel many calls to read.

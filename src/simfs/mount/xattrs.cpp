@@ -67,6 +67,11 @@ std::vector<Xattr> Mount::xattrsOf(Node node) {
 
 void Mount::getXattr(fuse_req_t request, Node node, const char* name, size_t size) {
   if (ByteView(name) == kSimfsIdXattr) return replyBytes(request, std::to_string(client_.cluster().filesystem), size);
+  if (ByteView(name) == kChangeTimesXattr) {
+    ChangeTimes times;
+    require(client_.getChangeTimes(nodes_.idOf(node), times));
+    return replyBytes(request, encode(times), size);
+  }
   if (ByteView(name) == kSimfsLayoutXattr) {
     const Bytes text = formatLayout(inodeOf(nodes_.idOf(node)).attributes.layout);
     require(text.empty() ? ENODATA : 0);

@@ -47,6 +47,10 @@ void place(LayoutExtent& extent, uint32_t servers, uint32_t& next_server) {
   for (uint32_t& server : extent.servers) server = next_server++ % servers;
 }
 
+Record recordOf(const Rename& request, int64_t time, Id moved, Id victim) {
+  return {Record::kRename, time, moved, request.directory, Bytes(request.name), request.old_directory, Bytes(request.old_name), victim};
+}
+
 }  // namespace
 
 Errno Plan::openForWriting(Id id) {
@@ -165,8 +169,9 @@ Errno Plan::rename(const Rename& request) {
   if (const Errno error = getName(request.directory, request.name, victim)) return error;
   if (const Errno error = getName(request.old_directory, request.old_name, moved)) return error;
   if (moved.id == 0) return ENOENT;
-  if (victim.id != 0 && !request.replace) return EEXIST;
+  if (victim.id != 0 && request.if_taken == Rename::kFail) return EEXIST;
   if (victim.id == moved.id) return 0;
+  if (request.if_taken == Rename::kExchange) return exchange(request, moved, victim);
   const bool is_directory = moved.type == FileType::kDirectory;
   const bool changes_parent = is_directory && request.directory != request.old_directory;
   if (changes_parent) {
@@ -179,11 +184,25 @@ Errno Plan::rename(const Rename& request) {
   Sight object;
   if (const Errno error = getInode(moved.id, object)) return error;
   if (is_directory) object.inode.parent = request.directory;
-  if (changes_parent || object.inode.attributes.ctime.seconds != time_) putInode(std::move(object.inode));
+  putInode(std::move(object.inode));
   putName(request.old_directory, request.old_name, {}, moved.id);
   putName(request.directory, request.name, moved, victim.id);
-  records.push_back({Record::kRename, time_, moved.id, request.directory, Bytes(request.name), request.old_directory,
-                     Bytes(request.old_name), victim.id});
+  records.push_back(recordOf(request, time_, moved.id, victim.id));
+  return 0;
+}
+
+Errno Plan::exchange(const Rename& request, Entry moved, Entry other) {
+  if (other.id == 0) return ENOENT;
+  for (const Entry entry : {moved, other}) {
+    if (entry.type == FileType::kDirectory) return EINVAL;
+    Sight object;
+    if (const Errno error = getInode(entry.id, object)) return error;
+    putInode(std::move(object.inode));
+  }
+  putName(request.old_directory, request.old_name, other, moved.id);
+  putName(request.directory, request.name, moved, other.id);
+  records.push_back(recordOf(request, time_, moved.id, other.id));
+  records.push_back({Record::kLink, time_, other.id, request.old_directory, Bytes(request.old_name)});
   return 0;
 }
 

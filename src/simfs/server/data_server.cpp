@@ -17,6 +17,11 @@ class DataServer : public Server {
   Errno handle(Request& request, Bytes& out) override {
     occupySlot(request);
     if (request.op == Op::kChangeData) return write(request);
+    if (request.op == Op::kGetChangeTime) {
+      const uint32_t index = config_.server - config_.shape.metadata_servers;
+      Encoder(out).put(ChangeTimes{.data = {{index, changeTime(valueOf(request.body))}}});
+      return 0;
+    }
     const auto asked = decode<DataRequest<Op::kRead>>(request.body);
     const auto found = objects_.find(std::pair(asked.id, asked.object));
     std::optional<DataObject> untouched;
@@ -77,6 +82,7 @@ class DataServer : public Server {
   void apply(const DataEvent& event, uint64_t end) {
     DataObject& object = objects_.try_emplace({event.id, event.object}, generator_, event.id).first->second;
     object.apply(event, end - event.bytes.size());
+    noteChange(event.id, event.version);
   }
 
   // All bytes pass through one link, one request's after another's.

@@ -35,6 +35,7 @@ Errno MetadataServer::handle(Request& request, Bytes& out) {
   switch (request.op) {
     case Op::kOpen:
     case Op::kReadLink:
+    case Op::kGetChangeTime:
       return readInode(request.op, valueOf(request.body), out);
     case Op::kClose:
       return 0;
@@ -68,6 +69,10 @@ Errno MetadataServer::readInode(Op op, Id id, Bytes& out) {
   if (op == Op::kOpen || op == Op::kGetAttributes) return names_.describe(id, out) ? 0 : ENOENT;
   InodeEvent inode;
   if (!names_.get(id, inode)) return ENOENT;
+  if (op == Op::kGetChangeTime) {
+    Encoder(out).put(ChangeTimes{.metadata = {{config_.server, changeTime(id)}}});
+    return 0;
+  }
   if (op == Op::kGetXattrs) {
     Encoder(out).put(inode.attributes.xattrs);
     return 0;
@@ -131,10 +136,12 @@ void MetadataServer::apply(const Effects& effects, Stamp stamp) {
     Decoder noted(journal_.add(Note::kInode, stamp, event));
     noted.varint();
     names_.apply(event, noted.rest());
+    noteChange(event.id, stamp);
   }
   for (const NameEvent& event : effects.names) {
     journal_.add(Note::kName, stamp, event);
     names_.apply(event);
+    noteChange(event.parent, stamp);
   }
 }
 
@@ -160,14 +167,18 @@ void MetadataServer::recover(Note note, Decoder& body, uint64_t /*end*/) {
   const Stamp stamp = body.varint();
   witness(stamp);
   switch (note) {
-    case Note::kInode:
-      return names_.apply(decode<InodeEvent>(body.rest()), body.rest());
+    case Note::kInode: {
+      const auto event = decode<InodeEvent>(body.rest());
+      noteChange(event.id, stamp);
+      return names_.apply(event, body.rest());
+    }
     case Note::kName: {
       const auto event = body.get<NameEvent>();
       const uint64_t serial = serialOf(event.entry.id);
       if (wasCreated(event.entry.id) && serial >> Plan::kCounterBits == config_.server) {
         counters_.objects = std::max(counters_.objects, serial % (uint64_t{1} << Plan::kCounterBits) + 1);
       }
+      noteChange(event.parent, stamp);
       return names_.apply(event);
     }
     case Note::kRecord:

@@ -53,6 +53,7 @@ class Plan {
   Errno link(const Link& request);
   Errno unlink(Id directory, ByteView name);
   Errno rename(const Rename& request);
+  Errno exchange(const Rename& request, Entry moved, Entry other);
   Errno setAttributes(const SetAttributes& request);
   Errno setXattr(const SetXattr& request);
 

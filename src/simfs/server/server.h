@@ -61,6 +61,9 @@ class Server {
   // By this server's skewed clock.
   int64_t seconds() const;
   Stamp nextStamp();
+  // For Op::kGetChangeTime. Replaying the journal gives the same times again.
+  void noteChange(Id id, Stamp stamp) { changed_[id] = static_cast<int64_t>(stamp) + settings_.clock_skew_ms * 1'000'000; }
+  int64_t changeTime(Id id) const { return changed_.contains(id) ? changed_.at(id) : 0; }
   void witness(Stamp stamp) { clock_ = std::max(clock_, stamp); }
 
   const State state_;
@@ -104,6 +107,7 @@ class Server {
   std::vector<Instant> slots_;
   size_t next_slot_ = 0;
   Stamp clock_ = 0;
+  absl::flat_hash_map<Id, int64_t> changed_;
   absl::flat_hash_map<uint64_t, Answers> answers_;
   std::list<std::weak_ptr<Connection>> connections_;
   uint64_t durable_ = 0;

@@ -2,17 +2,16 @@
 
 #include <xxhash.h>
 
-#include <cstdio>
-#include <filesystem>
-
+#include "base/codec.h"
 #include "base/process.h"
 #include "model/native_layout.h"
 #include "posix/bulk.h"
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/lustre_directories.h"
-#include "posix/mount_identity.h"
-#include "simfs/client/types.h"
+#include "posix/lustre.h"
+#include "source/versions/versions.h"
+#include "target/posix/moves.h"
 #include "target/posix/attributes.h"
 #include "target/posix/path.h"
 #include "target/xattrs.h"
@@ -47,37 +46,8 @@ mode_t formatOf(FileType type) {
   refuseErrno(EINVAL);
 }
 
-int errorOf(int result) { return result == 0 ? 0 : errno; }
-
 void insist(int error) {
   if (error != 0) refuseErrno(error);
-}
-
-// Whether the filesystem lacks the call, or will not do it for this file.
-bool cannotDo(int error) {
-  return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EINVAL;
-}
-
-// A rename between two directories takes a lock on the whole filesystem, and a link does not. Some filesystems have
-// no links, and some take no flags for a rename either.
-int moveIfFree(const Node& from, const char* name, const Node& to, const char* new_name) {
-  int error = errorOf(::linkat(from.fd(), name, to.fd(), new_name, 0));
-  if (error == 0) ::unlinkat(from.fd(), name, 0);
-  if (cannotDo(error)) error = errorOf(::renameat2(from.fd(), name, to.fd(), new_name, RENAME_NOREPLACE));
-  if (!cannotDo(error)) return error;
-  if (to.open(new_name, O_PATH)) return EEXIST;
-  return errno != ENOENT ? errno : errorOf(::renameat(from.fd(), name, to.fd(), new_name));
-}
-
-// Whether the name holds anything but that object as it was seen.
-bool holdsAnother(const Node& directory, const Bytes& name, const Status& object, const Attributes& seen,
-                  bool by_ctime) {
-  Status status;
-  if (::statx(directory.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW, kStatusButAtime, &status) != 0) return errno != ENOENT;
-  Attributes now;
-  copyStatus(status, now);
-  const auto looks = [](const Attributes& a) { return std::tie(a.mode, a.uid, a.gid, a.size, a.mtime); };
-  return !isSameObject(status, object) || looks(now) != looks(seen) || (by_ctime && now.ctime != seen.ctime);
 }
 
 class PosixObject final : public TargetObject {
@@ -103,8 +73,17 @@ class PosixObject final : public TargetObject {
 
   const Status& statusWhenOpened() const { return status_; }
   bool isLocal() const override { return volume_.traits().local; }
-  uint32_t metadataServer() const override {
-    return volume_.traits().handles == Traits::kSimfs ? simfs::serverOf(status_.stx_ino) : 0;
+
+  ChangeTimes changeTimes() override {
+    std::optional<Bytes> told;
+    if (isOnSimfs()) run(1, [&] { told = node_.xattr(simfs::kChangeTimesXattr); });
+    return told ? decode<ChangeTimes>(*told) : ChangeTimes();
+  }
+
+  std::optional<uint64_t> dataVersion() override {
+    std::optional<uint64_t> version;
+    if (volume_.traits().data_versions) run(1, [&] { version = askVersion(); });
+    return version;
   }
 
   bool mayBeOwn() const override {
@@ -320,27 +299,20 @@ class PosixObject final : public TargetObject {
     });
   }
 
-  // No rename has a condition. But the two can be exchanged, and exchanged back if what has come out is not as it was.
-  int moveOver(ByteView name, TargetObject& directory, ByteView new_name, const TargetObject& holder,
-               const Attributes& seen) override {
+  int moveOver(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
+               const LastLook& seen) override {
     const Bytes from = plainName(name);
     const Bytes to = plainName(new_name);
     auto& other = static_cast<PosixObject&>(directory);
-    const auto rename = [&](unsigned flags) {
-      return errorOf(::renameat2(node_.fd(), from.c_str(), other.node_.fd(), to.c_str(), flags));
+    auto& held = static_cast<PosixObject&>(holder);
+    const auto is_as_seen = [&](const Status& status, bool was_moved) {
+      LastLook now{.data_version = seen.data_version ? held.askVersion() : std::nullopt};
+      copyStatus(status, now.status);
+      // Another walker may be replacing another of its names.
+      const bool has_its_ctime = was_moved || seen.status.links > 1 || now.status.ctime == seen.status.ctime;
+      return isSameObject(status, held.status_) && now.isLike(seen) && has_its_ctime;
     };
-    return other.changeNames([&] {
-      const Status& opened = posix::statusWhenOpened(holder);
-      if (holdsAnother(other.node_, to, opened, seen, /*by_ctime=*/seen.links == 1)) return EEXIST;
-      const int error = exchanges() ? rename(RENAME_EXCHANGE) : EINVAL;
-      if (error != 0) return cannotDo(error) ? rename(0) : error;
-      if (!holdsAnother(node_, from, opened, seen, /*by_ctime=*/false)) {
-        ::unlinkat(node_.fd(), from.c_str(), 0);
-        return 0;
-      }
-      if (rename(RENAME_EXCHANGE) == ENOENT) rename(RENAME_NOREPLACE);
-      return EEXIST;
-    });
+    return other.changeNames([&] { return moveOverIf(node_, from.c_str(), other.node_, to.c_str(), exchanges(), is_as_seen); });
   }
 
   int remove(ByteView name, FileType type) override {
@@ -368,7 +340,17 @@ class PosixObject final : public TargetObject {
   }
 
  private:
-  bool exchanges() const { return hasLastingId() && isLocal(); }
+  bool isOnSimfs() const { return volume_.traits().handles == Traits::kSimfs; }
+  bool exchanges() const { return (hasLastingId() && isLocal()) || isOnSimfs(); }
+
+  // Each mirror has a version of its own.
+  std::optional<uint64_t> askVersion() {
+    std::optional<uint64_t> version;
+    std::ignore = Dispatcher::guarded([&] {
+      if (isOnSimfs() || !mirroredGeneration(readable())) version = askDataVersion(readable());
+    });
+    return version;
+  }
 
   // XFS says ENOSPC for a project's quota too. Only the top of its mount then shows room.
   int asQuotaIfOne(int error) const {
@@ -565,56 +547,6 @@ class PosixObject final : public TargetObject {
 };
 
 }  // namespace
-
-TargetMounts::TargetMounts(TargetOptions options, const Node& root, const Traits* traits)
-    : options(std::move(options)), traits_(traits), dispatcher_(of(root, root.status()).volume.traits().local) {}
-
-const TargetMounts::Mounted& TargetMounts::of(const Node& node, const Status& status) {
-  const std::lock_guard lock(mutex_);
-  if (const auto known = mounted_.find(status.stx_mnt_id); known != mounted_.end()) return known->second;
-  const Mount mount = mountOf(status);
-  Mounted mounted{Volume(node, mount, traits_ != nullptr ? *traits_ : traitsOf(mount.type)),
-                  makeDurability(mount.type)};
-  // What this process merely finds there may be a dead walker's, and not synced yet.
-  if (S_ISDIR(status.stx_mode)) std::ignore = Dispatcher::guarded([&] { mounted.durability->directory(node, {}); });
-  return mounted_.emplace(status.stx_mnt_id, std::move(mounted)).first->second;
-}
-
-void TargetMounts::expect(const std::set<Bytes>& points) {
-  points_.insert(points.begin(), points.end());
-  for (const Bytes& point : points) longest_point_ = std::max(longest_point_, point.size());
-}
-
-void TargetMounts::requireMounted(const Node& node, ByteView path) const {
-  if (!points_.contains(path) || isMountRoot(node, node.status(AT_STATX_DONT_SYNC))) return;
-  throw MountAway(fmt::format("{} was a mount point when the run began: is it mounted here?",
-                              (std::filesystem::path(options.location) / path).native()));
-}
-
-Node TargetMounts::follow(const Node& root, ByteView path, int flags) const {
-  Node top;
-  size_t passed = 0;
-  for (size_t end = 0; end < std::min(path.size(), longest_point_);) {
-    end = std::min(path.find('/', end + 1), path.size());
-    if (!points_.contains(path.substr(0, end))) continue;
-    Node next = (top ? top : root)
-                    .openBeneath(path.substr(passed, end - passed), O_DIRECTORY | (end < path.size() ? O_PATH : flags));
-    if (next) requireMounted(next, path.substr(0, end));
-    if (!next || end == path.size()) return next;
-    top = std::move(next);
-    passed = end + 1;
-  }
-  return (top ? top : root).openBeneath(path.substr(passed), flags);
-}
-
-void TargetMounts::syncAll() {
-  std::vector<Durability*> all;
-  std::unique_lock lock(mutex_);
-  all.reserve(mounted_.size());
-  for (const auto& [id, mounted] : mounted_) all.push_back(mounted.durability.get());
-  lock.unlock();
-  for (Durability* durability : all) durability->all();
-}
 
 std::unique_ptr<TargetObject> makeObject(TargetMounts& mounts, Node node, Bytes path) {
   return std::make_unique<PosixObject>(mounts, std::move(node), std::move(path));

@@ -54,8 +54,19 @@ class SimfsObject final : public TargetObject {
   FileType type() const override { return type_; }
   bool mayBeOwn() const override { return true; }
   bool isLocal() const override { return false; }
-  uint32_t metadataServer() const override { return simfs::serverOf(id_); }
-  uint32_t serverOfName() const override { return server_of_name_; }
+
+  ChangeTimes changeTimes() override {
+    ChangeTimes times;
+    requireSuccess(connection_.getChangeTimes(id_, times));
+    return times;
+  }
+
+  std::optional<uint64_t> dataVersion() override {
+    if (type_ != FileType::kRegular) return std::nullopt;
+    simfs::DataState data;
+    requireSuccess(connection_.getData(inode(), data));
+    return data.version;
+  }
 
   Attributes status() override {
     if (type_ == FileType::kRegular) return attributes();
@@ -153,14 +164,6 @@ class SimfsObject final : public TargetObject {
     file_.attributes.size = std::max({file_.attributes.size, end, size});
   }
 
-  // No write() here moves the mtime.
-  Time stampOfWrite() override {
-    TargetObject::stampOfWrite();
-    simfs::DataState data;
-    requireSuccess(connection_.getData(file_, data));
-    return {data.ctime.value_or(0)};
-  }
-
   void close() override {
     if (file_.access != Access::kWrite) return;
     const Errno error = connection_.close(file_);
@@ -174,10 +177,7 @@ class SimfsObject final : public TargetObject {
     if (error == ENOENT) return nullptr;
     requireSuccess(error);
     const bool has_path = entry.type == FileType::kDirectory && !handle_.hint.empty();
-    auto found = std::make_unique<SimfsObject>(shared_, entry.id, entry.type,
-                                               has_path ? fmt::format("{}/{}", handle_.hint, name) : Bytes());
-    found->server_of_name_ = simfs::serverOfName(id_, name, connection_.cluster().metadata_servers.size());
-    return found;
+    return std::make_unique<SimfsObject>(shared_, entry.id, entry.type, has_path ? fmt::format("{}/{}", handle_.hint, name) : Bytes());
   }
 
   void list(const std::function<bool(ByteView)>& visit) override {
@@ -231,6 +231,24 @@ class SimfsObject final : public TargetObject {
                               if_taken == IfTaken::kReplace);
   }
 
+  // The two are exchanged, and exchanged back if what has come out is not as it was.
+  int moveOver(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
+               const LastLook& seen) override {
+    const auto exchange = [&] { return connection_.exchange(id_, name, static_cast<SimfsObject&>(directory).id_, new_name); };
+    const auto holds_another = [&](TargetObject& parent, ByteView held) {
+      const std::unique_ptr<TargetObject> found = parent.lookUp(held);
+      return found && (found->handle().id != holder.handle().id || !found->look().isLike(seen));
+    };
+    if (holds_another(directory, new_name)) return EEXIST;
+    if (const Errno error = exchange()) return error == EINVAL ? EISDIR : error;
+    if (!holds_another(*this, name)) {
+      remove(name, holder.type());
+      return 0;
+    }
+    if (exchange() == ENOENT) move(name, directory, new_name, IfTaken::kFail);
+    return EEXIST;
+  }
+
   int remove(ByteView name, FileType /*type*/) override { return connection_.unlink(id_, name); }
 
  private:
@@ -260,7 +278,6 @@ class SimfsObject final : public TargetObject {
   SimfsConnection& connection_;
   Id id_;
   FileType type_;
-  uint32_t server_of_name_ = simfs::serverOf(id_);
   Handle handle_;
   simfs::File file_;           // it is open while its access is kWrite
   bool just_created_ = false;  // `file_` has all its attributes

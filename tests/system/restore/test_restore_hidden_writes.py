@@ -121,8 +121,8 @@ def test_what_is_moved_into_place_before_the_first_look_is_kept_where_there_is_n
 
 
 @needs_strace
-@pytest.mark.parametrize("where", ["local", pytest.param("server", marks=needs_root), pytest.param(
-    "simfs", marks=[needs_root, pytest.mark.xfail(strict=True, reason="known issue: simfs keeps no nameless file")])])
+@pytest.mark.parametrize("where", ["local", pytest.param("server", marks=needs_root),
+                                   pytest.param("simfs", marks=needs_root)])
 def test_a_write_just_before_the_rename_is_kept(repo, home, owned, simfs_up, tmp_path, where):
     if where == "simfs":
         home = tree(owned(SimfsMount, simfs_up("--preset", "empty", "--mds", 1, "--oss", 1)).path, b"damaged")
@@ -138,11 +138,33 @@ def test_a_write_just_before_the_rename_is_kept(repo, home, owned, simfs_up, tmp
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a local mount is believed to see upwards")
-def test_a_bound_part_of_the_target_shares_its_beginning(repo, home, owned, tmp_path):
+@pytest.mark.parametrize("whole_first", [True, False])
+def test_a_bound_part_of_the_target_shares_its_beginning(repo, home, owned, tmp_path, whole_first):
     (volume := tmp_path / "volume").mkdir()
     owned(Bound, home / "ann", volume)
-    assert_one_beginning(repo, home, volume / "thesis", tmp_path, whole_first=True)
+    assert_one_beginning(repo, home, volume / "thesis", tmp_path, whole_first)
+
+
+@needs_root
+@pytest.mark.parametrize("second", ["other saved path", "above the mount", "container", "moved there", "unrelated"])
+def test_bind_mounts_are_seen_through(repo, owned, tmp_path, second):
+    home = tree(tmp_path / "home", SAVED, "ann/thesis/draft", "bob/thesis/draft", "bob/thesis/old", "ann/thesis/old")
+    repo.backup(home, *ONE)
+    tree(home, b"damaged", "ann/thesis/draft", "ann/thesis/old")
+    mine = tree(tmp_path / "mine/ann", b"new work", "thesis/draft")
+    (volume := tmp_path / "volumes/bob").mkdir(parents=True)
+    owned(Bound, mine if second == "unrelated" else home / "ann", volume)
+    interrupt(start_until(repo, "files", "restore", "latest", home, *OVER))
+    if second == "moved there":
+        swap(home / "ann/thesis", mine / "thesis")
+    else:
+        write(volume / "thesis/draft", b"new work")
+    words = {"other saved path": ("latest:bob", volume), "above the mount": ("latest", volume.parent)}
+    if second == "container":
+        repo.prefix = ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs none {home} && exec "$@"', "sh"]
+    repo("restore", *words.get(second, ("latest:ann/thesis", volume / "thesis")), *OVER, code=None)
+    assert (volume / "thesis/draft").read_bytes() == (SAVED if second == "unrelated" else b"new work")
+    assert (volume / "thesis/old").read_bytes() == SAVED
 
 
 @needs_root
@@ -226,4 +248,12 @@ def test_a_kill_while_the_root_is_prepared_leaves_its_rights_to_be_repaired(repo
     restore = repo.start("restore", "latest", home, *OVER, prefix=hold)
     wait_until(lambda: list(home.glob(".sheaf-*/theirs")) and home.stat().st_mtime == 1.5e9, "the root's time")
     restore.kill()
+    repo("restore", "latest", home, *OVER)
+
+
+@needs_root
+@needs_strace
+def test_a_kill_while_the_root_is_taken_from_its_owner_leaves_its_rights_to_be_repaired(repo, home):
+    os.chown(home, 5001, 5001)
+    repo.start("restore", "latest", home, *OVER, prefix=(*killed_at("fchownat"), "-P", home)).wait(code=-9)
     repo("restore", "latest", home, *OVER)
