@@ -68,14 +68,16 @@ class NameSorter {
 };
 
 // Removing it could come late, and hit the directory that has taken its name. A move onto a file cannot.
-int removeFile(OpenDirectory& parent, const Bytes& name, const Attributes& seen) {
+int removeFile(OpenDirectory& parent, const Bytes& name, const TargetObject& file, const LastLook& seen) {
   const Staging::Slot slot = parent.stage(name);
   slot.directory().create(slot.name(), {.type = FileType::kRegular}, parent.destination(name));
   parent.requireReplaceable();
-  const bool is_as_seen =
-      Sighting::of(parent.object().statusOf(name).value_or(Attributes())).looks == Sighting::of(seen).looks;
-  const int error =
-      is_as_seen ? parent.object().move(name, slot.directory(), slot.name(), TargetObject::IfTaken::kReplace) : ENOENT;
+  if (parent.object().holdsAnother(name, file, seen)) return ENOENT;
+  int error = parent.object().move(name, slot.directory(), slot.name(), TargetObject::IfTaken::kReplace);
+  if (error == 0 && slot.directory().holdsAnother(slot.name(), file, seen)) {
+    slot.directory().move(slot.name(), parent.object(), name, TargetObject::IfTaken::kFail);
+    error = ENOENT;
+  }
   slot.discard();
   // Only a mounted target has such borders, and there removing a file leaves a directory alone.
   if (error == EXDEV) return parent.object().remove(name, FileType::kRegular);
@@ -128,7 +130,8 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
     }
     if (!directory) directory = parent.object().lookUp(name);
     if (!directory) continue;
-    const Attributes found = directory->status();
+    const LastLook seen = directory->look();
+    const Attributes& found = seen.status;
     // One of the two would get the other's rights.
     if (found.type == FileType::kDirectory && hasUnfinishedMode(found) &&
         wasMadeAsAnother(parent.object(), name, *directory, parameters.staging)) {
@@ -147,7 +150,7 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
       return std::nullopt;
     }
     context.originals.unlink(parent.directory(), name, *directory, found,
-                             [&] { return removeFile(parent, name, found); });
+                             [&] { return removeFile(parent, name, *directory, seen); });
   }
   throw TargetError{EBUSY};
 }

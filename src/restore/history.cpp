@@ -4,6 +4,15 @@
 #include "restore/worker.h"
 
 namespace sheaf {
+namespace {
+
+constexpr ByteView kUnheld = "its snapshot could not be held";
+
+}  // namespace
+
+void noteAsUnheld(Target& target, const RestoreParameters& parameters) {
+  restoring::insist(parameters, "prepare", [&] { restoring::stagingOf(target, parameters).addNote(kUnheld); });
+}
 
 EarlierRun findEarlierRun(Workspace& scratch, const std::string& name) {
   // Opening a run tells what is wrong with one that has lost a part.
@@ -48,6 +57,8 @@ RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* tar
   history.record = recordInTarget(*target, asked);
   restoring::insist(asked, "examine", [&] {
     history.has_lasting_root = restoring::openObject(*target, target->root(), FileType::kDirectory)->hasLastingId();
+    const Time since = history.record.value_or(restoring::RestoreRecord()).since.value_or(wallClock());
+    history.record_is_old = since.seconds + kSmallRestoreLasts / 1s < wallClock().seconds && !restoring::stagingOf(*target, asked).hasNote(kUnheld);
   });
   if (history.record) find_snapshot(history.record->snapshot);
   if (!asked.wishes.order.empty()) history.series = seriesOf(repository, asked);

@@ -25,6 +25,7 @@ struct RestoreHistory {
   EarlierRun run;
   bool work_is_gone = false;                       // the target lacks what the open run needs of its own work
   std::optional<restoring::RestoreRecord> record;  // in the target
+  bool record_is_old = false;  // by now only a hold could show that its restore is open
   bool has_lasting_root = true;                    // its id tells it from any other directory at its path
   std::optional<Time> noted_beginning;             // in the cache; the caller adds it
   bool noted_another_root = false;                 // likewise
@@ -36,5 +37,7 @@ struct RestoreHistory {
 
 // `target` is null if it does not exist. Otherwise identifyTarget() has been called on `asked`.
 RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* target, const RestoreParameters& asked);
+// For a restore with checkpoints that cannot write to the repository. Its record then never gets old.
+void noteAsUnheld(Target& target, const RestoreParameters& parameters);
 
 }  // namespace sheaf

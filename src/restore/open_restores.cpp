@@ -178,7 +178,7 @@ void holdForRestore(Repository& repository, const RestoreParameters& parameters,
                encode(restore), lapses);
   };
   if (!is_small) return hold(parameters.holder, {});
-  within(kPatienceOfSmall, [&] { hold(parameters.holder + kSmall, {wallClock().seconds + 24h / 1s}); });
+  within(kPatienceOfSmall, [&] { hold(parameters.holder + kSmall, {wallClock().seconds + kSmallRestoreLasts / 1s}); });
 }
 
 void releaseForRestore(Repository& repository, const std::string& holder, const std::string& source, bool is_small) {
@@ -192,6 +192,10 @@ std::vector<OpenRestore> restoresWithHolds(Repository& repository) {
     if (hold.lapses == Time{} || hold.lapses > wallClock()) restores.push_back(decode<OpenRestore>(hold.restore));
   }
   return restores;
+}
+
+bool isHeld(Repository& repository, const RestoreParameters& parameters) {
+  return std::ranges::count(restoresWithHolds(repository), parameters.staging.restore, &OpenRestore::name) > 0;
 }
 
 }  // namespace sheaf

@@ -7,6 +7,8 @@
 
 namespace sheaf {
 
+constexpr Duration kSmallRestoreLasts = 24h;
+
 // A restore that has neither ended nor been given up. The fields are those of its RestoreParameters.
 struct OpenRestore {
   static OpenRestore of(const RestoreParameters& parameters);
@@ -43,5 +45,6 @@ void holdForRestore(Repository& repository, const RestoreParameters& parameters,
 void releaseForRestore(Repository& repository, const std::string& holder, const std::string& source, bool is_small);
 // Those of release 0.4.0 and older are not among them.
 std::vector<OpenRestore> restoresWithHolds(Repository& repository);
+bool isHeld(Repository& repository, const RestoreParameters& parameters);
 
 }  // namespace sheaf

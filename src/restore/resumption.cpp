@@ -34,6 +34,11 @@ class Decider {
           resumed_.takes_up_run
               ? fmt::format("resuming the restore of snapshot {}, which was the latest when it began", id)
               : fmt::format("going on with snapshot {}, which this restore began with", id));
+    } else if (const std::string& recorded = resumed_.record.snapshot;
+               history_.run.state == EarlierRun::kNone && !recorded.empty() && recorded != id) {
+      resumed_.notices.push_back(fmt::format(
+          "this command once began to restore snapshot {}, and did not finish. That {}, so this is a restore of {}",
+          recorded, history_.snapshots.contains(recorded) ? "is no longer open" : "snapshot is gone", id));
     }
     return std::move(resumed_);
   }
@@ -60,9 +65,12 @@ class Decider {
       return;
     }
     if (history_.run.state != EarlierRun::kNone && !asked_.lacks_paths) return;
-    if (goOnWith(resumed_.record.snapshot) || !asked_.lacks_paths) return;
+    const std::string& recorded = resumed_.record.snapshot;
+    const auto holds_it = [&](const OpenRestore& held) { return held.name == own_.name && held.snapshot == recorded; };
+    const bool is_open = !history_.record_is_old || std::ranges::any_of(history_.held, holds_it);
+    if ((is_open || asked_.lacks_paths) && goOnWith(recorded)) return;
     const auto held = std::ranges::find(history_.held, own_.name, &OpenRestore::name);
-    if (held != history_.held.end()) goOnWith(held->snapshot);
+    if (asked_.lacks_paths && held != history_.held.end()) goOnWith(held->snapshot);
   }
 
   // The receipts of the last series, if they still count.
@@ -167,7 +175,7 @@ class Decider {
     resumed_.notices.push_back(fmt::format(
         "an earlier restore of this snapshot to this target is still open, so what has changed in its paths since that "
         "began is kept. {}`sheaf hold --release {}`{}",
-        other.is_small ? "" : fmt::format("`sheaf abort {}` ends it, or without its scratch ", other.name),
+        other.is_small ? "" : fmt::format("`sheaf abort {}` ends it, or if it has no run, ", other.name),
         other.snapshot, other.is_small ? " ends it, and so does its own command, or a day" : ""));
   }
 

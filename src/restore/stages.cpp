@@ -371,8 +371,8 @@ class RestoreProgram final : public Program {
   }
 
   // The hold of one that overwrites tells other machines of its beginning, until closeRestore().
-  void conclude(const Stage& /*last*/) override {
-    if (parameters_.overwrite != Overwrite::kNever) return;
+  void conclude(const Stage& last) override {
+    if (parameters_.overwrite != Overwrite::kNever || counter(last.counters, kOverQuota) > 0) return;
     releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
   }
 

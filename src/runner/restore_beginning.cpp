@@ -73,7 +73,7 @@ void NotedBeginning::write(const RestoreParameters& prepared) const {
 }
 
 void NotedBeginning::writeAsUnheld(const RestoreParameters& prepared) const {
-  Unheld unheld{OpenRestore::of(prepared), {wallClock().seconds + 24h / 1s}};
+  Unheld unheld{OpenRestore::of(prepared), {wallClock().seconds + kSmallRestoreLasts / 1s}};
   unheld.restore.is_small = true;
   inCache([&](Store& cache) { cache.put(kUnheld + key_, sealer_.seal(kUnheld, encode(unheld))); });
 }

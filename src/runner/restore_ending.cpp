@@ -31,9 +31,11 @@ RestoreOutcome conclude(Repository& repository, const RestoreParameters& paramet
                          report.seconds, report.costs};
   if (outcome.exit != Exit::kComplete) return outcome;
   if (counter(outcome.counters, kOverQuota) > 0) {
-    warnUser("a quota of the target has refused some names; once it is raised, the same command restores them");
-    // Its record stays in the target, and nothing says that the command will ever be given again.
-    releaseIfOverwriting(repository, parameters);
+    warnUser(fmt::format(
+        "a quota of the target has refused some names; once it is raised, the same command restores them. To give "
+        "them up, `sheaf hold --release {}`", parameters.snapshot.id));
+    // Also for a small one, since that may take longer than a day.
+    warnIfItFails("the snapshot is not held", [&] { holdForRestore(repository, parameters, /*is_small=*/false); });
     outcome.exit = Exit::kIncomplete;
     return outcome;
   }

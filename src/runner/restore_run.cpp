@@ -101,7 +101,7 @@ class RestoreRun {
     // Any time may have passed since. A new run of the same snapshot, with the same beginning, looks again.
     if (hadEndedBefore(report)) return std::nullopt;
     if (report.exit == Exit::kComplete) {
-      if (!overwrites() && (!scratch.isInMemory() || may_have_hold))
+      if (!overwrites() && counter(counters, kOverQuota) == 0 && (!scratch.isInMemory() || may_have_hold))
         releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
       showRemarksOfRun(parameters_, scratch.cache(), report.run, display.remarks);
       endSeries(repository_, parameters_);
@@ -251,8 +251,9 @@ class RestoreRun {
     if (is_small && overwrites() && earlier_holds_.empty())
       releaseForRestore(repository_, parameters_.holder, source, is_small);
     if (!is_small || overwrites()) holdForRestore(repository_, parameters_, is_small);
-    if (is_small && overwrites() && std::ranges::count(restoresWithHolds(repository_), name(), &OpenRestore::name) == 0)
+    if (is_small && overwrites() && !isHeld(repository_, parameters_))
       NotedBeginning(caller_, parameters_).writeAsUnheld(parameters_);
+    if (!is_small && !isHeld(repository_, parameters_)) noteAsUnheld(*target_, parameters_);
     if (earlier_.parameters && earlier_.parameters->holder != parameters_.holder)
       releaseForRun(repository_, earlier_.parameters->holder, earlier_.parameters->snapshot.source);
     for (const OpenRestore& earlier : earlier_holds_) {

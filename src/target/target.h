@@ -127,6 +127,11 @@ class TargetObject {
     const std::unique_ptr<TargetObject> object = lookUp(name);
     return object ? std::optional(object->status()) : std::nullopt;
   }
+  // Whether anything has that name but `file`, as it was seen.
+  bool holdsAnother(ByteView name, const TargetObject& file, const LastLook& seen) {
+    const std::unique_ptr<TargetObject> found = lookUp(name);
+    return found && ((file.hasLastingId() && found->handle().id != file.handle().id) || !found->look().isLike(seen));
+  }
   // Whether it is on another mount or subvolume than the directory that holds it.
   virtual bool liesApartFrom(const TargetObject& /*parent*/) const { return false; }
   // The names as the target spells them, until `visit` returns false.

@@ -82,7 +82,7 @@ class PosixObject final : public TargetObject {
 
   std::optional<uint64_t> dataVersion() override {
     std::optional<uint64_t> version;
-    if (volume_.traits().data_versions) run(1, [&] { version = askVersion(); });
+    if (volume_.traits().data_versions && type() == FileType::kRegular) run(1, [&] { version = askVersion(); });
     return version;
   }
 

@@ -235,13 +235,9 @@ class SimfsObject final : public TargetObject {
   int moveOver(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
                const LastLook& seen) override {
     const auto exchange = [&] { return connection_.exchange(id_, name, static_cast<SimfsObject&>(directory).id_, new_name); };
-    const auto holds_another = [&](TargetObject& parent, ByteView held) {
-      const std::unique_ptr<TargetObject> found = parent.lookUp(held);
-      return found && (found->handle().id != holder.handle().id || !found->look().isLike(seen));
-    };
-    if (holds_another(directory, new_name)) return EEXIST;
+    if (directory.holdsAnother(new_name, holder, seen)) return EEXIST;
     if (const Errno error = exchange()) return error == EINVAL ? EISDIR : error;
-    if (!holds_another(*this, name)) {
+    if (!holdsAnother(name, holder, seen)) {
       remove(name, holder.type());
       return 0;
     }

@@ -93,3 +93,14 @@ def test_after_a_kill_a_huge_linked_file_is_replaced_unless_it_was_written(repo,
         write_unseen(file)
     repo(*command, code=3 if written else 0)
     assert start_of(file) == (b"my work" if written else b"")
+
+
+@needs_strace
+def test_a_write_just_before_a_file_gives_way_to_a_directory_is_kept(repo, tmp_path):
+    repo.backup(tree(tmp_path / "source", SAVED, "a/results/file"), *ONE)
+    file = write(tmp_path / "out/a/results", b"damaged")
+    restore = held(repo, log := tmp_path / "trace", "renameat", "delay_enter=600s:when=1",
+                   "restore", "latest", tmp_path / "out", *OVER, only=("-P", file.parent))
+    wait_until(lambda: log.exists() and '"results"' in log.read_text(), "the rename")
+    file.write_bytes(b"new work")
+    assert let_go(restore)["kept"] == 1 and file.read_bytes() == b"new work"

@@ -1,0 +1,69 @@
+"""How long an unfinished restore keeps its snapshot: as long as it holds it."""
+
+import shutil
+
+import pytest
+
+from kernel import needs_strace
+from mounts import Local, needs_root
+from programs import run
+from restore.scenes import ONE, interrupt, killed_at, start_until
+from restore.test_restore_among_moves import OVER, SAVED, tree
+from trees import MIB, write
+
+needs_faketime = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+WEEKS_LATER = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "+21d"]
+
+
+@needs_root
+@needs_faketime
+@pytest.mark.parametrize("options", [(), OVER, ("--max-rate", "1G")], ids=["small", "overwriting", "large"])
+def test_a_restore_that_a_quota_has_stopped_holds_its_snapshot(repo, owned, tmp_path, options):
+    file, out = write(tmp_path / "source/file", b"x" * 3 * MIB), owned(Local, "btrfs").path
+    snapshot = repo.backup(file.parent, *ONE)["snapshot"]
+    run("btrfs", "quota", "enable", out)
+    run("btrfs", "quota", "rescan", "-w", out)
+    run("btrfs", "qgroup", "limit", "2M", out)
+    command = ("restore", "latest", out, *options, *ONE)
+    assert "quota" in repo(*command, code=4).stderr
+    assert snapshot in repo("hold").stdout
+    repo.backup(write(file, b"later").parent, *ONE)
+    run("btrfs", "qgroup", "limit", "none", out)
+    repo.prefix = WEEKS_LATER
+    repo(*command)
+    assert (out / "file").stat().st_size == 3 * MIB and snapshot not in repo("hold").stdout
+
+
+@needs_strace
+@needs_faketime
+@pytest.mark.parametrize("options", [(), OVER], ids=["plain", "overwriting"])
+def test_weeks_after_a_small_restore_was_stopped_latest_is_the_latest(repo, tmp_path, options):
+    file, out = write(tmp_path / "source/ann/thesis", b"old"), tree(tmp_path / "out", b"other", "bob/notes")
+    snapshot = repo.backup(tmp_path / "source", *ONE)["snapshot"]
+    command = ("restore", "latest", out, "--path", "ann", *options)
+    repo.start(*command, prefix=killed_at("pwrite64,pwritev")).wait(code=-9)
+    assert list(out.glob(".sheaf-*/*-record-*"))
+    repo.backup(write(file, b"new").parents[1], *ONE)
+    repo.prefix = WEEKS_LATER
+    assert snapshot in repo(*command).stderr
+    assert (out / "ann/thesis").read_bytes() == b"new"
+
+
+@needs_root
+@needs_faketime
+@pytest.mark.parametrize("repository", ["writable", "read-only"])
+def test_a_large_restore_keeps_its_snapshot_for_weeks_without_its_scratch(repo, tmp_path, repository):
+    file, out = write(tmp_path / "source/file", SAVED), tmp_path / "out"
+    repo.backup(file.parent, *ONE)
+    command = ("restore", "latest", out, "--scratch", tmp_path / "scratch")
+    if repository == "read-only":
+        place = repo.env["SHEAF_REPOSITORY"]
+        repo.prefix = ["unshare", "--mount", "sh", "-c", f'mount --bind -o ro {place} {place} && exec "$@"', "sh"]
+    interrupt(start_until(repo, "files", *command))
+    shutil.rmtree(tmp_path / "scratch")
+    repo.prefix = []
+    assert ("being restored" in repo("hold").stdout) == (repository == "writable")
+    repo.backup(write(file, b"later").parent, *ONE)
+    repo.prefix = WEEKS_LATER
+    repo(*command)
+    assert (out / "file").read_bytes() == SAVED
