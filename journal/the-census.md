@@ -32,4 +32,4 @@ The page also took the one free place of a test's quota. A census of up to seven
 
 **Tests.** `test_restore_hidden_writes.py`. Of its first 19 cases, 17 failed on the code before.
 
-**What a second tester found, and is still open.** On simfs a write during the last digest of a hard-linked file is lost, up to 0.9 s after its close. One more status after the digest still lost writes at 0.5 s in one run on a loaded machine, and was not kept. A bind mount of a part of a local target shares no beginning, since `cannotSeeUp` asks only of servers. And the pages take more than their 16 bytes a name in blocks: on ext4, 10,000 names did not fit into 400 KiB.
+**What a second tester found.** [Writes close to the beginning or to a rename](bugs/writes-close-to-a-restores-steps.md) were lost, and [a bind mount](bugs/a-restore-behind-a-bind-mount.md) shared no beginning. And the pages take more than their 16 bytes a name in blocks: on ext4, 10,000 names did not fit into 400 KiB.

@@ -58,7 +58,8 @@ RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* tar
   restoring::insist(asked, "examine", [&] {
     history.has_lasting_root = restoring::openObject(*target, target->root(), FileType::kDirectory)->hasLastingId();
     const Time since = history.record.value_or(restoring::RestoreRecord()).since.value_or(wallClock());
-    history.record_is_old = since.seconds + kSmallRestoreLasts / 1s < wallClock().seconds && !restoring::stagingOf(*target, asked).hasNote(kUnheld);
+    history.record_is_old = since.seconds + kSmallRestoreLasts / 1s < wallClock().seconds &&
+                            !restoring::stagingOf(*target, asked).hasNote(kUnheld);
   });
   if (history.record) find_snapshot(history.record->snapshot);
   if (!asked.wishes.order.empty()) history.series = seriesOf(repository, asked);

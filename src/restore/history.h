@@ -25,7 +25,7 @@ struct RestoreHistory {
   EarlierRun run;
   bool work_is_gone = false;                       // the target lacks what the open run needs of its own work
   std::optional<restoring::RestoreRecord> record;  // in the target
-  bool record_is_old = false;  // by now only a hold could show that its restore is open
+  bool record_is_old = false;                      // by now only a hold could show that its restore is open
   bool has_lasting_root = true;                    // its id tells it from any other directory at its path
   std::optional<Time> noted_beginning;             // in the cache; the caller adds it
   bool noted_another_root = false;                 // likewise

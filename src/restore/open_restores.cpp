@@ -65,14 +65,14 @@ std::optional<std::string> findByRecord(const OpenRestore& other, const RestoreP
     places.push_back(location + other.target.substr(slash));
   if (pathWithin(other.top, own.wishes.top))
     places.push_back(location + '/' + normalPath(other.top.substr(own.wishes.top.size())));
-  const auto found = std::ranges::find_if(places, [&](const std::string& place) {
-    return hasRecordOf(other, place);
-  });
+  const auto found = std::ranges::find_if(places, [&](const std::string& place) { return hasRecordOf(other, place); });
   return found == places.end() ? std::nullopt : std::optional(*found);
 }
 
-// Whether only a part of a tree is mounted here, and the rest may hold a directory from which `way` leads to the target.
-bool cannotSeeUp(const OpenRestore& other, Target& target, const std::string& location, const Bytes& way, const posix::Spellings& spellings) {
+// Whether only a part of a tree is mounted here, and the rest may hold a directory from which `way` leads to the
+// target.
+bool cannotSeeUp(const OpenRestore& other, Target& target, const std::string& location, const Bytes& way,
+                 const posix::Spellings& spellings) {
   std::filesystem::path above = location;
   for (size_t names = splitPath(way).size(); names > 0; --names) above = above.parent_path();
   bool cannot = false;
@@ -105,7 +105,8 @@ std::vector<Bytes> partsOf(const Bytes& top, const std::vector<Bytes>& paths) {
 bool respell(OpenRestore& other, const std::string& location, const posix::Spellings& spellings) {
   const auto spell_within = [&](const std::string& inner, const std::string& outer, std::string& spelled) {
     const std::vector<std::string> paths = spellings.of(inner);
-    const auto found = std::ranges::find_if(paths, [&](const auto& path) { return posix::pathBelow(outer, path).has_value(); });
+    const auto found =
+        std::ranges::find_if(paths, [&](const auto& path) { return posix::pathBelow(outer, path).has_value(); });
     if (found != paths.end()) spelled = *found;
     return found != paths.end();
   };
@@ -113,7 +114,8 @@ bool respell(OpenRestore& other, const std::string& location, const posix::Spell
 }
 
 // What bind mounts show at or below `location` of all that the other may replace.
-std::vector<Bytes> boundParts(const OpenRestore& other, const std::string& location, const posix::Spellings& spellings) {
+std::vector<Bytes> boundParts(const OpenRestore& other, const std::string& location,
+                              const posix::Spellings& spellings) {
   std::vector<Bytes> shown;
   for (const Bytes& path : other.overwritten) {
     for (const std::string& top : spellings.ofAllBelow('/' + normalPath(joinPath(other.target, path))))

@@ -7,8 +7,8 @@
 //
 // The restore itself moves the ctime of a directory which it works in, and of a file of which it
 // replaces one name. So it first leaves a note with the object's id and attributes, and a file's digest or data
-// version, and while these stay as noted the object is still an original. Notes lie in the target, where they outlast a task that runs
-// twice and a lost scratch.
+// version, and while these stay as noted the object is still an original. Notes lie in the target, where they outlast a
+// task that runs twice and a lost scratch.
 //
 // Moving a directory leaves the ctimes below it alone. It moves its own, and its new parent's. So a directory was in
 // its place at the beginning if it is unchanged, if its parent is *quiet*, which is to say changed by nobody but the

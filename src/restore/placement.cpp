@@ -520,7 +520,8 @@ int Placement::moveOver(TargetObject& file, TargetObject& staging, const Bytes& 
     return addName(
         file, [&] { return replaceUnlessWritten(context_, directory_, name(), *holder, seen, staging, temporary); });
   };
-  if (!mayReplace(ruleFor(*holder, found), saved_, found)) return Sighting::of(holder->status()) == judged ? replace() : EEXIST;
+  if (!mayReplace(ruleFor(*holder, found), saved_, found))
+    return Sighting::of(holder->status()) == judged ? replace() : EEXIST;
   if (context_.isVeiled(work_.directory)) return replace();
   return context_.originals.unlink(directory_.directory(), name(), *holder, found, replace);
 }

@@ -28,8 +28,7 @@ int replaceUnlessWritten(Context& context, OpenDirectory& directory, ByteView na
   const bool is_open = seen.status.type == FileType::kRegular && holder.keepBeyondItsName();
   const int error = staging.moveOver(temporary, directory.object(), name, holder, seen);
   bool was_written = false;
-  if (error == 0 && is_open)
-    unlessGone([&] { was_written = !holder.look().isLike(seen); });
+  if (error == 0 && is_open) unlessGone([&] { was_written = !holder.look().isLike(seen); });
   if (!was_written) return error;
   putBack(context, directory, name, holder);
   return EEXIST;

@@ -39,7 +39,7 @@ struct SharedRestore {
   std::string target;  // as this machine reaches it
   Time began;
   std::vector<Bytes> places;  // from this restore's target; none if they cover all that it restores
-  std::string own_target;  // this restore's, by a path that can be compared with `target`
+  std::string own_target;     // this restore's, by a path that can be compared with `target`
 };
 
 struct SnapshotPath {

@@ -33,7 +33,8 @@ RestoreOutcome conclude(Repository& repository, const RestoreParameters& paramet
   if (counter(outcome.counters, kOverQuota) > 0) {
     warnUser(fmt::format(
         "a quota of the target has refused some names; once it is raised, the same command restores them. To give "
-        "them up, `sheaf hold --release {}`", parameters.snapshot.id));
+        "them up, `sheaf hold --release {}`",
+        parameters.snapshot.id));
     // Also for a small one, since that may take longer than a day.
     warnIfItFails("the snapshot is not held", [&] { holdForRestore(repository, parameters, /*is_small=*/false); });
     outcome.exit = Exit::kIncomplete;

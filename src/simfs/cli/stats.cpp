@@ -14,9 +14,10 @@ using Json = nlohmann::ordered_json;
 
 // From Op::kLookUp on.
 constexpr auto kOpNames = std::to_array<const char*>(
-    {"lookup",       "getattr",      "open",        "close",        "getxattrs", "readlink", "readdir", "log",
-     "peer_inspect", "peer_prepare", "peer_finish", "peer_outcome", "getdata",   "seekdata", "read",    "write",
-     "open_write",   "close_write",  "create",      "link",         "unlink",    "rename",   "setattr", "setxattr", "changetime"});
+    {"lookup", "getattr",      "open",         "close",       "getxattrs",    "readlink", "readdir",
+     "log",    "peer_inspect", "peer_prepare", "peer_finish", "peer_outcome", "getdata",  "seekdata",
+     "read",   "write",        "open_write",   "close_write", "create",       "link",     "unlink",
+     "rename", "setattr",      "setxattr",     "changetime"});
 static_assert(static_cast<size_t>(Op::kLookUp) + kOpNames.size() == kOpCount);
 
 double inSeconds(uint64_t nanoseconds) { return static_cast<double>(nanoseconds) / 1e9; }

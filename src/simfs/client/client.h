@@ -103,7 +103,8 @@ class Client {
   Errno unlink(Id directory, ByteView name);
   // Atomic, also across servers. Without `replace` a name that is taken gives EEXIST.
   Errno rename(Id old_directory, ByteView old_name, Id directory, ByteView name, bool replace = true);
-  // Likewise, the two change places. EINVAL for a directory. It is logged as a rename, and a link of what that replaced.
+  // Likewise, the two change places. EINVAL for a directory. It is logged as a rename, and a link of what that
+  // replaced.
   Errno exchange(Id old_directory, ByteView old_name, Id directory, ByteView name);
   // Setting a regular file's mtime also costs one data operation for each stripe.
   Errno setAttributes(Id id, const AttributeChange& change);

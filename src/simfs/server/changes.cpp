@@ -48,7 +48,8 @@ void place(LayoutExtent& extent, uint32_t servers, uint32_t& next_server) {
 }
 
 Record recordOf(const Rename& request, int64_t time, Id moved, Id victim) {
-  return {Record::kRename, time, moved, request.directory, Bytes(request.name), request.old_directory, Bytes(request.old_name), victim};
+  return {Record::kRename,         time,  moved, request.directory, Bytes(request.name), request.old_directory,
+          Bytes(request.old_name), victim};
 }
 
 }  // namespace

@@ -62,7 +62,9 @@ class Server {
   int64_t seconds() const;
   Stamp nextStamp();
   // For Op::kGetChangeTime. Replaying the journal gives the same times again.
-  void noteChange(Id id, Stamp stamp) { changed_[id] = static_cast<int64_t>(stamp) + settings_.clock_skew_ms * 1'000'000; }
+  void noteChange(Id id, Stamp stamp) {
+    changed_[id] = static_cast<int64_t>(stamp) + settings_.clock_skew_ms * 1'000'000;
+  }
   int64_t changeTime(Id id) const { return changed_.contains(id) ? changed_.at(id) : 0; }
   void witness(Stamp stamp) { clock_ = std::max(clock_, stamp); }
 

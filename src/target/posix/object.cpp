@@ -8,11 +8,11 @@
 #include "posix/bulk.h"
 #include "posix/layouts.h"
 #include "posix/listing.h"
-#include "posix/lustre_directories.h"
 #include "posix/lustre.h"
+#include "posix/lustre_directories.h"
 #include "source/versions/versions.h"
-#include "target/posix/moves.h"
 #include "target/posix/attributes.h"
+#include "target/posix/moves.h"
 #include "target/posix/path.h"
 #include "target/xattrs.h"
 
@@ -312,7 +312,8 @@ class PosixObject final : public TargetObject {
       const bool has_its_ctime = was_moved || seen.status.links > 1 || now.status.ctime == seen.status.ctime;
       return isSameObject(status, held.status_) && now.isLike(seen) && has_its_ctime;
     };
-    return other.changeNames([&] { return moveOverIf(node_, from.c_str(), other.node_, to.c_str(), exchanges(), is_as_seen); });
+    return other.changeNames(
+        [&] { return moveOverIf(node_, from.c_str(), other.node_, to.c_str(), exchanges(), is_as_seen); });
   }
 
   int remove(ByteView name, FileType type) override {

@@ -177,7 +177,8 @@ class SimfsObject final : public TargetObject {
     if (error == ENOENT) return nullptr;
     requireSuccess(error);
     const bool has_path = entry.type == FileType::kDirectory && !handle_.hint.empty();
-    return std::make_unique<SimfsObject>(shared_, entry.id, entry.type, has_path ? fmt::format("{}/{}", handle_.hint, name) : Bytes());
+    return std::make_unique<SimfsObject>(shared_, entry.id, entry.type,
+                                         has_path ? fmt::format("{}/{}", handle_.hint, name) : Bytes());
   }
 
   void list(const std::function<bool(ByteView)>& visit) override {
@@ -234,7 +235,9 @@ class SimfsObject final : public TargetObject {
   // The two are exchanged, and exchanged back if what has come out is not as it was.
   int moveOver(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
                const LastLook& seen) override {
-    const auto exchange = [&] { return connection_.exchange(id_, name, static_cast<SimfsObject&>(directory).id_, new_name); };
+    const auto exchange = [&] {
+      return connection_.exchange(id_, name, static_cast<SimfsObject&>(directory).id_, new_name);
+    };
     if (directory.holdsAnother(new_name, holder, seen)) return EEXIST;
     if (const Errno error = exchange()) return error == EINVAL ? EISDIR : error;
     if (!holdsAnother(name, holder, seen)) {
