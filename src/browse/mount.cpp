@@ -135,15 +135,15 @@ void countData(Node& node) {
   const uint64_t size = node.record.attributes.size;
   uint64_t bytes = 0;
   size_t pieces = 0;
-  // Reading it will tell of the damage.
-  tolerate(Fault::kDamaged, [&] {
+  const bool is_counted = tolerate(Fault::kDamaged, [&] {
     forEachPiece(*node.snapshot, node.id, node.record, {0, size}, [&](const FilePiece& piece) {
       const bool goes_on = ++pieces <= kMostPiecesCounted;
       bytes += goes_on ? piece.chunk.content.size : size - piece.offset - piece.chunk.size;
       return goes_on;
     });
   });
-  node.data_bytes = bytes;
+  // Only a read tells of the damage, and tar reads nothing of a file without blocks.
+  node.data_bytes = is_counted ? bytes : size;
 }
 
 // cp links only the names of a file that has several, and a version that was kept may have gained some.

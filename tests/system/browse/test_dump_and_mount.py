@@ -508,3 +508,30 @@ print(os.path.abspath(name))
         return [line["reason"] for line in repo.json("skipped", "latest")] == ["written_in_view"]
     wait_until(is_noted, "a write at the moment of a view")
     assert "no one instant" in repo("dump", "latest", "file", code=3).stderr
+
+
+@needs_fuse
+def test_a_file_whose_chunk_rows_are_lost_does_not_pass_for_a_hole(repo, tmp_path):
+    """tar --sparse reads nothing of a file without blocks, and archives zeros."""
+    repo.env["SHEAF_TEST_SEGMENT_BYTES"] = "1"
+    source = write(tmp_path / "source/large", b"x" * 9 * MIB).parent
+    repo.backup(source)
+    point = tmp_path / "mount"
+    point.mkdir()
+    unreadable = 0
+    for segment in list(repo.path.glob("segments/*/*")):
+        twins = [segment, repo.path / "twin" / segment.relative_to(repo.path)]
+        saved = [twin.rename(tmp_path / f"saved-{n}") for n, twin in enumerate(twins) if twin.exists()]
+        command = repo.start("mount", point)
+        command.wait_for("mounted")
+        try:
+            blocks = run("stat", "--format", "%b", point / "latest/large", code=None)
+            if blocks.code == 0:
+                assert int(blocks.stdout) > 0
+                unreadable += run("cmp", source / "large", point / "latest/large", code=None).code != 0
+        finally:
+            command.signal_all(signal.SIGINT)
+            command.wait(code=None)
+        for twin, copy in zip(twins, saved):
+            copy.rename(twin)
+    assert unreadable
