@@ -5,6 +5,9 @@
 
 namespace sheaf {
 
+// What an erasure leaves of a pattern. It is not anchored, so the next backup looks everywhere for what that had left out.
+constexpr std::string_view kErasedPattern = "(erased)";
+
 // What a snapshot's run was told to leave out, as describeRules() stored it.
 struct SavedRules {
   std::vector<Bytes> excludes;

@@ -170,7 +170,9 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
   follow(run, latest);
   packTraffic(run.counters, takeTraffic());
   if (!plain) RunRecords(workspace, run).preparePut(run.stage_object, StagePlan{start})();
-  const bool opened = run.parameters.size() > kMaxBytesInLedger
+  // Those may name files, and no erasure reaches a ledger's old values.
+  const bool has_names = workspace.ledger.keepsOldValues() && (kind == "backup" || kind == "extract");
+  const bool opened = has_names || run.parameters.size() > kMaxBytesInLedger
                           ? swapWithLongParameters(workspace, run, version)
                           : prepareSwap(workspace, runKey(name), version, run)().has_value();
   return opened ? run : findRun(workspace, name).value_or(Run{.name = name, .state = Run::kAborted});

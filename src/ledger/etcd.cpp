@@ -177,6 +177,8 @@ class EtcdLedger final : public Ledger {
     return version;
   }
 
+  bool keepsOldValues() const override { return true; }
+
   void remove(const std::string& key) override {
     compactAt(call("kv/deleterange", {{"key", wireKey(key)}}, [](const Json& answer) {
       return answer.contains("deleted") ? number(answer.at("header"), "revision") : 0;

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
+#include "repository/asides.h"
 #include "repository/places.h"
 
 namespace sheaf {
@@ -9,11 +10,21 @@ namespace {
 
 const std::string kFailures = "failures/";
 constexpr size_t kLongestMessage = 2000;
+constexpr Duration kPatienceWithStore = 1s;
 
-// The id of the source's newest snapshot at that time, if any; the time; and the message.
+// The id of the source's newest snapshot at that time, if any; the time; and the message, or its key (repository/asides.h).
 using FailureRecord = std::pair<std::string, std::pair<Time, std::string>>;
 
 std::string idOf(const std::optional<SnapshotInfo>& head) { return head ? head->id : ""; }
+
+// The failure counts, whatever becomes of its message.
+std::string unlessStoreFails(const std::function<std::string()>& call) try {
+  std::string text;
+  within(kPatienceWithStore, [&] { text = call(); });
+  return text;
+} catch (const Error& error) {
+  return fmt::format("see the backup's log, since the store has not kept its message: {}", error.what());
+}
 
 }  // namespace
 
@@ -23,8 +34,10 @@ void noteFailedBackup(Repository& repository, const std::string& source, bool is
   repository.requireOwnLedger();
   refuseIfCopy(repository);
   const std::string key = kFailures + source;
-  const FailureRecord record{idOf(head), {wallClock(), message.substr(0, kLongestMessage)}};
   Ledger& ledger = repository.ledger();
+  std::string text = message.substr(0, kLongestMessage);
+  if (ledger.keepsOldValues()) text = unlessStoreFails([&] { return putAside(repository, source, text); });
+  const FailureRecord record{idOf(head), {wallClock(), text}};
   ledger.swap(key, ledger.get(key).version, repository.sealer().seal(key, encode(record)));
 }
 
@@ -60,7 +73,10 @@ std::vector<SourceStanding> sourceStandings(Repository& repository, const Expect
     if (standing == by_name.end()) continue;
     tolerate(Fault::kDamaged, [&] {
       const auto [after, failure] = decode<FailureRecord>(repository.sealer().open(entry.first, entry.second.bytes));
-      if (after == idOf(standing->second.newest)) standing->second.failure = {failure.first, failure.second};
+      if (after != idOf(standing->second.newest)) return;
+      std::string text = failure.second;
+      if (isAsideKey(text)) text = unlessStoreFails([&] { return getAside(repository, text); });
+      standing->second.failure = {failure.first, text};
     });
   }
   std::vector<SourceStanding> standings;

@@ -28,6 +28,7 @@ struct tagged::Schema<Receipt> {
     visit(optional(11), &Receipt::ends_series);
     visit(optional(12), &Receipt::given_up);
     visit(optional(13), &Receipt::began);
+    visit(optional(14), &Receipt::top);
   }
 };
 

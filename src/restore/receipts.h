@@ -22,6 +22,7 @@ struct Receipt {
   bool ends_series = false;  // a command has told that the restore has ended, so the same command is a new restore
   bool given_up = false;     // by `abort`, so no command goes on with the series
   Time began;                // see RestoreParameters; zero in those of release 0.4.0 and older
+  Bytes top;  // in the snapshot, where `path` starts; release 0.5.0 did not note it
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

@@ -168,6 +168,7 @@ void handOver(Planner& run) {
   const RestoreParameters& parameters = run.parameters;
   Receipt receipt{parameters.snapshot.id, parameters.target.location};
   if (!run.isLastWave()) receipt.path = run.order()[run.progress.wave];
+  receipt.top = parameters.wishes.top;
   receipt.position = run.progress.wave;
   receipt.series = parameters.record.series;
   receipt.filesystem = parameters.filesystem;

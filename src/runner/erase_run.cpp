@@ -4,11 +4,13 @@
 #include "browse/snapshot_reader.h"
 #include "engine/records.h"
 #include "monitor/standing.h"
+#include "repository/asides.h"
 #include "repository/sealed_object.h"
 #include "restore/receipts.h"
 #include "runner/backup_run.h"
 #include "runner/scratch_run.h"
 #include "store/listing_lag.h"
+#include "upkeep/extract/extract.h"
 #include "upkeep/open_uploads.h"
 #include "upkeep/scratch.h"
 #include "upkeep/writing.h"
@@ -16,23 +18,35 @@
 namespace sheaf {
 namespace {
 
-// A restore in order has left one for each path.
-void removeReceipts(Repository& repository, const std::string& source, const std::vector<Bytes>& path) {
+// A restore in order has left one for each path. It stays if its snapshot still has the path, or any does once that is
+// forgotten.
+void removeReceipts(Repository& repository, const std::string& source) {
   std::set<std::string> sources{source};
   for (const SnapshotInfo& head : repository.newestFor(repository.heads())) {
     if (head.extract_of == source) sources.insert(head.source);
   }
-  std::set<std::string> snapshots;
+  std::map<std::string, std::optional<SnapshotInfo>> snapshots;  // unset if forgotten
   for (const Listed& listed : repository.listing()) {
-    if (sources.contains(listed.source)) snapshots.insert(listed.id);
+    if (!sources.contains(listed.source)) continue;
+    snapshots[listed.id] = listed.forgotten ? std::nullopt : readListed(repository.store(), repository.sealer(), listed);
   }
+  std::map<std::string, Receipt> receipts;
   for (const std::string& key : listKeys(repository.store(), stored::kReceipts.folder())) {
     Receipt receipt;
     damageIn([&] { receipt = getSealed<Receipt>(repository.store(), repository.sealer(), key); });
-    if (!snapshots.contains(receipt.snapshot) || splitPath(receipt.path).size() < path.size()) continue;
-    if (std::equal(path.begin(), path.end(), selectionOfPath(repository.sealer(), receipt.path).path.begin()))
-      removeWithTwins(repository.store(), {key});
+    receipt.path = normalPath(joinPath(receipt.top, receipt.path));
+    if (snapshots.contains(receipt.snapshot) && !receipt.path.empty()) receipts[key] = receipt;
   }
+  SegmentCache cache(repository.store(), repository.sealer());
+  for (const auto& [id, info] : snapshots) {
+    if (!info || receipts.empty()) continue;
+    SnapshotReader reader(cache, withLost(repository.load(*info)));
+    std::erase_if(receipts, [&](const auto& each) {
+      const Receipt& receipt = each.second;
+      return (receipt.snapshot == id || !snapshots.at(receipt.snapshot)) && reader.find(receipt.path);
+    });
+  }
+  for (const auto& [key, receipt] : receipts) removeWithTwins(repository.store(), {key});
 }
 
 // Only the next backup that follows a list would remove that of one which was given up.
@@ -46,18 +60,28 @@ void removeLeftList(Repository& repository, const std::string& source) {
   }
 }
 
-// The record of the last backup stays in the ledger, with some paths by which its jobs knew the mount, and its list of
-// changes.
-void removePathsOfLastBackup(Repository& repository, const std::string& source) {
-  Workspace workspace = workspaceOf(repository);
-  const std::string key = runKey(backupRunName(source));
-  auto [run, version] = readRecord<Run>(workspace, key);
-  if (run.live() || !run.legible() || (run.parameters.empty() && run.parameters_object.empty())) return;
-  auto parameters = decode<BackupParameters>(loadParameters(workspace, run));
+// Of those of a backup that has ended, only its source and its view are still asked for.
+Bytes withoutPaths(ByteView encoded) {
+  auto parameters = decode<BackupParameters>(encoded);
+  for (auto* paths : {&parameters.excludes, &parameters.typed_excludes, &parameters.first, &parameters.projects})
+    paths->clear();
+  parameters.configuration.clear();
   parameters.landmarks.clear();
   parameters.vantage.clear();
+  parameters.bearings.clear();
   if (parameters.changes) parameters.changes->hints.clear();
-  run.parameters = encode(parameters);
+  return encode(parameters);
+}
+
+// The record of the last run of each name stays in the ledger.
+void editEndedRun(Repository& repository, const std::string& name, const std::function<Bytes(ByteView)>& edit) {
+  Workspace workspace = workspaceOf(repository);
+  const std::string key = runKey(name);
+  auto [run, version] = readRecord<Run>(workspace, key);
+  if (run.live() || !run.legible() || (run.parameters.empty() && run.parameters_object.empty())) return;
+  // A ledger that was put back may name an object that later runs have removed.
+  if (!tolerate(Fault::kNotFound, [&] { run.parameters = edit(loadParameters(workspace, run)); }))
+    run.parameters = edit(encode(BackupParameters()));
   const std::string folder = stored::kParameters.folder(run.name);
   const std::vector<std::string> older = listKeys(workspace.store, folder);
   if (std::string& object = run.parameters_object; !object.empty()) {
@@ -107,15 +131,13 @@ void tidyAfterErasure(Repository& repository, const RunReport& report) {
   const auto parameters = decode<EraseParameters>(report.run.parameters);
   const auto result = decode<EraseResult>(report.run.result);
   if (std::ranges::count(listErasures(repository, parameters.source), result.erasure.subject, &Erasure::subject) > 0) {
-    if (const auto& path = parameters.selection.path; !path.empty())
-      removeReceipts(repository, parameters.source, path);
-    const auto clearLastBackup = [&] {
-      removeLeftList(repository, parameters.source);
-      removePathsOfLastBackup(repository, parameters.source);
-    };
-    // Another machine of the run may have replaced its parameters meanwhile.
-    if (!tolerate(Fault::kNotFound, clearLastBackup)) clearLastBackup();
+    removeReceipts(repository, parameters.source);
+    // Another machine of the run may have done so, and replaced the parameters.
+    tolerate(Fault::kNotFound, [&] { removeLeftList(repository, parameters.source); });
+    editEndedRun(repository, backupRunName(parameters.source), withoutPaths);
+    editEndedRun(repository, extractRunName(parameters.source), [](ByteView) { return encode(ExtractParameters()); });
     eraseMessageOfFailure(repository, parameters.source);
+    removeAsides(repository, parameters.source);
     dropAbandonedUploads(repository, /*after_erasure=*/true);
   }
 }

@@ -138,6 +138,14 @@ Bytes savedIdentity(const Snapshot& snapshot) { return decode<BackupResume>(snap
 
 Bytes savedRules(const Snapshot& snapshot) { return decode<BackupResume>(snapshot.resume).rules; }
 
+void replaceSavedExcludes(Snapshot& snapshot, const std::vector<Bytes>& excludes) {
+  auto resume = decode<BackupResume>(snapshot.resume);
+  Decoder in(resume.rules);
+  in.get<std::vector<Bytes>>();
+  resume.rules = encode(excludes).append(in.rest());
+  snapshot.resume = encode(resume);
+}
+
 void addToSavedBytes(Snapshot& snapshot, ByteSum more) {
   if (snapshot.handover.empty()) {
     auto resume = decode<BackupResume>(snapshot.resume);

@@ -86,6 +86,7 @@ Handover readHandover(const Snapshot& snapshot);
 // Those two fields alone.
 Bytes savedIdentity(const Snapshot& snapshot);
 Bytes savedRules(const Snapshot& snapshot);
+void replaceSavedExcludes(Snapshot& snapshot, const std::vector<Bytes>& excludes);
 // Changes `bytes` alone, in whichever form it is stored.
 void addToSavedBytes(Snapshot& snapshot, ByteSum more);
 

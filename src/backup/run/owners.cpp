@@ -1,5 +1,7 @@
 #include "backup/run/owners.h"
 
+#include "base/retry.h"
+#include "repository/asides.h"
 #include <atomic>
 
 #include "base/blocking.h"
@@ -28,6 +30,7 @@ struct Seen {
 struct Exchange {
   std::vector<Handle> asked;
   std::vector<std::optional<Seen>> seen;  // one for each, once it is answered
+  std::string aside;  // in place of `asked`, whose handles may hold names (repository/asides.h)
 };
 
 std::string folderOf(const BackupParameters& parameters) { return "owners/" + parameters.name + '/'; }
@@ -66,6 +69,7 @@ struct OwnerDoubts::Batch : Exchange {
 
 OwnerDoubts::OwnerDoubts(Repository& repository, const BackupParameters& parameters)
     : repository_(repository),
+      source_(parameters.name),
       folder_(folderOf(parameters)),
       has_doubts_(parameters.sure_owners.has_value()),
       sure_(parameters.sure_owners.value_or(std::set<Ownership>())) {}
@@ -81,7 +85,9 @@ void OwnerDoubts::exchange(Batch& batch) {
   Ledger& ledger = repository_.ledger();
   Sealer& sealer = repository_.sealer();
   const std::string key = folder_ + randomName();
-  const Bytes question = sealer.seal(key, encode<Exchange>(batch));
+  const std::string aside =
+      ledger.keepsOldValues() ? persist([&] { return putAside(repository_, source_, encode(batch.asked)); }) : "";
+  const Bytes question = sealer.seal(key, encode(aside.empty() ? Exchange{batch.asked} : Exchange{.aside = aside}));
   for (const Instant end = now() + kPatienceWithCommand; batch.seen.empty() && now() < end;) {
     tolerateLedger([&] {
       const Ledger::Value value = ledger.get(key);
@@ -93,7 +99,10 @@ void OwnerDoubts::exchange(Batch& batch) {
     });
     if (batch.seen.empty()) sleepFor(kPoll / 2);
   }
-  tolerateLedger([&] { ledger.remove(key); });
+  tolerateLedger([&] {
+    ledger.remove(key);
+    if (!aside.empty()) repository_.store().remove({aside});
+  });
   if (batch.seen.empty()) unanswered_until_ = now() + kRest;
 }
 
@@ -139,6 +148,7 @@ void answerOwnerDoubts(Repository& repository, const BackupParameters& parameter
     // Its asker has died. One that lives asks again.
     if (is_first && !exchange.seen.empty()) ledger.remove(key);
     if (!exchange.seen.empty()) return;
+    if (!exchange.aside.empty()) exchange.asked = decode<std::vector<Handle>>(getAside(repository, exchange.aside));
     // Without the handles, which may hold names.
     ledger.swap(key, value.version, sealer.seal(key, encode(Exchange{.seen = lookAt(reader, exchange.asked)})));
   };

@@ -324,6 +324,8 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
   }
   std::optional<Explanation> found = explainAbsent(session.repository(), open.reader, way, rules,
                                                    seen ? std::optional(seen->is_directory) : std::nullopt);
+  if (!found && std::ranges::count(rules.saved.excludes, kErasedPattern) > 0)
+    found = {"unknown", "is NOT backed up, if it exists: it is newer, or a pattern that has been erased excludes it"};
   if (!found && latest.unproved > 0) {
     found = {"skipped",
              "is NOT backed up, if it exists: the tree did not hold still, so what moved may be missing",

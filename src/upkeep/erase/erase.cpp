@@ -189,6 +189,15 @@ class Erase final : public filter::Filter {
     return erasure;
   }
 
+  // Of what is excluded, a snapshot has only the name.
+  bool hasFoundAny(const Stage& stage) {
+    TableReader names(services.cache, tableOf(stage.tables, filter::kChosenNames));
+    for (filter::MarkCursor chosen(names, {}); !chosen.ended(); chosen.next()) {
+      if (chosen.key().size() > kIdBytes) return true;
+    }
+    return hasRows(stage.tables, filter::kMet);
+  }
+
   EraseResult judge(const Stage& stage, const State& state) {
     EraseResult result{.erasure = receipt(stage, state)};
     TableReader examples(services.cache, tableOf(stage.tables, filter::kExamples));
@@ -197,7 +206,7 @@ class Erase final : public filter::Filter {
       result.examples.emplace_back(state.snapshots.at(example.place).info, example);
     }
     if (!result.examples.empty() && selection.elsewhere == Elsewhere::kRefuse) result.outcome = EraseResult::kElsewhere;
-    if (!hasRows(stage.tables, filter::kMet) && !parameters_.even_if_absent &&
+    if (!hasFoundAny(stage) && !parameters_.even_if_absent &&
         !hasUnfinishedErasure(repository, parameters_.source, result.erasure.subject))
       result.outcome = EraseResult::kAbsent;
     return result;

@@ -4,6 +4,7 @@
 
 #include "format/pack_place.h"
 #include "repository/pack_tables.h"
+#include "upkeep/filter/namesakes.h"
 #include "upkeep/filter/tasks.h"
 #include "upkeep/prune/compact.h"
 
@@ -30,7 +31,7 @@ struct ChosenRows {
   std::map<Bytes, SnapshotSet> traits;  // of its id and its owner, by the records that have passed
 };
 
-void noteRows(Tools& tools, VersionCursor& objects, ChosenRows chosen, size_t& rows, Step& step) {
+void noteRows(Tools& tools, Namesakes& namesakes, VersionCursor& objects, ChosenRows chosen, size_t& rows, Step& step) {
   size_t own = 0;
   for (objects.seek(chosen.range.from); objects.row() && chosen.range.contains(objects.row()->key); objects.next()) {
     const ByteView key = objects.row()->key;
@@ -40,8 +41,14 @@ void noteRows(Tools& tools, VersionCursor& objects, ChosenRows chosen, size_t& r
     }
     if (!objects.won().meets(chosen.snapshots)) continue;
     if (parseObjectKey(key).part == ObjectPart::kRecord) {
-      const Bytes owner = traitOf(tools, encode(decodeRecord(objects.row()->value).attributes.uid));
-      chosen.traits[traitOf(tools, idKey(keyId(key))) + owner].add(objects.won() & chosen.snapshots);
+      const ObjectRecord record = decodeRecord(objects.row()->value);
+      const Bytes traits = traitOf(tools, idKey(keyId(key))) + traitOf(tools, encode(record.attributes.uid));
+      chosen.traits[traits].add(objects.won() & chosen.snapshots);
+      // By owner, all of those are chosen anyway.
+      if (!tools.selection.path.empty()) {
+        for (const ContentRef& content : namesakes.contentsLike(keyId(key), record))
+          step.put(kContents, contentKey(content) + traits, {});
+      }
     }
     const ContentRef content = pieceOf(*objects.row()).content;
     for (const auto& [traits, snapshots] : chosen.traits) {
@@ -53,13 +60,15 @@ void noteRows(Tools& tools, VersionCursor& objects, ChosenRows chosen, size_t& r
 void noteChunks(Tools& tools, const ChosenRows& chosen, Step& step) {
   VersionCursor objects = tools.history().objects().scan(chosen.range);
   size_t rows = 0;
-  noteRows(tools, objects, chosen, rows, step);
+  Namesakes namesakes(tools);
+  noteRows(tools, namesakes, objects, chosen, rows, step);
 }
 
 void noteContents(Tools& tools, const Task& task, Step& step) {
   size_t rows = 0;
+  Namesakes namesakes(tools);
   tools.visitObjects(kMet, task, step, [&](ObjectId id, MarkCursor& met, VersionCursor& objects) {
-    noteRows(tools, objects, {prefixRange(idKey(id)), withChosenName(met.takeObject())}, rows, step);
+    noteRows(tools, namesakes, objects, {prefixRange(idKey(id)), withChosenName(met.takeObject())}, rows, step);
   });
 }
 

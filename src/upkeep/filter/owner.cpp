@@ -54,7 +54,8 @@ void findOthers(Tools& tools, const Task& task, Step& step) {
     if (!own.meets(snapshots)) return;
     const NameRow entry = decodeName(row.value);
     const SnapshotSet others = (own & snapshots) - marksAt(owned, recordKey(entry.id));
-    if (entry.excluded || others.empty()) return;
+    if (entry.excluded) return mark(step, kChosenNames, row.key, own & snapshots);
+    if (others.empty()) return;
     const SnapshotSet bare = others & asBareName(tools.history(), entry.id);
     mark(step, kMet, backlinkKey(entry.id, keyId(row.key), row.key.substr(kIdBytes)), bare);
     shared[keyId(row.key)].add(others - bare);

@@ -25,6 +25,9 @@ class Sieve {
 
   // Leaves those in which the row stays.
   void apply(const Row& row, SnapshotSet& snapshots) {
+    // A stub has no owner, and goes if its name does in any snapshot.
+    if (has_names_ && !extracts_ && !names_.at(row.key).empty() && decodeName(row.value).excluded)
+      return snapshots.clear();
     const SnapshotSet& object = objects_.at(row.key.substr(0, kIdBytes));
     const bool is_name = has_names_ || parseObjectKey(row.key).part == ObjectPart::kBacklink;
     if (extracts_) return snapshots.keep(is_name ? names_.at(row.key) : object);

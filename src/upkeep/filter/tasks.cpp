@@ -67,6 +67,10 @@ Tools::Tools(Repository& repository, const Selection& selection, const Stage& st
   }
 }
 
+ContentReader& Tools::contents() {
+  return contents_ ? *contents_ : contents_.emplace(repository.store(), repository.sealer());
+}
+
 History& Tools::history() {
   const Budget::Lease turn = opening_.take();
   return history_ ? *history_ : history_.emplace(repository, cache, state.snapshots);

@@ -5,6 +5,7 @@
 #include "engine/partition.h"
 #include "engine/task_kinds.h"
 #include "exclude/exclude.h"
+#include "repository/contents.h"
 #include "table/buffered_sink.h"
 #include "upkeep/filter/history.h"
 #include "upkeep/filter/marks.h"
@@ -37,6 +38,7 @@ class Tools {
   // All must outlive it.
   Tools(Repository& repository, const Selection& selection, const Stage& stage, Services& services);
 
+  ContentReader& contents();
   History& history();
   TableReader& table(TableId id);
   // The snapshots whose filesystem vouches for that id.
@@ -62,6 +64,7 @@ class Tools {
   SnapshotSet with_lasting_ids_;
   Budget opening_{1};
   std::optional<History> history_;
+  std::optional<ContentReader> contents_;
 };
 
 // What one task adds to kCounts.

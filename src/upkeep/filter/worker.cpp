@@ -1,6 +1,7 @@
 #include "catalog/reach.h"
 #include "upkeep/check/audit.h"
 #include "upkeep/filter/filter.h"
+#include "upkeep/filter/options.h"
 #include "upkeep/filter/tasks.h"
 
 namespace sheaf::filter {
@@ -43,12 +44,14 @@ class FilterWorker final : public Worker {
   void stageManifest(uint32_t place, Step& step) {
     const SnapshotInfo& original = tools_.state.snapshots[place].info;
     Snapshot snapshot = filtered(tools_, place, filter_.idFor(original));
+    options_.apply(snapshot, step);
     step.put(kStaged, placeKey(place),
              filter_.prepare(std::move(snapshot), original, countsOf(tools_.table(kCounts), place)));
   }
 
   Filter& filter_;
   Tools tools_;
+  OptionEraser options_{tools_};
   check::State audited_;
   check::Claims claims_;
   TaskKinds kinds_;
