@@ -20,22 +20,17 @@ bool hasEntriesOrBytes(CatalogView& catalog, ObjectId id) {
   return record.data != ObjectRecord::kMissing && record.attributes.size > 0;
 }
 
-// Nothing else at its place tells what has become of its files. But whoever removes the mount point is done with it.
+// Nothing that happens to its mount point tells what has become of a mount's files. Only a rule gives them up.
 void addGoneMounts(CatalogView& last, CatalogView& tonight, std::set<ObjectId>& tops) {
   const std::map<uint32_t, ObjectId> present = mountsIn(tonight.objects);
+  const auto isExcluded = [&](const Place& place) { return tonight.name(place).value_or(NameRow{}).excluded; };
   for (auto [mount, top] : mountsIn(last.objects)) {
     if (present.contains(mount)) continue;
-    for (const Place& place : last.wayUp(top).value_or(std::vector<Place>())) {
-      if (mountOfId(place.parent) == mount) {
-        top = place.parent;
-        continue;
-      }
-      const std::optional<NameRow> now = tonight.name(place);
-      const bool was_away = last.record(top).value_or(ObjectRecord{}).old;
-      if ((now ? !now->excluded : was_away && !tonight.record(place.parent)) && hasEntriesOrBytes(last, top))
-        tops.insert(top);
-      break;
-    }
+    const std::vector<Place> way = last.wayUp(top).value_or(std::vector<Place>());
+    if (way.empty() || std::ranges::any_of(way, isExcluded)) continue;
+    for (auto place = way.begin(); place != way.end() && mountOfId(place->parent) == mount; ++place)
+      top = place->parent;
+    if (hasEntriesOrBytes(last, top)) tops.insert(top);
   }
 }
 

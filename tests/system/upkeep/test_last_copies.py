@@ -8,6 +8,7 @@ import pytest
 
 from conftest import require
 from mounts import NOBODY, Local, needs_root
+from odd_sources import Quirky
 from trees import flip, write
 
 SMALL = ("--jobs", 1, "--walkers", 1)
@@ -69,6 +70,38 @@ def test_a_stray_file_on_a_bare_mount_point_does_not_stand_for_the_disk(repo, ow
         for _ in range(2):
             night(repo, tree, "--cross-mounts", code=None)
     assert before not in kept(repo, *["--force"] * bool(long_ago))
+
+
+@needs_root
+@pytest.mark.parametrize("way", ["renamed", "renamed above", "removed"])
+def test_what_happens_to_a_bare_mount_point_does_not_give_up_the_disk(repo, owned, tree, way):
+    if way == "renamed above":
+        mock = owned(Quirky)
+        shutil.copytree(tree, mock.shown, dirs_exist_ok=True)
+        (mock.shown / "study/data").mkdir(parents=True)
+        tree, shown = mock.path, mock.shown
+    disk = owned(Local, "tmpfs", tree / "study/data")
+    write(disk.path / "result", b"text")
+    before = night(repo, tree, "--cross-mounts")
+    disk.stop()
+    if way == "renamed above":
+        (shown / "study").rename(shown / "paper")
+    else:
+        disk.path.rmdir() if way == "removed" else disk.path.rename(tree / "study/broken")
+    for _ in range(2):
+        night(repo, tree, "--cross-mounts")
+        assert kept(repo) == [before]
+
+
+@needs_root
+def test_a_disk_that_moves_or_is_excluded_keeps_no_snapshot(repo, owned, tree):
+    disk = owned(Local, "tmpfs", tree / "study/data")
+    write(disk.path / "result", b"text")
+    night(repo, tree, "--cross-mounts")
+    disk.path = (tree / "study").rename(tree / "paper") / "data"
+    for options in ((), ("--exclude", "/paper")):
+        night(repo, tree, "--cross-mounts", *options)
+        assert kept(repo) == []
 
 
 @needs_root
