@@ -8,6 +8,6 @@
 
 **What lost.** Telling a rename from a removal. The catalog never has the id of a covered directory, and a deleted parent proves nothing, since the mount point may have left it first. A removal is also nobody's word: automounters and container engines remove their own mount points.
 
-**Cost.** A night on which a saved mount has gone for good keeps the snapshot before. After 30 days `forget` asks. Exclude the places where mounts come and go. The night itself is still `complete`, since it has all that the tree shows.
+**Cost.** A night on which a saved mount has gone for good keeps the snapshot before. After 30 days `forget` asks. Exclude the places where mounts come and go. Where ids go by path, a rename above a mount that stays costs the same, since the mount gets a new number. The night itself is still `complete`, since it has all that the tree shows.
 
 **Tests.** `test_what_happens_to_a_bare_mount_point_does_not_give_up_the_disk`, `test_a_disk_that_moves_or_is_excluded_keeps_no_snapshot`.
