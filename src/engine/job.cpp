@@ -4,6 +4,7 @@
 
 #include "base/blocking.h"
 #include "engine/election.h"
+#include "engine/resume_points.h"
 #include "engine/slot.h"
 
 namespace sheaf {
@@ -51,6 +52,8 @@ class Job::State {
     if (!ended_) election_.resign();
     return ended_;
   }
+
+  bool endIfPublished() { return sheaf::endIfPublished(records_.workspace(), run_); }
 
   void stop(bool all) {
     status_.stopping = true;
@@ -230,6 +233,8 @@ std::optional<Run> Job::run() {
       return state_->run();
     } catch (const NewEpoch& news) {
       epoch = news.epoch;
+    } catch (const Error& error) {
+      if (!isLoss(error) || !state_->endIfPublished()) throw;
     }
     // Its end may wait, and stop() may be called meanwhile.
     const std::unique_ptr<State> outdated = std::exchange(state_, begin_(epoch));

@@ -49,6 +49,8 @@ struct Services {
   std::function<Time()> latest_time = wallClock;
   Hangs hangs = Hangs::kNone;  // in a walker: as it started
   std::shared_ptr<OutageClock> outages = std::make_shared<OutageClock>();
+  // In Program::conclude(): throws unless the ledger still has the run's decision.
+  std::function<void()> require_decided = [] {};
 };
 
 // How near a run's deadline is. A program may use that to end early, with what it has.

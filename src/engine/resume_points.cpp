@@ -14,6 +14,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kProbesAtOnce = 16;
+constexpr int kAttemptsAtFirstPoint = 4;
 
 // The oldest first.
 std::vector<std::string> keysIn(Store& store, const std::string& folder) {
@@ -196,6 +197,18 @@ std::optional<ShardTracker> storeResumePoint(Workspace& workspace, Run run, Time
   return shards;
 }
 
+bool ensureResumePoint(Workspace& workspace, const Run& run) {
+  // Only a lead that is at work can be in the way, and it stores one itself.
+  for (int attempt = 0; attempt < kAttemptsAtFirstPoint; ++attempt) {
+    const std::optional<Point> point = newestOf(workspace, pointsOf(workspace.store, run.name));
+    if (point && point->run.id == run.id) break;
+    const Run latest = findRun(workspace, run.name).value_or(Run{});
+    if (latest.id != run.id) return latest.showsEndOf(run.id);
+    if (latest.state != Run::kOpen || storeResumePoint(workspace, latest, {})) break;
+  }
+  return true;
+}
+
 void renewResumePoint(Workspace& workspace, const std::string& name) {
   if (workspace.is_scratch || pointsOf(workspace.store, name).empty()) return;
   // If this fails, a lead is at work, and stores one itself.
@@ -243,6 +256,15 @@ std::vector<Run> runsOpenInStore(Workspace& workspace) {
 bool ledgerLags(Workspace& workspace, const std::string& name) {
   const std::optional<Point> point = newestOf(workspace, pointsOf(workspace.store, name));
   return point && !ledgerKnows(workspace, findRun(workspace, name).value_or(Run{}), *point);
+}
+
+bool endIfPublished(Workspace& workspace, const Run& run) {
+  if (workspace.is_scratch) return false;
+  const Run latest = findRun(workspace, run.name).value_or(Run{});
+  if (latest.id != run.id || latest.state != Run::kOpen || !hasSnapshot(workspace, latest)) return false;
+  workspace.require_ledger();
+  abortRun(workspace, run.name, run.id);
+  return true;
 }
 
 bool resumeFromPoint(Workspace& workspace, const std::string& name, bool is_broken) {

@@ -14,6 +14,8 @@ namespace sheaf {
 // Of an open run, at `time` by its clock. It removes all older points but the last. Returns the shards as the point has
 // them, or nothing if the run has moved on or gone back.
 std::optional<ShardTracker> storeResumePoint(Workspace& workspace, Run run, Time time);
+// For the command that has opened the run, before it tells anybody. False if the ledger has lost the run meanwhile.
+bool ensureResumePoint(Workspace& workspace, const Run& run);
 // Puts new caps into a new point, if the run has points.
 void renewResumePoint(Workspace& workspace, const std::string& name);
 // Unless they are those of a run whose end this record does not show.
@@ -28,6 +30,8 @@ std::vector<Run> runsOpenInStore(Workspace& workspace);
 // Whether it lacks the newest point of one of those.
 bool ledgerLags(Workspace& workspace, const std::string& name);
 
+// An old ledger may show a run as open that has long been published and cleaned up. False if this is no such run.
+bool endIfPublished(Workspace& workspace, const Run& run);
 // Puts the run of that name back at its newest whole point, in a new epoch, if the ledger has forgotten it or is older
 // than that. With `is_broken`, also if the ledger has it as it should. It ends an open run whose snapshot is listed.
 // False if it has changed nothing.

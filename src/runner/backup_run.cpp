@@ -32,7 +32,8 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
     parameters.parents = lacks_root ? caller.repository().load(*head).facts.parents : parentsOf(parameters.location);
     run.parameters = encode(parameters);
   };
-  return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare, {}, limits});
+  return runner.open(
+      {backupRunName(parameters.name), kBackupKind, encode(parameters), prepare, {}, limits, /*outlives_ledger=*/true});
 }
 
 void reportStoredSnapshot(Repository& repository, const BackupParameters& parameters, RunReport& report) {

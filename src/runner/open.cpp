@@ -71,6 +71,13 @@ void capBeforehand(Workspace& workspace, const RunRequest& request) {
   prepareSwap(workspace, key, version, request.limits.over({}))();
 }
 
+// False if the ledger has lost the run before that. If the store is full, the run's jobs say so.
+bool secure(Workspace& workspace, const RunRequest& request, const Run& run) {
+  bool is_known = true;
+  if (request.outlives_ledger) tolerate(Fault::kNoSpace, [&] { is_known = ensureResumePoint(workspace, run); });
+  return is_known;
+}
+
 }  // namespace
 
 OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory) {
@@ -80,7 +87,7 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     const bool live = run && run->live();
     if (live) {
       const std::optional<Resumption> resumption = judge(workspace, *run, request, factory);
-      if (!resumption) {
+      if (!resumption || (resumption->answer == Resumption::kResume && !secure(workspace, request, *run))) {
         run = findRun(workspace, request.name);
         continue;
       }
@@ -98,6 +105,10 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     capBeforehand(workspace, request);
     run = openRun(workspace, request.name, request.kind, fresh.parameters, fresh.start, fresh.id);
     if (run->id != fresh.id) continue;
+    if (!secure(workspace, request, *run)) {
+      run = findRun(workspace, request.name);
+      continue;
+    }
     run->parameters = std::move(fresh.parameters);
     return {.run = *run, .replaced = replaced};
   }

@@ -44,6 +44,7 @@ struct RunRequest {
   std::function<bool(ByteView)> works_in;
   // They hold from a new run's first moment. applyLimits() must still follow.
   LimitOptions limits;
+  bool outlives_ledger = false;  // so it has a resume point by the time it is returned
 };
 
 struct OpenedRun {

@@ -42,6 +42,7 @@ inline constexpr ObjectKind kLogCopies{.prefix = "logs/", .by_run = true};
 inline constexpr ObjectKind kHistories{.prefix = "history/", .by_run = true};
 inline constexpr ObjectKind kParameters{.prefix = "parameters/"};
 inline constexpr ObjectKind kResumePoints{.prefix = "resume/"};
+inline constexpr ObjectKind kBallots{.prefix = "ballots/"};
 inline constexpr ObjectKind kAbandonedRuns{.prefix = "abandoned/"};
 inline constexpr ObjectKind kDamageReports{.prefix = "damage/", .twinned = true};
 inline constexpr ObjectKind kDamageRows{.prefix = "damage-rows/", .twinned = true};
@@ -61,13 +62,13 @@ inline constexpr ObjectKind kMarkers{.prefix = "markers/"};
 inline constexpr ObjectKind kReserve{.prefix = "reserve"};
 inline constexpr ObjectKind kReserveFiles{.prefix = "reserve-files/"};
 
-inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSnapshots,     kPacks,
-                                 kMovedPacks, kPackTables,   kSegments,     kManifests,     kRunStates,
-                                 kLogCopies,  kHistories,    kParameters,   kAbandonedRuns, kDamageReports,
-                                 kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
-                                 kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
-                                 kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
-                                 kCopies,     kLargeBundles, kInventories,  kTrails,        kPlacedHolds};
+inline constexpr std::array kAll{
+    kConfig,     kKeys,          kLedgerNotes,   kSnapshots,    kPacks,       kMovedPacks,
+    kPackTables, kSegments,      kManifests,     kRunStates,    kLogCopies,   kHistories,
+    kParameters, kAbandonedRuns, kDamageReports, kDamageRows,   kCheckPlaces, kFindings,
+    kDrills,     kAcceptedFalls, kReceipts,      kMarkers,      kReserve,     kReserveFiles,
+    kPackLayers, kPackRows,      kOpenRestores,  kResumePoints, kErasures,    kUnprunedErasures,
+    kCopies,     kLargeBundles,  kInventories,   kTrails,       kPlacedHolds, kBallots};
 
 }  // namespace stored
 

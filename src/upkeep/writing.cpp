@@ -106,11 +106,28 @@ size_t abortRunsIfStale(Repository& repository) {
 
 }  // namespace
 
+std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::vector<Run>& runs,
+                                           const std::string& source) {
+  std::set<std::string> decided;
+  for (const Run& run : runs) {
+    if (run.state == Run::kDecided) decided.insert(run.id);
+  }
+  return repository.settleBallots(decided, source);
+}
+
+std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::string& source) {
+  Workspace workspace = workspaceOf(repository);
+  std::vector<Run> runs;
+  tolerate(Fault::kDamaged, [&] { runs = listRuns(workspace); });
+  return settlePublishing(repository, runs, source);
+}
+
 void admit(Repository& repository, const std::string& source) {
   Store& store = repository.store();
   source.empty() ? void(repository.heads()) : void(repository.head(source));
   requireRecordedLedger(repository);
   withReserve(store, [&] { requireKnownPlace(repository); });
+  settlePublishing(repository, source);
   Workspace workspace = workspaceOf(repository);
   for (const std::string& name : source.empty() ? runsWithResumePoints(workspace) : std::set{"backup-" + source})
     withReserve(store, [&] { resumeFromPoint(workspace, name); });

@@ -2,14 +2,20 @@
 
 // What a command does before it writes to a repository, the upgrade of its format included.
 
+#include "engine/run.h"
 #include "format/features.h"
 #include "repository/repository.h"
 
 namespace sheaf {
 
+// Repository::settleBallots(), beside these runs or those that the ledger has now.
+std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::vector<Run>& runs,
+                                           const std::string& source = {});
+std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::string& source = {});
+
 // The gate that whatever writes or deletes must pass. It throws unless the ledger is this repository's, is the one that
 // the store names, and knows every snapshot, and unless this location is no copy of the repository's files. Then it
-// brings back the open backups that only their resume points know. It works on a full disk.
+// settles the publishing, and brings back the open backups, that only the store knows. It works on a full disk.
 // Who touches only one `source` is held to no other.
 void admit(Repository& repository, const std::string& source = {});
 

@@ -134,8 +134,9 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   const auto drive = std::make_shared<Drive>(servers, std::move(make));
   Run& run = drive->run;
   commandIn(servers, [&](Repository& repository, Workspace& workspace) {
-    const OpenedRun opened =
-        openOrResume(workspace, {kind, kind.substr(0, kind.find('-')), parameters}, factoryOf(drive->make, repository));
+    RunRequest request{kind, kind.substr(0, kind.find('-')), parameters};
+    request.outlives_ledger = outlives_ledger || request.kind == "backup";
+    const OpenedRun opened = openOrResume(workspace, request, factoryOf(drive->make, repository));
     if (opened.resumed) ++world.seen["resumed by a command"];
     run = opened.run;
   });
@@ -146,8 +147,7 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   drive->ended.await([&] { return !run.live(); });
   world.trace("the {} run {} has ended", kind, run.id);
   const uint64_t files = counter(run.counters, "files_read");
-  // A backup that has gone back may find fewer files to read.
-  if (run.state == Run::kClosed && !repeat_command && files < drive->files_acknowledged) {
+  if (run.state == Run::kClosed && files + files_withdrawn < drive->files_acknowledged) {
     fail(Fault::kFailed, "{} files were acknowledged, and the run ended with {}", drive->files_acknowledged, files);
   }
   return run;
@@ -164,10 +164,6 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
-  if (may_begin_anew) {
-    run = openOrResume(workspace, {run.name, run.kind, run.parameters}, factoryOf(drive.make, repository)).run;
-    return;
-  }
   if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
     return world.complain("the run has begun anew");
   run.state = Run::kClosed;

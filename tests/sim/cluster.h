@@ -55,7 +55,8 @@ class Cluster : public Servers {
   std::optional<uint32_t> walkers_each;
   uint64_t checkpoint_interval_ms;
   uint32_t jobs_each = 1;
-  bool may_begin_anew = false;   // the ledger was lost before the run had stored a point, or done a task
+  bool outlives_ledger = false;  // every run, as a backup does
+  uint64_t files_withdrawn = 0;  // from the source after the run had gone back, so it cannot read them again
   bool driven = true;            // or all jobs only join, and go by the run's clock
   bool has_lost_ledger = false;  // so a job may fail, and the operator then repeats the command
   // What a backup does before it opens its run.

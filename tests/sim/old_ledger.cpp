@@ -50,6 +50,17 @@ class Site {
     for (uint64_t left = world_.below(30); left > 0; --left) filesystem_.change(mix);
   }
 
+  std::set<ObjectId> files() const {
+    std::set<ObjectId> ids;
+    for (const auto& [id, object] : filesystem_.objects()) {
+      const auto isInside = [&](const Place& place) {
+        return filesystem_.holds(MemoryFilesystem::kRoot, place.parent);
+      };
+      if (object.attributes.type == FileType::kRegular && std::ranges::any_of(object.places, isInside)) ids.insert(id);
+    }
+    return ids;
+  }
+
   void noteWrite(const std::string& key) {
     if (key.starts_with("leads/")) return;
     world_.trace("the ledger takes {}", key);
@@ -77,6 +88,7 @@ class Site {
     if (findRun(cluster_.records, kRunName).value_or(Run{}).state == Run::kDecided)
       cluster_.drive(jobs_, kRunName, encode(parameters), make);
     is_over_ = false;
+    cluster_.files_withdrawn = 0;
     Group mishap;
     mishap.spawn([this] { loseLedger(); });
     const Run run = cluster_.drive(jobs_, kRunName, encode(parameters), make);
@@ -119,7 +131,10 @@ class Site {
         world_.chance(0.5) ? process->kill() : process->pause(world_.spread(100ms, kLongestFault));
     }
     cluster_.ledger.putBack(copies_[copies_.size() - steps]);
+    const std::set<ObjectId> before = files();
     change();
+    const std::set<ObjectId> after = files();
+    cluster_.files_withdrawn = std::ranges::count_if(before, [&](ObjectId id) { return !after.contains(id); });
     giveCommand();
   }
 

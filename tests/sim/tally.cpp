@@ -181,6 +181,7 @@ void tally(
     Simulation& simulation, const Shape& shape, const std::function<void(const std::function<void()>&)>& around,
     const std::function<void(Acknowledged&)>& beside = [](Acknowledged&) {}) {
   Cluster& cluster = simulation.cluster;
+  cluster.outlives_ledger = shape.outlives_ledger;
   Acknowledged acknowledged(cluster);
   simulation.monitor.committed = [&](const Checkpoint& checkpoint) {
     acknowledged.add(tableOf(checkpoint.results.tables, kWritten));
@@ -257,9 +258,6 @@ void lostLedgerWorkload(Simulation& simulation) {
     }
     simulation.monitor.is_watching = false;
     cluster.has_lost_ledger = true;
-    cluster.may_begin_anew = runsWithResumePoints(cluster.records).empty() &&
-                             findRun(cluster.records, "tally")->stamp <= 2 &&
-                             cluster.records.ledger.list("shards/").empty();
     cluster.ledger.putBack(old);
     acknowledged.forgetSince(now() - 5 * interval);
     if (acknowledged.size() > 0) ++world.seen["work kept"];

@@ -1,31 +1,153 @@
-// A lead is paused between making its snapshot the head and listing it. The ledger goes back, and the run ends anew.
-
-#include <gtest/gtest-spi.h>
+// A lead is paused while it publishes, at each of its requests in turn. The ledger goes back, and others go on.
 
 #include "upkeep/site.h"
+#include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
 
-// A known issue: it is expected to fail. Of two entries, their random names decide which counts.
-TEST(Publishing, AnEntryThatLandsLateChangesNoSnapshot) {
-  bool has_changed = false;
-  for (uint64_t seed = 0; seed < 16; ++seed) {
+class Paused : public Site {
+ public:
+  Paused() {
+    write(0, 3000);
+    first = repository.findSnapshot(publish());
+    write(1, 3000);
+  }
+
+  // False if `publishing` makes too few requests.
+  bool interrupt(size_t request, const std::function<void(const Publisher&)>& publishing,
+                 const std::function<void()>& meanwhile) {
+    const Bytes head = ledger->get("heads/home").bytes;
+    bool is_lost = false;
+    store.before = [&](std::string_view, const std::string&) {
+      if (is_lost || request-- > 0) return;
+      is_lost = true;
+      ledger->swap("heads/home", ledger->get("heads/home").version, head);
+      repository.rebuildHeads();
+      meanwhile();
+      reported = repository.snapshots();
+    };
+    const auto requireDecided = [&] {
+      if (is_lost) fail(Fault::kFailed, "the ledger has lost the decision");
+    };
+    tolerate(Fault::kFailed, [&] { publishing({run, requireDecided}); });
+    store.before = [](std::string_view, const std::string&) {};
+    return is_lost;
+  }
+
+  SnapshotInfo first;
+  std::vector<SnapshotInfo> reported;
+};
+
+// Random names order the entries, so each request gets several seeds.
+void atEachRequest(const std::function<bool(Paused&, size_t)>& trial) {
+  constexpr uint64_t kSeedsEach = 6;
+  uint64_t seed = 0;
+  for (bool was_paused = true; was_paused; ++seed) {
+    SCOPED_TRACE(seed);
     simulate(seed, [&] {
-      Site site;
-      const SnapshotInfo lost = site.stage();
-      SnapshotInfo reported;
-      site.store.before = [&](std::string_view call, const std::string& key) {
-        if (call != "put" || !stored::kSnapshots.has(key) || !reported.id.empty()) return;
-        site.ledger->remove("heads/home");
-        reported = site.repository.stageManifest(site.repository.load(lost));
-        site.repository.publish(reported);
-      };
-      site.repository.publish(lost);
-      has_changed |= site.repository.findSnapshot(lost.id).manifest != reported.manifest;
+      Paused site;
+      was_paused = trial(site, seed / kSeedsEach);
     });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_changed), "has_changed");
+  EXPECT_GT(seed, 3 * kSeedsEach);
+}
+
+TEST(Publishing, AnEntryThatLandsLateChangesNoSnapshot) {
+  for (const bool lags : {false, true}) {
+    atEachRequest([&](Paused& site, size_t request) {
+      const SnapshotInfo lost = site.stage();
+      const auto endAnew = [&] {
+        site.store.listing_lag = lags ? 30s : 0s;
+        site.store.hides = [&, until = now() + site.store.listing_lag](const std::string& key) {
+          return now() < until && (key.starts_with("ballots/") || key.find("-" + lost.id) != std::string::npos);
+        };
+        site.repository.publish(site.repository.stageManifest(site.repository.load(lost)), {lost.id});
+        sleepFor(site.store.listing_lag);
+        site.prune();
+      };
+      if (!site.interrupt(request, [&](const Publisher& lead) { site.repository.publish(lost, lead); }, endAnew))
+        return false;
+      EXPECT_EQ(site.reported.size(), 2);
+      EXPECT_TRUE(site.repository.snapshots() == site.reported);
+      EXPECT_TRUE(site.repository.heads().at(0) == site.reported.back());
+      site.expectAllRestore();
+      return true;
+    });
+  }
+}
+
+TEST(Publishing, ARunThatIsGivenUpMeanwhileIsWholeOrNotListed) {
+  atEachRequest([](Paused& site, size_t request) {
+    const SnapshotInfo lost = site.stage();
+    const auto giveUp = [&] {
+      openRun(site.workspace, "backup-home", "backup", {}, {}, lost.id);
+      abortRun(site.workspace, "backup-home");
+      site.prune();
+    };
+    if (!site.interrupt(request, [&](const Publisher& lead) { site.repository.publish(lost, lead); }, giveUp))
+      return false;
+    settlePublishing(site.repository);
+    EXPECT_TRUE(site.repository.snapshots() == site.reported);
+    site.expectAllRestore();
+    return true;
+  });
+}
+
+TEST(Publishing, TwoRunsNeverShareANumber) {
+  atEachRequest([](Paused& site, size_t request) {
+    const SnapshotInfo lost = site.stage();
+    const auto publishOther = [&] {
+      Snapshot other = site.repository.load(lost);
+      other.info.id = randomName();
+      tolerate(Fault::kFailed, [&] { site.repository.publish(site.repository.stageManifest(other), {other.info.id}); });
+    };
+    if (!site.interrupt(request, [&](const Publisher& lead) { site.repository.publish(lost, lead); }, publishOther))
+      return false;
+    EXPECT_EQ(readListing(site.repository).size(), 2);
+    EXPECT_TRUE(site.repository.snapshots() == site.reported);
+    return true;
+  });
+}
+
+TEST(Publishing, AnEditionThatLandsLateIsWholeAndReplacesNoOther) {
+  for (const bool is_repeated : {false, true}) {
+    atEachRequest([&](Paused& site, size_t request) {
+      Snapshot edition = site.repository.load(site.first);
+      ++edition.info.edition;
+      const SnapshotInfo lost = site.repository.stageManifest(edition, site.run);
+      const Listed listed = readListing(site.repository).at(0);
+      const auto meanwhile = [&] {
+        if (is_repeated) {
+          site.repository.publishEdition(readListing(site.repository).at(0),
+                                         site.repository.stageManifest(edition, site.run), {site.run});
+        }
+        site.prune();
+      };
+      const auto erase = [&](const Publisher& lead) { site.repository.publishEdition(listed, lost, lead); };
+      if (!site.interrupt(request, erase, meanwhile)) return false;
+      EXPECT_TRUE(!is_repeated || site.repository.snapshots() == site.reported);
+      site.expectAllRestore();
+      return true;
+    });
+  }
+}
+
+TEST(Publishing, AllWhoBallotAtOnceLearnTheSameChoice) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    simulate(seed, [] {
+      WatchedStore store;
+      store.before = [](std::string_view, const std::string&) { sleepFor(1ms * (1 << randomNumber() % 10)); };
+      std::set<std::string> chosen;
+      parallelFor(5, 5, [&](size_t i) {
+        const std::string manifest = i < 3 ? stored::kManifests.folder("a") + randomName() : "";
+        if (!manifest.empty()) store.put(manifest, "x");
+        chosen.insert(chooseManifest(store, {"home", 1}, manifest));
+      });
+      chosen.erase("");
+      EXPECT_EQ(chosen.size(), 1);
+    });
+  }
 }
 
 }  // namespace

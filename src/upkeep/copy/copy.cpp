@@ -165,10 +165,11 @@ class CopyProgram final : public Program {
     std::map<std::string, SnapshotInfo> last_published = state.bases;
     const Alarms alarms = alarmsOf(last, state);
     const Time now = wallClock();
+    const Publisher publisher{services_.run, services_.require_decided};
     for (const SnapshotInfo& original : state.snapshots) {
       SnapshotInfo& base = last_published[original.source];
       const SnapshotInfo head = headsBySource(destination_)[original.source];
-      if (head.id == original.id) destination_.publish(head);
+      if (head.id == original.id) destination_.publish(head, publisher);
       // Otherwise an earlier call has published it, or a backup has taken its place, or is about to.
       if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
         const auto manifest = manifests.get(original.id);
@@ -181,7 +182,7 @@ class CopyProgram final : public Program {
         snapshot.info = arrived(original, state.bases[original.source], now, parameters_.guards.vault);
         if (alarms.quiet.contains(original.source)) snapshot.info.quiet_under = parameters_.guards.alarm_percent;
         snapshot.info.sequence = head.sequence + 1;
-        destination_.publish(destination_.stageManifest(snapshot, services_.run));
+        destination_.publish(destination_.stageManifest(snapshot, services_.run), publisher);
       }
       base.id = original.id;
     }

@@ -13,6 +13,7 @@
 #include "upkeep/extract/extract.h"
 #include "upkeep/filter/filter.h"
 #include "upkeep/scratch.h"
+#include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
@@ -57,13 +58,16 @@ class Erase final : public filter::Filter {
   void begin(State& state) override {
     if (!parameters_.dry_run) state.refusal = whatIsInTheWay(repository, parameters_.source);
     if (!state.refusal.empty()) return;
+    std::vector<SnapshotInfo> begun = settlePublishing(repository);
     const std::vector<SnapshotInfo> heads = repository.heads();
+    begun.insert(begun.end(), heads.begin(), heads.end());
     for (const Listed& listed : listingOf(heads)) {
       std::optional<SnapshotInfo> info = readListed(repository.store(), repository.sealer(), listed);
       if (!info) continue;
-      // An erasure may have been given up between the head and the entry. Readers go by the entry.
-      const auto head = std::ranges::find(heads, listed.id, &SnapshotInfo::id);
-      if (head != heads.end()) info->edition = std::max(info->edition, head->edition);
+      // An erasure may have been given up before its entry, which can land yet. Readers go by the entry.
+      for (const SnapshotInfo& other : begun) {
+        if (other.id == listed.id) info->edition = std::max(info->edition, other.edition);
+      }
       state.snapshots.push_back({.info = *info, .stays = !listed.holds.empty()});
     }
     if (selection.elsewhere == Elsewhere::kLeave) return;
@@ -116,7 +120,8 @@ class Erase final : public filter::Filter {
       editions[info.id] = info;
     });
     for (const Listed& listed : listingOf(repository.heads())) {
-      if (editions.contains(listed.id) && listed.holds.empty()) repository.publishEdition(listed, editions[listed.id]);
+      if (editions.contains(listed.id) && listed.holds.empty())
+        repository.publishEdition(listed, editions[listed.id], {services.run, services.require_decided});
     }
     outwaitListingLag(store, "so that nobody overlooks the new editions");
     for (const Listed& listed : listingOf(repository.heads())) {
@@ -124,6 +129,7 @@ class Erase final : public filter::Filter {
       if (!editions.contains(listed.id) || listed.edition() < editions[listed.id].edition)
         noteAsLeft(listed, result.erasure);
     }
+    services.require_decided();
     result.erasure.is_finished = true;
     storeErasure(repository, result.erasure);
   }

@@ -75,10 +75,11 @@ class Extract final : public filter::Filter {
   void conclude(const Stage& last) override {
     forEachPrepared(last, [&](ByteView prepared) {
       const auto snapshot = decode<Snapshot>(prepared);
+      const Publisher publisher{services.run, services.require_decided};
       if (repository.nextSequence(parameters_.into) <= snapshot.info.sequence)
-        return repository.publish(repository.stageManifest(snapshot, services.run));
+        return void(repository.publish(repository.stageManifest(snapshot, services.run), publisher));
       const std::optional<SnapshotInfo> head = repository.head(parameters_.into);
-      if (head && head->id == snapshot.info.id) repository.publish(*head);
+      if (head && head->id == snapshot.info.id) repository.publish(*head, publisher);
     });
   }
 

@@ -10,9 +10,9 @@ namespace {
 
 constexpr size_t kKeysInPage = 1000;
 
-constexpr std::array kNotLocked{stored::kRunStates,    stored::kParameters,   stored::kResumePoints,
-                                stored::kLogCopies,    stored::kMarkers,      stored::kReserve,
-                                stored::kReserveFiles, stored::kOpenRestores, stored::kInventories};
+constexpr std::array kNotLocked{stored::kRunStates,   stored::kParameters, stored::kResumePoints, stored::kLogCopies,
+                                stored::kMarkers,     stored::kReserve,    stored::kReserveFiles, stored::kOpenRestores,
+                                stored::kInventories, stored::kBallots};
 
 // The keys of the plain listing that are to be locked, in their order.
 class PlainKeys {

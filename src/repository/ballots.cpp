@@ -1,0 +1,106 @@
+#include "repository/ballots.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <charconv>
+
+#include "base/retry.h"
+#include "repository/sealed_object.h"
+#include "store/listing_lag.h"
+
+namespace sheaf {
+namespace {
+
+constexpr const char* kNobody = "nobody";
+constexpr Duration kFirstPause = 20ms;
+constexpr Duration kLongestPause = 30s;
+
+std::string stemOf(const Seat& seat) {
+  return fmt::format("{}{}-{}-", stored::kBallots.folder(seat.source), seat.sequence, seat.edition);
+}
+
+std::string callKey(const Seat& seat) { return stemOf(seat) + "called"; }
+
+// "manifests/ID/X" is "ID.X".
+std::string voteFor(const std::string& manifest) {
+  if (manifest.empty()) return kNobody;
+  std::string vote = manifest.substr(stored::kManifests.prefix.size());
+  std::ranges::replace(vote, '/', '.');
+  return vote;
+}
+
+std::string manifestOf(std::string vote) {
+  const size_t dot = vote.rfind('.');
+  if (dot == std::string::npos) return {};
+  vote[dot] = '/';
+  return stored::kManifests.key(vote);
+}
+
+uint64_t roundOf(const std::string& ballot) {
+  uint64_t round = 0;
+  std::from_chars(ballot.data(), ballot.data() + ballot.size(), round);
+  return round;
+}
+
+}  // namespace
+
+std::map<Seat, Ballots> listBallots(Store& store, const std::string& source) {
+  std::map<Seat, Ballots> seats;
+  for (const std::string& key :
+       listKeys(store, source.empty() ? stored::kBallots.folder() : stored::kBallots.folder(source))) {
+    const std::vector<std::string> path = absl::StrSplit(key, '/');
+    // The sequence, the edition, the ballot, the run and the vote.
+    const std::vector<std::string> parts = absl::StrSplit(path.back(), absl::MaxSplits('-', 4));
+    Seat seat{path[1]};
+    if (path.size() != 3 || parts.size() < 3 || !absl::SimpleAtoi(parts[0], &seat.sequence) ||
+        !absl::SimpleAtoi(parts[1], &seat.edition))
+      continue;
+    Ballots& ballots = seats[seat];
+    ballots.keys.push_back(key);
+    if (parts.size() < 4 || roundOf(parts[2]) == 0) continue;
+    ballots.highest = parts[2];
+    if (!parts[3].empty()) ballots.runs.insert(parts[3]);
+    if (parts.size() < 5) continue;
+    ballots.highest_voter = parts[2];
+    ballots.manifest = manifestOf(parts[4]);
+  }
+  return seats;
+}
+
+bool isCalled(Store& store, const Seat& seat) {
+  bool is_there = true;
+  tolerate(Fault::kDamaged, [&] { is_there = tolerate(Fault::kNotFound, [&] { store.size(callKey(seat)); }); });
+  return is_there;
+}
+
+std::string chooseManifest(Store& store, const Seat& seat, const std::string& manifest, const Publisher& publisher) {
+  const auto look = [&] { return listBallots(store, seat.source)[seat]; };
+  Ballots seen;
+  if (isCalled(store, seat)) {
+    outwaitListingLag(store, "since another process has begun to publish this snapshot");
+    seen = look();
+  } else {
+    store.put(callKey(seat), {});
+  }
+  for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+    const std::string ballot = fmt::format("{:010}.{}", roundOf(seen.highest) + 1, randomName());
+    const std::string key = fmt::format("{}{}-{}", stemOf(seat), ballot, publisher.run);
+    store.put(key, {});
+    seen = look();
+    if (seen.highest <= ballot) {
+      std::string choice = seen.manifest;
+      // One that the store has lost can be no snapshot.
+      if (choice.empty() || !(isWhole(store, choice, 1) || isWhole(store, twinKey(choice), 1))) {
+        publisher.require_decided();
+        choice = manifest;
+      }
+      store.put(fmt::format("{}-{}", key, voteFor(choice)), {});
+      seen = look();
+      if (seen.highest <= ballot) return choice;
+    }
+    sleepFor(Duration(randomNumber() % pause.count()));
+  }
+}
+
+}  // namespace sheaf
