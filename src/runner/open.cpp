@@ -43,6 +43,7 @@ std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest
   Resumption resumption;
   std::optional<std::string> loss;
   try {
+    if (request.outlives_ledger && endIfPublished(workspace, run)) return std::nullopt;
     loss = lastingLoss(workspace, run);
     if (loss && resumeFromPoint(workspace, run.name, /*is_broken=*/true)) return std::nullopt;
     if (!loss) resumption = ask(workspace, run, request, factory);

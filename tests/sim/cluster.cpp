@@ -18,6 +18,16 @@ ProgramFactory factoryOf(const MakeProgram& make, Repository& repository) {
   };
 }
 
+// The one that any command would get now.
+bool isRefusalOfOldLedger(Repository& truth, const Error& error) {
+  try {
+    truth.heads();
+    return false;
+  } catch (const Error& refusal) {
+    return std::string_view(refusal.what()) == error.what();
+  }
+}
+
 class Walker final : public Process {
  public:
   Walker(World& world, Servers& servers, const MakeProgram& make, std::string name)
@@ -82,7 +92,9 @@ class Cluster::JobHost final : public Host {
         ++world.seen["two shards at once"];
       shards.push_back(notice.shard);
     }
-    drive_.files_acknowledged = std::max(drive_.files_acknowledged, counter(notice.counters, "files_read"));
+    if (counter(notice.counters, "files_read") <= drive_.files_acknowledged) return;
+    drive_.files_acknowledged = counter(notice.counters, "files_read");
+    world.trace("{} files are acknowledged", drive_.files_acknowledged);
   }
 
  private:
@@ -164,7 +176,8 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
-  if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
+  // Its counts have gone with its record.
+  if (!tolerate(Fault::kNotFound, [&] { run.counters["files_read"] = drive.servers.truth.findSnapshot(run.id).files; }))
     return world.complain("the run has begun anew");
   run.state = Run::kClosed;
   drive.ended.notifyAll();
@@ -184,7 +197,7 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         }
         // What a run has left may be cleaned up under a job that has yet to hear of its end.
         if (const Run latest = findRun(drive.servers.records, drive.run.name).value_or(Run{});
-            latest.id == drive.run.id && latest.live())
+            latest.id == drive.run.id && latest.live() && !isRefusalOfOldLedger(drive.servers.truth, error))
           throw;
         world.trace("fails after the end of its run: {}", error.what());
       }

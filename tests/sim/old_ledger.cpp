@@ -19,7 +19,7 @@ constexpr const char* kRunName = "backup-site";
 
 class Site {
  public:
-  explicit Site(Simulation& simulation) : world_(simulation.world), cluster_(simulation.cluster), archive_(simulation) {
+  Site(Simulation& simulation, bool strikes_publisher) : world_(simulation.world), cluster_(simulation.cluster), strikes_publisher_(strikes_publisher), archive_(simulation) {
     simulation.monitor.is_watching = false;
     createConfig(cluster_.truth.store(), {.features = ownFeatures()});
     cluster_.checkpoint_interval_ms = world_.between(10, 60);
@@ -36,6 +36,7 @@ class Site {
   ~Site() { cluster_.ledger.watchers.pop_back(); }
 
   void live() {
+    const WarningListener listener([this](const std::string& message) { world_.trace("warns: {}", message); });
     for (uint64_t nights = world_.between(1, 3); nights > 0; --nights) {
       if (!within(20min, [this] { backUp(); })) fail(Fault::kFailed, "the night does not end");
       archive_.checkSnapshots();
@@ -50,15 +51,15 @@ class Site {
     for (uint64_t left = world_.below(30); left > 0; --left) filesystem_.change(mix);
   }
 
-  std::set<ObjectId> files() const {
-    std::set<ObjectId> ids;
-    for (const auto& [id, object] : filesystem_.objects()) {
-      const auto isInside = [&](const Place& place) {
-        return filesystem_.holds(MemoryFilesystem::kRoot, place.parent);
-      };
-      if (object.attributes.type == FileType::kRegular && std::ranges::any_of(object.places, isInside)) ids.insert(id);
+  using Paths = std::set<std::pair<Bytes, ObjectId>>;
+  Paths files(ObjectId directory = MemoryFilesystem::kTop, const Bytes& path = {}) const {
+    Paths found;
+    for (const auto& [name, id] : filesystem_.find(directory)->children) {
+      const Bytes below = fmt::format("{}/{}", path, name);
+      if (filesystem_.find(id)->attributes.type == FileType::kRegular) found.emplace(below, id);
+      found.merge(files(id, below));
     }
-    return ids;
+    return found;
   }
 
   void noteWrite(const std::string& key) {
@@ -90,7 +91,9 @@ class Site {
     is_over_ = false;
     cluster_.files_withdrawn = 0;
     Group mishap;
-    mishap.spawn([this] { loseLedger(); });
+    mishap.spawn([this] {
+ strikes_publisher_ ? pausePublisher() : awaitAnyMoment();
+ loseLedger(); });
     const Run run = cluster_.drive(jobs_, kRunName, encode(parameters), make);
     is_over_ = true;
     wrote_.notifyAll();
@@ -109,7 +112,19 @@ class Site {
     return survey.shards_done + counter(survey.counters, "files_read") > 0;
   }
 
-  void loseLedger() {
+  // At any of the requests with which it publishes.
+  void pausePublisher() {
+    const auto isDecided = [this] { return findRun(cluster_.records, kRunName).value_or(Run{}).state == Run::kDecided; };
+    wrote_.await([&] { return is_over_ || isDecided(); });
+    sleepFor(world_.usual_latency * static_cast<int64_t>(world_.below(40)));
+    const std::string run = findRun(cluster_.records, kRunName).value().id;
+    const std::string lead = readRecord<LeadRecord>(cluster_.records, leadKey(run)).record.job;
+    for (SimProcess* process : std::vector(world_.processes)) {
+      if (process->name == lead) process->pause(world_.spread(1s, kLongestFault));
+    }
+  }
+
+  void awaitAnyMoment() {
     const auto awaitWrites = [this](size_t count) {
       wrote_.await([this, due = copies_.size() + count] { return is_over_ || copies_.size() >= due; });
     };
@@ -121,6 +136,9 @@ class Site {
       sleepFor(outage);
       awaitWrites(world_.below(8));
     }
+  }
+
+  void loseLedger() {
     const Run run = findRun(cluster_.records, kRunName).value();
     if (!run.live()) return;
     const size_t steps = world_.between(1, world_.chance(0.5) ? copies_.size() : std::min<size_t>(copies_.size(), 12));
@@ -131,10 +149,10 @@ class Site {
         world_.chance(0.5) ? process->kill() : process->pause(world_.spread(100ms, kLongestFault));
     }
     cluster_.ledger.putBack(copies_[copies_.size() - steps]);
-    const std::set<ObjectId> before = files();
+    const Paths before = files();
     change();
-    const std::set<ObjectId> after = files();
-    cluster_.files_withdrawn = std::ranges::count_if(before, [&](ObjectId id) { return !after.contains(id); });
+    const Paths after = files();
+    cluster_.files_withdrawn = std::ranges::count_if(before, [&](const auto& file) { return !after.contains(file); });
     giveCommand();
   }
 
@@ -159,6 +177,7 @@ class Site {
 
   World& world_;
   Cluster& cluster_;
+  bool strikes_publisher_;
   MemoryFilesystem filesystem_{world_.below(UINT64_MAX), {}};
   std::vector<std::unique_ptr<Source>> sources_;
   std::vector<SimLedger::Copy> copies_{1};  // after each write
@@ -171,9 +190,8 @@ class Site {
 
 }  // namespace
 
-void oldLedgerWorkload(Simulation& simulation) {
-  const WarningListener listener([&](const std::string& message) { simulation.world.trace("warns: {}", message); });
-  Site(simulation).live();
-}
+void oldLedgerWorkload(Simulation& simulation) { Site(simulation, /*strikes_publisher=*/false).live(); }
+
+void latePublisherWorkload(Simulation& simulation) { Site(simulation, /*strikes_publisher=*/true).live(); }
 
 }  // namespace sheaf::sim

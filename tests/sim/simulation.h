@@ -38,6 +38,8 @@ void lostLedgerWorkload(Simulation& simulation);
 void lostStageWorkload(Simulation& simulation);
 // Real backups, whose ledger goes back to any earlier state at any step. Then comes a prune, a forget or a rebuild.
 void oldLedgerWorkload(Simulation& simulation);
+// The same, always while the lead is paused in the midst of publishing.
+void latePublisherWorkload(Simulation& simulation);
 // One server of the source is down. However many jobs pass its tasks around, the night waits for it once.
 void outageWorkload(Simulation& simulation);
 // One machine loses its link to one server of the source. The others must save all that lies there.

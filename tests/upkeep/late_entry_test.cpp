@@ -1,5 +1,6 @@
 // A lead is paused while it publishes, at each of its requests in turn. The ledger goes back, and others go on.
 
+#include "base/retry.h"
 #include "upkeep/site.h"
 #include "upkeep/writing.h"
 

@@ -170,6 +170,7 @@ TEST(Lock, APruneAtAnyStepLeavesTheInventoryWhole) {
 TEST(Lock, ItGoesOnWhereItWasKilled) {
   simulate(1, [] {
     LockedSite site;
+    site.repository.removeSpentBallots();  // they would take a page of the listing
     site.versions.before_call = [calls = 0]() mutable {
       if (++calls == 11) fail(Fault::kExpired, "killed");
     };
