@@ -124,7 +124,7 @@ std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::st
 
 void admit(Repository& repository, const std::string& source) {
   Store& store = repository.store();
-  source.empty() ? void(repository.heads()) : void(repository.head(source));
+  source.empty() ? void(repository.heads()) : void(repository.headsOf(source));
   requireRecordedLedger(repository);
   withReserve(store, [&] { requireKnownPlace(repository); });
   settlePublishing(repository, source);

@@ -19,7 +19,11 @@ constexpr const char* kRunName = "backup-site";
 
 class Site {
  public:
-  Site(Simulation& simulation, bool strikes_publisher) : world_(simulation.world), cluster_(simulation.cluster), strikes_publisher_(strikes_publisher), archive_(simulation) {
+  Site(Simulation& simulation, bool strikes_publisher)
+      : world_(simulation.world),
+        cluster_(simulation.cluster),
+        strikes_publisher_(strikes_publisher),
+        archive_(simulation) {
     simulation.monitor.is_watching = false;
     createConfig(cluster_.truth.store(), {.features = ownFeatures()});
     cluster_.checkpoint_interval_ms = world_.between(10, 60);
@@ -92,8 +96,9 @@ class Site {
     cluster_.files_withdrawn = 0;
     Group mishap;
     mishap.spawn([this] {
- strikes_publisher_ ? pausePublisher() : awaitAnyMoment();
- loseLedger(); });
+      strikes_publisher_ ? pausePublisher() : awaitAnyMoment();
+      loseLedger();
+    });
     const Run run = cluster_.drive(jobs_, kRunName, encode(parameters), make);
     is_over_ = true;
     wrote_.notifyAll();
@@ -114,7 +119,9 @@ class Site {
 
   // At any of the requests with which it publishes.
   void pausePublisher() {
-    const auto isDecided = [this] { return findRun(cluster_.records, kRunName).value_or(Run{}).state == Run::kDecided; };
+    const auto isDecided = [this] {
+      return findRun(cluster_.records, kRunName).value_or(Run{}).state == Run::kDecided;
+    };
     wrote_.await([&] { return is_over_ || isDecided(); });
     sleepFor(world_.usual_latency * static_cast<int64_t>(world_.below(40)));
     const std::string run = findRun(cluster_.records, kRunName).value().id;

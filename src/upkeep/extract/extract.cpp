@@ -78,7 +78,7 @@ class Extract final : public filter::Filter {
       const Publisher publisher{services.run, services.require_decided};
       if (repository.nextSequence(parameters_.into) <= snapshot.info.sequence)
         return void(repository.publish(repository.stageManifest(snapshot, services.run), publisher));
-      const std::optional<SnapshotInfo> head = repository.head(parameters_.into);
+      const std::optional<SnapshotInfo> head = repository.newest(parameters_.into);
       if (head && head->id == snapshot.info.id) repository.publish(*head, publisher);
     });
   }
