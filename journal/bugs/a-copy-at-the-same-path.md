@@ -16,7 +16,16 @@ marker proves nothing where both paths are the same. Where there are no birth ti
 the two configs. A new mount may change the first and a repair the second, so only a directory that has kept none is a copy.
 
 A clone of a disk's blocks answers each call of its filesystem alike. So the ledger also notes the device's serial number or uuid, as sysfs shows it, and a check does not resume on another.
-The mount's id was not used, since each reboot would change it. An image is known by its file's birth: its inode number changed with each mount of sshfs, as a tester found. Behind NFS, btrfs, ZFS or LUKS no device shows. There, whichever writes first is the original to the ledger.
+The mount's id was not used, since each reboot would change it. An image is known by its file's birth: its inode number changed with each mount of sshfs, as a tester found.
+
+| Where the files show no disk | What stands in | Tested on |
+|---|---|---|
+| btrfs | The disks that sysfs lists beside the mount's. One that stays is enough, so replacing a disk raises no alarm. | A real one, of one disk |
+| LUKS | The disk below | A made-up sysfs |
+| ZFS | The dataset's `f_fsid`, which by OpenZFS's source each new dataset draws | Made-up values |
+| NFS | The server and the path there. Each machine has its own note, since two may know one server by two names. | Made-up values |
+
+A clone that a server puts behind the same export answers every call as the original would have, so no client can tell. A machine that sees an export for the first time cannot tell a clone from another name. A copy of a whole pool keeps its datasets' ids. In these cases, whichever gets the next snapshot is the original to the ledger.
 
 **Cost.** A directory repository with its ledger elsewhere needs `rebuild-ledger` after it is put back from a copy, as
 after a move.

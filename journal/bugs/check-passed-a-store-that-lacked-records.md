@@ -24,6 +24,9 @@ A killed command also leaves an object without its twin, and a release leaves no
 
 **Wrong guess.** At first `check` failed if no key had its twin. Seed 15 of `simulate nights` showed that to be a false alarm: nothing finished an upgrade from format 1 that was cut short before the twins. A tester found the same after a first copy into an unused repository of format 1, which now writes that twin. Keeping the evidence of holds in the ledger was dropped, since an older ledger would bring released holds back.
 
-**Cost.** One more small object for each hold, two requests for each change of a key, and one for each layer in a prune or copy. Holds of older releases have no such evidence. Tombstones and records of erasures without a twin stay a warning.
+**Cost.** One more small object for each hold, two requests for each change of a key, and one for each layer in a prune or copy. Holds of older releases have no such evidence.
+
+**Tombstones and records of erasures** at first stayed a warning, since a killed command leaves the same. Now `forget` removes a snapshot's entries only once the tombstone has its twin, also when it is repeated or the disk is full. So a tombstone without entries owes one. A record owes one once its erasure has ended.
+A `forget` of 0.5.0, or of a snapshot that had lost its entries, may have been killed between the two writes. `check` then fails until `--repair` has written the twin. The tests are `test_a_tombstone_may_lack_its_twin_only_after_a_killed_forget` and `test_a_record_of_an_erasure_that_has_lost_its_twin`.
 
 **Tests.** `test_check_misses_nothing.py`, `Check.FindsEachRowThatLostLacks`.

@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "engine/costs.h"
 #include "engine/losses.h"
 #include "engine/resume_points.h"
 #include "engine/survey.h"
@@ -72,6 +73,14 @@ void capBeforehand(Workspace& workspace, const RunRequest& request) {
   prepareSwap(workspace, key, version, request.limits.over({}))();
 }
 
+// What the command has asked of the store since it opened the run. A lead would have to begin again for that.
+void chargeToRun(Workspace& workspace, const Run& run) {
+  auto [latest, version] = readRecord<Run>(workspace, runKey(run.name));
+  if (latest.id != run.id || !latest.live() || workspace.ledger.get(leadKey(run.id)).version != Ledger::kAbsent) return;
+  packTraffic(latest.counters, takeTraffic());
+  prepareSwap(workspace, runKey(run.name), version, latest)();
+}
+
 // False if the ledger has lost the run before that. If the store is full, the run's jobs say so.
 bool secure(Workspace& workspace, const RunRequest& request, const Run& run) {
   bool is_known = true;
@@ -110,6 +119,7 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
       run = findRun(workspace, request.name);
       continue;
     }
+    if (request.outlives_ledger) chargeToRun(workspace, *run);
     run->parameters = std::move(fresh.parameters);
     return {.run = *run, .replaced = replaced};
   }

@@ -203,7 +203,9 @@ class RecordCheck {
       const auto entry = only_entries.find(sealed[i]);
       if (lackedTwin(pair) && entry != only_entries.end() && made_with_twins.contains(entry->second))
         return entries_without_twin_.push_back({entry->first, entry->second, pair});
-      noteWithEvidence(sealed[i], pair, [&] { return isOnlyTrace(sealed[i]); });
+      noteWithEvidence(sealed[i], pair, [&] {
+        return isOnlyTrace(sealed[i], listing) && isOnlyTrace(sealed[i], parseListing(store_, ownerOf(sealed[i])));
+      });
       if (isDamaged(pair) && of_held.contains(sealed[i]))
         problem(pair.message, "put it back from a copy, or the snapshot is lost once its hold is released");
       if (pair.kind == check::PairState::kWithoutTwin && twinned.contains(sealed[i]) &&
@@ -213,12 +215,12 @@ class RecordCheck {
   }
 
   // Whether it is a tombstone, and all that is left of its snapshot. `forget` writes its twin before the entries go.
-  bool isOnlyTrace(const std::string& key) {
+  bool isOnlyTrace(const std::string& key, const std::vector<Listed>& listing) {
     const auto hasOnlyThat = [&](const Listed& listed) {
       return listed.tombstones == std::vector{key} && listed.entries.empty() && listed.graveyard.empty() &&
              hasProvenTombstone(repository_, listed);
     };
-    return key.ends_with(kTombstoneSuffix) && std::ranges::any_of(parseListing(store_, ownerOf(key)), hasOnlyThat);
+    return std::ranges::any_of(listing, hasOnlyThat);
   }
 
   // An erasure ends only after it has written the twins of its records. Of two leads, each may have begun one.

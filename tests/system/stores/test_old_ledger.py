@@ -107,3 +107,14 @@ def test_a_rebuild_leaves_an_open_backup_alone_that_the_stale_ledger_has(sheaf, 
     scene.put_back()
     assert sheaf("rebuild-ledger", "--json").summary["runs_resumed"] == 0
     assert sheaf("status", "--json", code=None).lines("status")[0]["run"] == run
+
+
+def test_a_joiner_ends_a_published_run_that_an_old_ledger_shows_as_open(sheaf, scene, tmp_path):
+    run = scene.leave_open()
+    scene.copy = shutil.copytree(scene.ledger, tmp_path / "with-the-run")
+    scene.finish()
+    heads = next(scene.ledger.rglob("heads"))
+    shutil.copytree(heads, scene.copy / heads.relative_to(scene.ledger), dirs_exist_ok=True)
+    scene.put_back()
+    sheaf("join", *ONE)
+    assert scene.finish()[:-1] == [run]
