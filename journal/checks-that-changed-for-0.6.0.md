@@ -68,7 +68,7 @@ Worst first, with the easings from before b7fa57a1.
 | Clocks and load | Mounts hold the clock. `MemorySource` has no doubt of a true clock. `test_hung_calls.py` keeps other load away. | An overrun deadline, a long rescan that ends unproved, a sound call taken for a hung one. |
 | Causes of `closed` | Storms take any change or move. Mounts take any `chmod` of a directory above. The judge takes any earlier move of what a short night skipped. Those two also take a lost link. | A needless loss of rights, though listed. |
 | Excuses for errors | A long rescan may repeat an error of one of its own nights. Near a lost ledger, storms take any error with the word "ledger". | A `partial` whose cause has ended, or a false refusal. |
-| `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. If its record is lost, the snapshot's files are counted instead. | A count that is slightly too high. |
+| `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. A job of an ended run may fail with the very refusal that any command would get. | A count that is slightly too high. |
 | Denied objects, the full btrfs | Neither asserts that its fault struck. | The return of either bug. |
 | On purpose | `Guard` closes open files that it saw no write to. A vault's policy alone keeps what 0.4.0 copied. Holds in format 1 show to 0.2.0. | Only what that says. |
 | Costs | `Retention`'s removed assertion, a plain user's mappings, and `forget --source`. | Too many snapshots, mappings or reads, but no loss. |

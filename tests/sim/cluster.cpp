@@ -170,16 +170,17 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   if (repeat_command) repeat_command(repository);
   struct NewRunWanted {};
   try {
-    const RunRequest request{run.name, run.kind, run.parameters, [](NewRun&) { throw NewRunWanted(); }};
+    RunRequest request{run.name, run.kind, run.parameters, [](NewRun&) { throw NewRunWanted(); }};
+    request.outlives_ledger = outlives_ledger || request.kind == "backup";
     if (openOrResume(workspace, request, factoryOf(drive.make, repository)).run.id == run.id) return;
   } catch (const NewRunWanted&) {  // NOLINT(bugprone-empty-catch): judged below
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
-  // Its counts have gone with its record.
-  if (!tolerate(Fault::kNotFound, [&] { run.counters["files_read"] = drive.servers.truth.findSnapshot(run.id).files; }))
+  if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
     return world.complain("the run has begun anew");
   run.state = Run::kClosed;
+  run.counters = decided_with[run.id];
   drive.ended.notifyAll();
 }
 

@@ -69,6 +69,8 @@ class Site {
   void noteWrite(const std::string& key) {
     if (key.starts_with("leads/")) return;
     world_.trace("the ledger takes {}", key);
+    if (const auto run = findRun(cluster_.records, kRunName); run && run->state == Run::kDecided)
+      cluster_.decided_with[run->id] = run->counters;
     copies_.push_back(cluster_.ledger.copy());
     wrote_.notifyAll();
   }
