@@ -246,10 +246,16 @@ std::string holdKey(const SnapshotInfo& info, const std::string& holder) {
 void forgetListed(Store& store, const Listed& listed, const std::string& writer) {
   // It is empty so that it takes no block of a full disk.
   const std::string tombstone = listed.tombstoneKey(writer);
-  if (listed.tombstones.empty() || (!listed.entries.empty() && !listed.hasTombstoneOf(writer))) {
-    withReserve(store, [&] { store.put(tombstone, {}); });
-    // Its twin may need a folder. A repair can write it later.
-    tolerate(Fault::kNoSpace, [&] { withReserve(store, [&] { store.put(twinKey(tombstone), {}); }); });
+  if (listed.tombstones.empty() || !listed.entries.empty()) {
+    const bool is_repeat = listed.hasTombstoneOf(writer);
+    if (!is_repeat) withReserve(store, [&] { store.put(tombstone, {}); });
+    const auto putTwin = [&] {
+      if (!is_repeat) return store.put(twinKey(tombstone), {});
+      // It may lie in a graveyard.
+      tolerate(Fault::kNotFound, [&] { completePair(store, tombstone); });
+    };
+    // Its twin may need a folder. The entries then stay for the next call, since their absence vouches for the twin.
+    if (!tolerate(Fault::kNoSpace, [&] { withReserve(store, putTwin); })) return;
   }
   try {
     removeWithTwins(store, listed.entries);

@@ -4,6 +4,7 @@
 
 #include "base/driver.h"
 #include "engine/records.h"
+#include "repository/listing.h"
 #include "store/fixtures.h"
 
 namespace sheaf {
@@ -49,7 +50,7 @@ class OpenOrResume : public testing::Test {
   OpenedRun open(const Bytes& parameters, const std::function<void(NewRun&)>& prepare = {},
                  const LimitOptions& limits = {}) {
     return openOrResume(
-        workspace_, {"name", "kind", parameters, prepare, {}, limits},
+        workspace_, {"name", "kind", parameters, prepare, {}, limits, outlives_ledger_},
         [this](const std::string&, ByteView, Services&) { return std::make_unique<Scripted>(answer_); });
   }
 
@@ -74,6 +75,7 @@ class OpenOrResume : public testing::Test {
   }
 
   std::function<Resumption()> answer_ = [] { return Resumption(); };
+  bool outlives_ledger_ = false;
   std::unique_ptr<Store> store_ = makeMemoryStore();
   std::unique_ptr<ForgetfulLedger> ledger_ = std::make_unique<ForgetfulLedger>();
   Sealer sealer_{MasterKey{Bytes(32, 'k')}};
@@ -88,6 +90,24 @@ TEST_F(OpenOrResume, ARunHasItsCapsFromTheFirstMoment) {
     EXPECT_TRUE(open("late", overtake, {.operations = 1000}).resumed);
     EXPECT_EQ(cap, 7);
     EXPECT_EQ(readLimits(workspace_, "name").operations_per_second, 7);
+  });
+}
+
+TEST_F(OpenOrResume, ARunOutlivesItsLedgerFromTheFirstMoment) {
+  run([&] {
+    outlives_ledger_ = true;
+    const std::string id = open("first").run.id;
+    ledger_->remove(runKey("name"));
+    EXPECT_EQ(open("second").run.id, id);
+  });
+}
+
+TEST_F(OpenOrResume, APublishedRunThatAnOldLedgerShowsAsOpenIsNotResumed) {
+  run([&] {
+    const std::string id = open("first").run.id;
+    addListed(*store_, sealer_, {.id = id, .source = "home", .sequence = 1});
+    outlives_ledger_ = true;
+    EXPECT_NE(open("second").run.id, id);
   });
 }
 
