@@ -28,7 +28,7 @@ void removeReceipts(Repository& repository, const std::string& source) {
   std::map<std::string, std::optional<SnapshotInfo>> snapshots;  // unset if forgotten
   for (const Listed& listed : repository.listing()) {
     if (!sources.contains(listed.source)) continue;
-    snapshots[listed.id] = listed.forgotten ? std::nullopt : readListed(repository.store(), repository.sealer(), listed);
+    snapshots[listed.id] = listed.forgotten() ? std::nullopt : readListed(repository.store(), repository.sealer(), listed);
   }
   std::map<std::string, Receipt> receipts;
   for (const std::string& key : listKeys(repository.store(), stored::kReceipts.folder())) {

@@ -28,6 +28,7 @@ class OwnerDoubts {
   void exchange(Batch& batch);
 
   Repository& repository_;
+  const std::string source_;
   const std::string folder_;
   const bool has_doubts_;
   std::set<Ownership> sure_;

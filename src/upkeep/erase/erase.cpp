@@ -12,6 +12,7 @@
 #include "upkeep/copy/copy.h"
 #include "upkeep/extract/extract.h"
 #include "upkeep/filter/filter.h"
+#include "upkeep/filter/marks.h"
 #include "upkeep/scratch.h"
 #include "upkeep/writing.h"
 

@@ -1,8 +1,12 @@
 #include "upkeep/filter/namesakes.h"
 
-#include "backup/walk/write.h"
-
 namespace sheaf::filter {
+namespace {
+
+// From this size on, the backups of every release share the contents.
+constexpr size_t kLeastSharedBytes = 2 * kKiB;
+
+}  // namespace
 
 ObjectVersions Namesakes::versionsOf(ObjectId id) {
   VersionCursor objects = tools_.history().objects().scan(prefixRange(idKey(id)));
@@ -63,9 +67,9 @@ bool Namesakes::areAlike(const ObjectRecord& one, const ObjectRecord& other) {
 
 std::vector<ContentRef> Namesakes::contentsLike(ObjectId id, const ObjectRecord& record) {
   std::vector<ContentRef> contents;
-  if (record.content.size == 0 || record.content.size >= kLeastBytesToMatch) return contents;
+  if (record.content.size == 0 || record.content.size >= kLeastSharedBytes) return contents;
   std::set seen{id};
-  for (std::vector open{versionsOf(id).backlinks}; !open.empty(); yieldIfBusy()) {
+  for (std::vector<Versions<Bytes>> open{versionsOf(id).backlinks}; !open.empty(); yieldIfBusy()) {
     const Versions<Bytes> backlinks = std::move(open.back());
     open.pop_back();
     for (const auto& [key, snapshots] : backlinks) learnDirectory(parseObjectKey(key).parent);

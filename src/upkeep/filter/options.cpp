@@ -39,8 +39,10 @@ std::vector<Mention> mentionsIn(Snapshot& snapshot, std::vector<Bytes>& excludes
       if (option == "exclude" || option == "projects") mentions.push_back(ofPattern(value));
       // `forget` goes by these, and one with a wildcard may also keep other projects.
       if (option.starts_with("class ")) mentions.emplace_back(ofPattern(value)).names.clear();
-      if (option == "first")
-        tolerate(Fault::kUsage, [&] { mentions.push_back({.value = &value, .path = normalPath(value)}); });
+      if (option != "first") continue;
+      const Bytes root = snapshot.info.location + '/';
+      const Bytes path = value.starts_with(root) ? value.substr(root.size()) : value;
+      tolerate(Fault::kUsage, [&] { mentions.push_back({.value = &value, .path = normalPath(path)}); });
     }
   }
   return mentions;

@@ -216,7 +216,7 @@ class PruneWorker final : public Worker {
       if (retirement.may_hold_erased) step.count(kBundlesToClear, 0 - uint64_t{1});
       step.count(kPacksRewritten, retirement.packs_rewritten);
       step.count(kBytesFreed, retirement.freed_bytes);
-      step.count(kBytesUnused, 0 - retirement.unused_bytes);
+      step.count(kUnusedBytesRetired, retirement.unused_bytes);
       if (retirement.packs_rewritten == 0) step.count(kObjectsRemoved);
     }
   }

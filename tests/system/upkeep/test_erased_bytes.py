@@ -126,11 +126,3 @@ def test_no_prune_ends_an_erasure_while_an_upload_may_hold_its_bytes(plain, buck
     bucket.proxy.rewrite_body = lambda body: re.sub(rb"<Initiated>\d+", b"<Initiated>2020", body)
     bucket("prune")
     assert holders(*in_minio(tmp_path), tmp_path / "ledger") == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: each snapshot records its exclude patterns")
-def test_no_exclude_pattern_keeps_an_erased_name(plain, home):
-    back_up(plain, home)
-    back_up(plain, home, "--exclude", f"/{LEAVER}")
-    erase_and_prune(plain)
-    assert holders(plain.path) == []

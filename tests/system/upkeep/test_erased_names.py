@@ -1,0 +1,113 @@
+"""An erasure also takes the names that lie outside the catalog's tree, and the small files that had the same bytes."""
+
+import os
+import shutil
+
+import pytest
+
+from mounts import needs_root
+from programs import run
+from trees import write
+from upkeep import test_erase
+from upkeep.test_erase import ERASE, LEAVER, SMALL, back_up, holders, text
+
+plain, home = test_erase.plain, test_erase.home
+BY_PATH = ("--path", LEAVER)
+either_way = pytest.mark.parametrize("what", [BY_PATH, pytest.param(("--owner", 1005), marks=needs_root)],
+                                     ids=["path", "owner"], indirect=True)
+
+
+@pytest.fixture
+def what(request, home):
+    if request.param != BY_PATH:
+        run("chown", "-R", 1005, home / LEAVER)
+    return request.param
+
+
+def excluding(*patterns):
+    return [word for pattern in patterns for word in ("--exclude", pattern)]
+
+
+@either_way
+def test_no_pattern_keeps_an_erased_name_and_the_others_stay(plain, home, what):
+    others = "*.tmp", "/other/d1", "file3"
+    back_up(plain, home, "--first", home / LEAVER, "--projects", f"/{LEAVER}/*",
+            *excluding(f"/{LEAVER}/0-SECRET/*", f"!/{LEAVER}/0-SECRET/3-SECRET", f"/{LEAVER}/never-SECRET"))
+    for pattern in (f"{LEAVER}/", f"/{LEAVER}*", f"/{LEAVER}"):
+        back_up(plain, home, *excluding(pattern, *others))
+    plain(*ERASE, *what)
+    plain("prune")
+    assert holders(plain.path) == []
+    plain("check")
+    for pattern, path in zip(others, ("a.tmp", "other/d1", "other/d0/file3")):
+        assert plain.json("explain", path, code=None)[0]["pattern"] == pattern
+
+    # The blank does not pass for no pattern, or a change log would be trusted to show all that is missing.
+    assert "exclude" in back_up(plain, home, *excluding(*others))["rescan_reason"]
+    assert plain("dump", "latest", f"{LEAVER}/1-SECRET/1-SECRET").out == text(b"SECRET", 300)
+
+
+def test_a_repetition_takes_the_pattern_that_later_backups_were_given(plain, home):
+    back_up(plain, home)
+    plain(*ERASE, *BY_PATH)
+    back_up(plain, home, *excluding(f"/{LEAVER}"))
+    plain(*ERASE, *BY_PATH)
+    plain("prune")
+    assert holders(plain.path) == []
+
+
+@either_way
+@pytest.mark.parametrize("forgotten", [False, True])
+def test_the_receipts_of_restores_go_with_their_paths(plain, home, tmp_path, what, forgotten):
+    back_up(plain, home)
+    for number, (top, order) in enumerate([("", f"{LEAVER}\nother"), (f":{LEAVER}", "1-SECRET"), (":other", "d1")]):
+        plain("restore", f"latest{top}", tmp_path / f"out{number}", *SMALL,
+              "--in-order", write(tmp_path / "order", order.encode()))
+    if forgotten:
+        back_up(plain, home)
+        plain("forget", "--keep-last", 1, "--prune")
+    plain(*ERASE, *what)
+    plain("prune")
+    assert holders(plain.path) == []
+    assert {"other", "d1"} <= {line.get("path") for line in plain.json("receipts")}
+
+
+def test_no_name_ever_reaches_etcd(sheaf, etcd, home, tmp_path):
+    sheaf.env |= {"SHEAF_NO_ENCRYPTION": "1", "SHEAF_PASSWORD": None}
+    sheaf("init", "--ledger", etcd.location)
+    back_up(sheaf, home, "--first", LEAVER)
+    back_up(sheaf, home, "--changes", write(tmp_path / "list", f"{LEAVER}/1-SECRET/1-SECRET\n".encode()))
+    back_up(sheaf, home, *excluding(f"/{LEAVER}"))
+    sheaf("backup", home / LEAVER / "mistyped", "--name", "home", code=1)
+    assert "mistyped" in sheaf("status", code=None).stdout
+    sheaf(*ERASE, *BY_PATH)
+    sheaf("prune")
+    log, = tmp_path.glob("etcd-*/m0/data/member")
+    assert holders(log, sheaf.path) == []
+    assert "an erasure has removed the message" in sheaf("status", code=None).stdout
+
+
+def test_small_files_count_that_had_the_same_path_and_bytes(plain, tmp_path):
+    home, key, other = tmp_path / "home", text(b"SECRET", 400), text(b"public", 400)
+
+    def replace(path, contents):
+        write(home / "new", contents).rename(home / path)
+        back_up(plain, home)
+
+    write(home / "cy/ssh/key", other)
+    back_up(plain, home)
+    replace("cy/ssh/key", key)
+    # As a restore does, with new ids for the directories too.
+    shutil.copytree((home / "cy").rename(tmp_path / "old"), home / "cy")
+    back_up(plain, home)
+    os.rename(home / "cy/ssh/key", home / "cy/moved")
+    back_up(plain, home)
+    replace("cy/moved", key)
+    os.rename(home / "cy/moved", home / "last")
+    back_up(plain, home)
+
+    assert "cy/ssh/key" in plain(*ERASE, "--path", "last", code=1).stdout
+    plain(*ERASE, "--path", "last", "--everywhere")
+    plain("prune")
+    assert holders(plain.path) == []
+    assert plain("dump", plain.json("snapshots")[0]["id"], "cy/ssh/key").out == other
