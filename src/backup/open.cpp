@@ -161,7 +161,7 @@ void openBackupRun(Planner& run) {
   state.has_more_rights = context.source.info().trust.all_xattrs && !run.handover().saw_all_xattrs;
   if (state.base || last_identity.empty() || catalog_damaged) return;
   const Snapshot former = context.repository.load(*head);
-  state.former = {former.root};
+  state.former = {.root = former.root, .info = head};
   tables[kFormerNamesTable] = tableOf(former.tables, kNamesTable);
   tables[kReusableTable] = tables[kFormerObjectsTable] = tableOf(former.tables, kObjectsTable);
 }

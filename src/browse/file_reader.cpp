@@ -150,7 +150,13 @@ Bytes readRange(SnapshotReader& snapshot, ContentReader& reader, ObjectId id, co
   if (range.offset >= record.attributes.size) return {};
   Bytes out(std::min(range.size, record.attributes.size - range.offset), '\0');
   forEachPiece(snapshot, id, record, range, [&](const FilePiece& piece) {
-    overlay(readPiece(reader, piece), range.offset, out);
+    try {
+      overlay(readPiece(reader, piece), range.offset, out);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kDamaged && !isUnserved(error) && reader.on_damage)
+        reader.on_damage(snapshot.snapshot(), id, piece.chunk.content.pack);
+      throw;
+    }
     return true;
   });
   return out;

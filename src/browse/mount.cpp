@@ -11,13 +11,11 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
-#include "browse/access.h"
 #include "browse/erasure_watch.h"
 #include "browse/file_reader.h"
 #include "browse/pax.h"
 #include "browse/tree_walk.h"
 #include "fuse/session.h"
-#include "repository/contents.h"
 #include "table/loading_cache.h"
 
 namespace sheaf {
@@ -180,7 +178,9 @@ class SnapshotTree {
         index_(repository, options.format_time, options.source),
         catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
         contents_(repository.store(), repository.sealer()),
-        root_(std::make_shared<Node>(indexNode({}, {}))) {}
+        root_(std::make_shared<Node>(indexNode({}, {}))) {
+    contents_.on_damage = options.on_damage;
+  }
 
   void lookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
     const NodePointer directory = node(parent);

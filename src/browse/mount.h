@@ -2,6 +2,7 @@
 
 #include "browse/access.h"
 #include "browse/snapshot_index.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 
@@ -13,6 +14,7 @@ struct MountOptions {
   bool shared = false;
   std::string source;  // the only one to show, if any
   SnapshotIndex::TimeFormat format_time;
+  DamageListener on_damage;
 };
 
 // Serves all snapshots, read-only, until the directory is unmounted or the process is told to end.

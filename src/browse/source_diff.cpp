@@ -285,13 +285,15 @@ class SourceDiffWorker final : public Worker {
 class SourceDiffProgram final : public Program {
  public:
   SourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters, std::unique_ptr<Source> source,
-                    SegmentCache& scratch)
+                    SegmentCache& scratch, DamageListener on_damage)
       : scratch_(scratch),
         catalog_(repository.store(), repository.sealer()),
         contents_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         source_(std::move(source)),
-        read_data_(parameters.read_data) {}
+        read_data_(parameters.read_data) {
+    contents_.on_damage = std::move(on_damage);
+  }
 
   // What it had found would be out of date.
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {Resumption::kReplace}; }
@@ -330,8 +332,9 @@ class SourceDiffProgram final : public Program {
 }  // namespace
 
 std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,
-                                               std::unique_ptr<Source> source, SegmentCache& scratch) {
-  return std::make_unique<SourceDiffProgram>(repository, parameters, std::move(source), scratch);
+                                               std::unique_ptr<Source> source, SegmentCache& scratch,
+                                               DamageListener on_damage) {
+  return std::make_unique<SourceDiffProgram>(repository, parameters, std::move(source), scratch, std::move(on_damage));
 }
 
 void forEachDifference(SegmentCache& cache, ByteView result, const std::function<void(const Difference&)>& visit) {

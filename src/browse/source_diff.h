@@ -5,6 +5,7 @@
 
 #include "browse/difference.h"
 #include "engine/program.h"
+#include "repository/contents.h"
 #include "repository/repository.h"
 #include "source/source.h"
 
@@ -21,7 +22,8 @@ struct SourceDiffParameters {
 };
 
 std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,
-                                               std::unique_ptr<Source> source, SegmentCache& scratch);
+                                               std::unique_ptr<Source> source, SegmentCache& scratch,
+                                               DamageListener on_damage = {});
 
 // What a comparison that has ended with `result` found, in path order. `cache` is the workspace's.
 void forEachDifference(SegmentCache& cache, ByteView result, const std::function<void(const Difference&)>& visit);

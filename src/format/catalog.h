@@ -120,6 +120,10 @@ struct Note {
   static constexpr int kPostponedErrno = ETIME;
   // With kUnproved, on the root: some entry has gone without a look for twice the period of the rolling rescan.
   static constexpr int kLateRescanErrno = ETIMEDOUT;
+  // With kHidden, on a name: a mount has come there, and may cover what the night has dropped.
+  static constexpr int kNewMountErrno = EMEDIUMTYPE;
+  // With kUnreadable: the source is not at fault, but the stored copy.
+  static constexpr int kDamagedCopyErrno = ENOTRECOVERABLE;
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

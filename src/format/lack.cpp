@@ -108,6 +108,11 @@ void applyTag(const Note& note, Lack& lack) {
     lack.not_in_view = true;
   } else if (is(Note::kHidden, EXDEV)) {
     outOfReach("is hidden behind a mount now; exclude it, or give --cross-mounts");
+  } else if (is(Note::kHidden, Note::kNewMountErrno)) {
+    outOfReach("is a new mount, which may cover files that have gone since the last backup");
+  } else if (is(Note::kUnreadable, Note::kDamagedCopyErrno)) {
+    lack.word = "damaged";
+    lack.meaning = "was found damaged in the repository; the next backup stores it again";
   } else if (is(Note::kHidden, ENODEV)) {
     outOfReach("could not be mounted by its automounter; exclude it if it is gone for good");
   } else if (is(Note::kLacksAttributes, ENOMEDIUM)) {

@@ -7,6 +7,7 @@
 
 #include "crypto/sealer.h"
 #include "format/content_ref.h"
+#include "model/attributes.h"
 #include "store/store.h"
 #include "table/table.h"
 
@@ -44,6 +45,9 @@ struct PackHolder {
   std::string table;  // that says so: a layer's key, or the folder of a run's table
 };
 
+struct Snapshot;
+using DamageListener = std::function<void(const Snapshot&, ObjectId file, const PackId&)>;
+
 // Reads and authenticates contents, following prune's forwarding tables, for all fibers of a thread.
 class ContentReader {
  public:
@@ -62,6 +66,8 @@ class ContentReader {
   bool holds(const ContentRef& ref) { return ref.size == 0 || holderOf(ref); }
   std::optional<PackHolder> holderOf(const ContentRef& ref);
   Sealer& sealer() const;
+
+  DamageListener on_damage;  // for readRange() of browse/file_reader.h to call, if it is set
 
  private:
   struct State;

@@ -5,6 +5,7 @@
 #include "restore/restore.h"
 #include "runner/fieldwork.h"
 #include "upkeep/check/check.h"
+#include "upkeep/check/damage_met.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/erase/erase.h"
 #include "upkeep/extract/extract.h"
@@ -22,7 +23,13 @@ std::unique_ptr<Program> makeRestore(Repository& repository, ByteView encoded, S
 
 std::unique_ptr<Program> makeDiff(Repository& repository, ByteView encoded, Services& services) {
   const auto parameters = decode<SourceDiffParameters>(encoded);
-  return makeSourceDiffProgram(repository, parameters, openSource(parameters.source), services.cache);
+  // The run ends at the first.
+  const auto on_damage = [&repository](const Snapshot& snapshot, ObjectId file, const PackId& pack) {
+    DamagedReads damage;
+    damage.listener()(snapshot, file, pack);
+    damage.report(repository);
+  };
+  return makeSourceDiffProgram(repository, parameters, openSource(parameters.source), services.cache, on_damage);
 }
 
 struct ProgramKind {

@@ -68,6 +68,7 @@ struct CaptureRequest {
   const MountMarks* known_mounts = nullptr;
   // If a regular file fails, the caller tries again once the other files are done.
   bool may_defer = false;
+  bool looks_beneath = false;  // see Capture::may_cover_files
 };
 
 struct Capture {
@@ -100,6 +101,8 @@ struct Capture {
   bool lost_mount = false;
   // A mount has come here since `known_mounts`, and may cover files. This is also set if the outcome is kHidden.
   bool newly_covers = false;
+  // With CaptureRequest::looks_beneath: a mount is here, and nothing shows that what it covers is empty.
+  bool may_cover_files = false;
   // With kMountPoint: the covered directory, if known. Unless ids open, its last four bytes are not.
   ObjectId covered;
   // Likewise: it is no mount but a part of the source, with entries, that the view lacks.

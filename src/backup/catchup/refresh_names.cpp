@@ -112,6 +112,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
     // No record tells when it goes.
     oweLookup(step, tools.walk.state, dirty.place);
     if (coversSaved(tools, dirty.old)) outcome = kCovered;
+    if (outcome.ok() && !dirty.claimants.empty()) listNewMount(tools.walk, dirty.place, step);
   }
   std::optional<NameRow> row;
   if (parent.unseen) {

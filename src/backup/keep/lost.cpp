@@ -27,7 +27,9 @@ struct LostChunks {
   KeyRange range;
 };
 
-Partitioning carrying(size_t width) { return {BackupTask::kCarryLost, 8192, kIdBytes, shareOf(width, 8)}; }
+Partitioning overAll(bool carried, size_t width) {
+  return {carried ? BackupTask::kCarryLost : BackupTask::kKeepDropped, 8192, kIdBytes, shareOf(width, 8)};
+}
 
 // Old nights go together, since each time costs a snapshot and a question.
 bool expires(const std::vector<LostNight>& nights, const LostNight& night) {
@@ -36,8 +38,8 @@ bool expires(const std::vector<LostNight>& nights, const LostNight& night) {
 
 // Where lost files come from: the last snapshot's catalog, or if they are `carried`, its own `~lost`.
 CatalogView originOf(Walk& walk, bool carried) {
-  const Tables& last = walk.baseSnapshot().tables;
-  if (!carried) return {walk.cache, last, walk.catalog.root};
+  const Tables& last = walk.lastSnapshot().tables;
+  if (!carried) return {walk.cache, last, walk.lastSnapshot().root};
   return {walk.cache,
           {{kNamesTable, tableOf(last, kLostNamesTable)}, {kObjectsTable, tableOf(last, kLostObjectsTable)}},
           kLostId};
@@ -60,7 +62,7 @@ bool allIdsLast(const Snapshot& base) {
 
 // Where an id stands for a path, or for a number in an image, its object may have moved and left it to another.
 bool mayBeAnother(Walk& walk, ObjectId id, const ObjectRecord& was, const ObjectRecord& now) {
-  if (isStandIn(id) || isLasting(walk.baseSnapshot(), id)) return false;
+  if (walk.state.base && (isStandIn(id) || isLasting(walk.baseSnapshot(), id))) return false;
   const auto looks = [](const ObjectRecord& record) {
     const Attributes& its = record.attributes;
     return std::tie(its.type, its.size, its.mtime, its.link_target, record.data, record.digest);
@@ -68,7 +70,7 @@ bool mayBeAnother(Walk& walk, ObjectId id, const ObjectRecord& was, const Object
   if (looks(was) != looks(now)) return true;
   if (!was.digest.empty() || (was.content == now.content && was.attempt == now.attempt)) return false;
   // All files of an image may have one time. Others are read again for many reasons.
-  const Snapshot& base = walk.baseSnapshot();
+  const Snapshot& base = walk.lastSnapshot();
   const std::optional<uint32_t> mount = mountOfId(id);
   return mount ? std::ranges::binary_search(base.facts.lineage.images, *mount) : isImage(walk.source.info().identity);
 }
@@ -88,16 +90,14 @@ class LostWriter {
   void keep(ObjectId id) {
     ObjectRecord record = from.record(id).value();
     const FileType type = record.attributes.type;
-    if (record.data == ObjectRecord::kMissing || walk_.table(kDeletedTable).get(idKey(id))) return;
-    if (record.old && !walk_.catalog.record(id)) noteIfHidden(id, type);
-    if (type == FileType::kDirectory) return;
-    const std::optional<ObjectRecord> met = walk_.catalog.record(id);
-    if (met && met->data != ObjectRecord::kMissing && !mayBeAnother(walk_, id, record, *met)) return;
-    if ((!met && isDeleted(id, type)) || !is_stored_(from.objects, id, step_)) return step_.count(kGivenUpCounter);
+    if (record.data == ObjectRecord::kMissing || !(has_ids_ ? isMissed(id, record) : isMissedByPath(id, record)))
+      return;
+    // What is met and gets no contents, as behind a guard, has its only copy here. So may what was replaced.
+    const bool keeps_id = has_ids_ && !walk_.catalog.record(id);
+    if ((keeps_id && isDeleted(id, type)) || !is_stored_(from.objects, id, step_)) return step_.count(kGivenUpCounter);
     // It would fail every check and copy for a month. But it may be mended, so the snapshot before stays.
     if (walk_.isDamaged(id)) return step_.count(kLetGoCounter);
-    // What is met and gets no contents, as behind a guard, has its only copy here. So may what was replaced.
-    const NameRow row{met ? newStandIn(walk_, idKey(id).append(kLostName)) : id, type};
+    const NameRow row{keeps_id ? id : newStandIn(walk_, idKey(id).append(kLostName)), type};
     uint32_t names = 0;
     for (const Place& place : from.places(id, SIZE_MAX)) {
       Way& way = wayTo(place.parent);
@@ -129,6 +129,25 @@ class LostWriter {
     bool has_expired = false;
     bool is_written = false;
   };
+
+  bool isMissed(ObjectId id, const ObjectRecord& record) {
+    if (walk_.table(kDeletedTable).get(idKey(id))) return false;
+    if (record.old && !walk_.catalog.record(id)) noteIfHidden(id, record.attributes.type);
+    return record.attributes.type != FileType::kDirectory && !isSavedAs(id, id, record);
+  }
+
+  bool isMissedByPath(ObjectId id, const ObjectRecord& record) {
+    const auto has_it = [&](const Place& place) {
+      const std::optional<NameRow> now = atSamePath(wayTo(place.parent), place.name);
+      return now && !now->excluded && isSavedAs(now->id, id, record);
+    };
+    return record.attributes.type != FileType::kDirectory && std::ranges::none_of(from.places(id, SIZE_MAX), has_it);
+  }
+
+  bool isSavedAs(ObjectId present, ObjectId id, const ObjectRecord& record) {
+    const std::optional<ObjectRecord> met = walk_.catalog.record(present);
+    return met && met->data != ObjectRecord::kMissing && !mayBeAnother(walk_, id, record, *met);
+  }
 
   bool isDeleted(ObjectId id, FileType type) {
     if (!walk_.source.info().trust.opensById() || isStandIn(id) || walk_.source.isMountPoint(id)) return false;
@@ -209,7 +228,7 @@ class LostWriter {
     for (Way* way = &lowest; way != nullptr && !std::exchange(way->is_written, true); way = way->above) {
       const Place place{way->above != nullptr ? way->above->id : kLostId, way->name};
       putDirectory(place, way->id, from.record(way->original).value().attributes);
-      way->above == nullptr ? putTop() : putOriginal(way->id, way->original);
+      way->above == nullptr ? putTop() : putOriginal(way->id, has_ids_ ? way->original : way->present);
     }
   }
 
@@ -230,7 +249,7 @@ class LostWriter {
 
   // `before` is its id where it comes from.
   void putOriginal(ObjectId id, ObjectId before) {
-    if (id == before && !isInLost(id) && !isStandIn(id)) return;
+    if (!before || (id == before && !isInLost(id) && !isStandIn(id))) return;
     const Bytes original = originals_.get(idKey(before)).value_or(idKey(before));
     if (original != idKey(id)) step_.put(kLostOriginalsTable, idKey(id), original);
   }
@@ -247,7 +266,7 @@ class LostWriter {
     // It misses its second reading, so it must not pass for unchanged when it is met.
     if (walk_.state.reread.until > 0 || walk_.state.reread.holes_until > 0) forgetVersion(record);
     step_.put(kLostObjectsTable, recordKey(id), encodeRecord(record));
-    putOriginal(id, original);
+    if (has_ids_) putOriginal(id, original);
     if (record.data == ObjectRecord::kChunked) {
       const KeyRange chunks{chunkKey(original, record.attempt, 0), chunkKey(original, record.attempt, UINT64_MAX)};
       copyChunks(from, {carried_, id, chunks}, step_);
@@ -259,6 +278,7 @@ class LostWriter {
   Walk& walk_;
   const ContentsCheck& is_stored_;
   const bool carried_;
+  const bool has_ids_ = walk_.state.base.has_value();  // those of `from` mean the same tonight
   Step& step_;
   TableReader originals_;  // of `from`
   TableReader notes_;      // likewise
@@ -278,9 +298,9 @@ void keepDropped(Walk& walk, const ContentsCheck& is_stored, const KeyRange& ran
                                  allIdsLast(walk.baseSnapshot()) ? IsReplaced() : is_replaced));
 }
 
-void carryLost(Walk& walk, const ContentsCheck& is_stored, const KeyRange& range, Step& step) {
-  LostWriter writer(walk, is_stored, /*carried=*/true, step);
-  if (spawnPartitions(writer.from.objects, range, carrying(walk.source.info().width), step)) return;
+void keepFromAll(Walk& walk, const ContentsCheck& is_stored, bool carried, const KeyRange& range, Step& step) {
+  LostWriter writer(walk, is_stored, carried, step);
+  if (spawnPartitions(writer.from.objects, range, overAll(carried, walk.source.info().width), step)) return;
   std::vector<ObjectId> ids;
   for (Cursor rows = writer.from.objects.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
@@ -298,11 +318,16 @@ void runChunks(Walk& walk, const LostChunks& task, Step& step) {
 
 void planLostFiles(Planner& run, std::vector<LostNight> nights) {
   run.state.lost = std::move(nights);
-  if (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || !allIdsLast(run.context.base(run.state)))
+  const Snapshot& last = run.context.last(run.state);
+  if (!run.state.base) {
+    planPartitions(run.cache, tableOf(last.tables, kObjectsTable), overAll(/*carried=*/false, run.width),
+                   run.stage.tasks);
+  } else if (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || !allIdsLast(last)) {
     planOverChangedObjects(run, BackupTask::kKeepDropped);
+  }
   if (run.state.lost.size() == 1) return;
-  const Table last = tableOf(run.context.base(run.state).tables, kLostObjectsTable);
-  planPartitions(run.cache, last, carrying(run.width), run.stage.tasks);
+  planPartitions(run.cache, tableOf(last.tables, kLostObjectsTable), overAll(/*carried=*/true, run.width),
+                 run.stage.tasks);
 }
 
 std::vector<LostNight> nightsInLost(const Planner& run) {
@@ -336,10 +361,12 @@ void mergeLost(Planner& run) {
 
 void addLostTasks(TaskKinds& kinds, Walk& walk, const ContentsCheck& is_stored) {
   kinds.add(BackupTask::kKeepDropped, [&walk, is_stored](const Task& task, Step& step) {
-    keepDropped(walk, is_stored, decode<KeyRange>(task.state), step);
+    const auto range = decode<KeyRange>(task.state);
+    walk.state.base ? keepDropped(walk, is_stored, range, step)
+                    : keepFromAll(walk, is_stored, /*carried=*/false, range, step);
   });
   kinds.add(BackupTask::kCarryLost, [&walk, is_stored](const Task& task, Step& step) {
-    carryLost(walk, is_stored, decode<KeyRange>(task.state), step);
+    keepFromAll(walk, is_stored, /*carried=*/true, decode<KeyRange>(task.state), step);
   });
   kinds.add(BackupTask::kLostChunks, walk, runChunks);
 }

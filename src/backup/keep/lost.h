@@ -4,6 +4,7 @@
 // only have moved out of sight. Its copy then goes to `~lost` (format/lost.h). It leaves when it is met, known to be
 // deleted, or once a night has seen the whole tree. It is *let go* unproved if its old path is excluded, or after a
 // month. Where ids do not last, a file that has changed may be a new one at a moved one's name, and counts alike.
+// A night whose ids are all new goes by paths: it has met the files that look the same where they were.
 //
 // No other stage knows of it, but that its contents serve for a file that is met again. Each night writes it anew.
 

@@ -2,12 +2,12 @@
 
 namespace sheaf {
 
-const Snapshot& BackupContext::base(const BackupState& state) {
-  if (!state.base) return manifests_[{}];
-  const auto found = manifests_.find(state.base->manifest);
+const Snapshot& BackupContext::manifestOf(const std::optional<SnapshotInfo>& info) {
+  if (!info) return manifests_[{}];
+  const auto found = manifests_.find(info->manifest);
   if (found != manifests_.end()) return found->second;
   // Another fiber may load it meanwhile, and its copy must stay where it is.
-  return manifests_.emplace(state.base->manifest, repository.load(*state.base)).first->second;
+  return manifests_.emplace(info->manifest, repository.load(*info)).first->second;
 }
 
 const Handover& BackupContext::handover(const BackupState& state) {

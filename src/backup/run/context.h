@@ -22,7 +22,9 @@ class BackupContext {
   }
 
   // The manifest that the run builds on, loaded once. It is empty in a full run.
-  const Snapshot& base(const BackupState& state);
+  const Snapshot& base(const BackupState& state) { return manifestOf(state.base); }
+  // The same, or that of the former snapshot, whose ids mean nothing tonight.
+  const Snapshot& last(const BackupState& state) { return manifestOf(state.former ? state.former->info : state.base); }
   // What that hands to the run. It is empty too if there is no base.
   const Handover& handover(const BackupState& state);
   bool obeys(ChurnRule rule) const { return rule != omitted_rule; }
@@ -36,6 +38,8 @@ class BackupContext {
   ChurnRule omitted_rule = ChurnRule::kNone;
 
  private:
+  const Snapshot& manifestOf(const std::optional<SnapshotInfo>& info);
+
   OwnerDoubts owners_{repository, parameters};
   std::map<std::string, Snapshot> manifests_;
   std::map<std::string, Handover> handovers_;

@@ -19,7 +19,7 @@ void leaveTreePending(ObjectId root, Step& step) {
 void giveUpContents(Step& step, ObjectId id, const ObjectRecord& record) {
   step.put(kObjectsTable, recordKey(id),
            encodeRecord({.attributes = record.attributes, .data = ObjectRecord::kMissing}));
-  putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+  putNote(step, {.reason = Note::kUnreadable, .id = id, .error = Note::kDamagedCopyErrno});
   oweVisit(step, id, record.attributes.type);
 }
 

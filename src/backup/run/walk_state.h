@@ -2,7 +2,7 @@
 
 // What the walk keeps from stage to stage.
 
-#include "model/attributes.h"
+#include "format/snapshot.h"
 
 namespace sheaf {
 
@@ -10,7 +10,8 @@ namespace sheaf {
 // kFormerNamesTable and its objects kFormerObjectsTable.
 struct FormerSnapshot {
   ObjectId root;
-  bool is_reusable = true;  // kReusableTable has its objects, as it does until the run starts over
+  bool is_reusable = true;           // kReusableTable has its objects, as it does until the run starts over
+  std::optional<SnapshotInfo> info;  // release 0.5.0 did not note it
 };
 
 // See backup/night/reread.h.

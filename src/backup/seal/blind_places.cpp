@@ -172,7 +172,7 @@ std::vector<Doubt> doubtsAfter(Planner& run, const SnapshotInfo& tonight) {
   const bool dropped =
       by_path || counter(counters, kDroppedObjectsCounter) > 0 || hasRows(last.tables, kLostObjectsTable);
   // `~lost` has all that for as long as a directory cannot be listed. It does not wait for a mount to go.
-  const bool is_in_lost = mayHaveMissedMoves(run) && keepsAllItDropped(run);
+  const bool is_in_lost = run.state.base && mayHaveMissedMoves(run) && keepsAllItDropped(run);
   // Without the last catalog nothing tells what had links.
   const bool linked = counter(counters, kLinkedDropsCounter) > 0 || (!run.state.base && !run.state.former);
   // A night that is cut short or unproved may leave the dropping to a later one, which sees no change any more.

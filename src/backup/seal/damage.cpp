@@ -110,7 +110,7 @@ void runListDamaged(Walk& walk, const ReportedTask& task, Step& step) {
       if (record->old) continue;
       record->old = record->data != ObjectRecord::kMissing;
       step.put(kObjectsTable, recordKey(id), encodeRecord(*record));
-      putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+      putNote(step, {.reason = Note::kUnreadable, .id = id, .error = Note::kDamagedCopyErrno});
     }
   }
 }

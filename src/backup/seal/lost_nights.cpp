@@ -18,16 +18,18 @@ Bytes nameFor(const SnapshotInfo& snapshot) {
 bool mayHaveMissedMoves(Planner& run) {
   SnapshotInfo tonight;
   describeLacks(run, tonight);
-  return run.state.base && (tonight.pending + tonight.unproved > 0 || errorsHideNames(run));
+  return !run.context.last(run.state).info.id.empty() &&
+         (tonight.pending + tonight.unproved > 0 || errorsHideNames(run));
 }
 
 void planKeepingLost(Planner& run) {
   const BackupParameters& parameters = run.context.parameters;
   const Time now = parameters.date.value_or(parameters.started);
-  TableReader names(run.cache, tableOf(run.context.base(run.state).tables, kLostNamesTable));
-  std::vector<LostNight> nights = run.handover().lost;
+  const Snapshot& last = run.context.last(run.state);
+  TableReader names(run.cache, tableOf(last.tables, kLostNamesTable));
+  std::vector<LostNight> nights = readHandover(last).lost;
   std::erase_if(nights, [&](const LostNight& night) { return !names.get(nameKey(kLostId, night.name)); });
-  nights.push_back({nameFor(*run.state.base), now, 0, now});
+  nights.push_back({nameFor(last.info), now, 0, now});
   planLostFiles(run, std::move(nights));
 }
 
@@ -35,7 +37,7 @@ void planKeepingLost(Planner& run) {
 void addKeepingLostTasks(TaskKinds& kinds, BackupContext& context, const Stage& stage, Walk& walk) {
   const bool has_gone = counter(stage.counters, kGoneObjectsCounter) > 0;
   addLostTasks(kinds, walk, [&context, &walk, has_gone](TableReader& objects, ObjectId id, Step& step) {
-    if (!has_gone && !baseListsNoObjects(context, walk.state)) return true;
+    if (walk.state.base && !has_gone && !baseListsNoObjects(context, walk.state)) return true;
     bool is_stored = true;
     forEachContent(objects, prefixRange(idKey(id)), [&](ByteView, const ContentRef& content, bool unfinished) {
       if (unfinished) return true;

@@ -15,6 +15,7 @@
 #include "backup/rolling/unlogged_opens.h"
 #include "backup/run/filter.h"
 #include "backup/run/mount_kinds.h"
+#include "backup/run/orphans.h"
 #include "backup/run/project_patterns.h"
 #include "backup/seal/blind_places.h"
 #include "backup/seal/dating.h"
@@ -74,6 +75,15 @@ void weighHidden(CatalogView& catalog, const HiddenNames& part, Step& step) {
 bool isStillClosed(Walk& walk, ObjectId id, const ObjectRecord& record) {
   const Attributes last = walk.base().record(id).value_or(ObjectRecord{}).attributes;
   return record.attributes.mode == last.mode && record.attributes.ctime == last.ctime;
+}
+
+// Whether a mount has come to a directory's name, or has left it, and what had that name is saved under another now.
+bool followsOneThatMoved(Walk& walk, ObjectId id) {
+  const std::optional<Place> place = walk.catalog.placeOf(id);
+  const std::optional<NameRow> was = place ? walk.base().name(*place) : std::nullopt;
+  return was && !was->excluded && was->type == FileType::kDirectory && was->id != id &&
+         (isTopOfMount(id, place->parent) || isTopOfMount(was->id, place->parent)) &&
+         !walk.catalog.places(was->id, 1).empty();
 }
 
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {
@@ -282,6 +292,8 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, Walk& walk)
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       counter_(context, stage),
       left_unproved_(state_.missesRecords() || windDownOf(stage.counters) != WindDown::kNone),
+      has_dropped_(state_.base && (counter(stage.counters, kDroppedObjectsCounter) > 0 ||
+                                   hasRows(walk.baseSnapshot().tables, kLostObjectsTable))),
       packs_(context, stage, state_, catalog_, left_unproved_ || state_.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
@@ -346,6 +358,8 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
   if (stamp <= state_.base_stamp)
     return note.reason == Note::kClosed && record && isStillClosed(walk_, note.id, *record);
+  if (note.reason == Note::kHidden && note.error == Note::kNewMountErrno && !has_dropped_) return false;
+  if (note.reason == Note::kHidden && note.error == 0 && record && followsOneThatMoved(walk_, note.id)) return false;
   if (note.reason == Note::kUnproved) return record || !lackOf(note).kept_unproved;
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;

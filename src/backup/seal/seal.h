@@ -55,6 +55,7 @@ class Sealing {
   NoteCounter counter_;
   OldCopies old_copies_{walk_};
   const bool left_unproved_;  // the run is closing, so a name that has moved may still have its old row
+  const bool has_dropped_;    // something that may only have moved
   PackChecker packs_;
 };
 

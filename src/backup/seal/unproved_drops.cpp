@@ -77,7 +77,7 @@ void updateUnprovedDrops(Planner& run, const Snapshot& last, const SnapshotInfo&
   }
   if (tops.size() > kMostAwaited) tops = {kLostId};
   const std::optional<Time> let_go = lostFilesLetGoSince(run);
-  // Only a night with a base carries `~lost` on.
+  // A night without a base may not have carried `~lost` on.
   if (let_go || !tops.empty() || (!run.state.base && hasRows(last.tables, kLostObjectsTable))) {
     doubts.push_back({.snapshot = last.info.id,
                       .since = tops.empty() ? let_go.value_or(tonight.nightTime()) : tonight.nightTime(),

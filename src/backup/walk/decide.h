@@ -30,10 +30,11 @@ struct Facts {
   Capture capture;
 
   // These come with the capture.
-  bool other_number = false;   // the name led to another object than the one that was listed
-  bool may_have_moved = true;  // here, from somewhere in the catalog
-  bool covers_saved = false;   // it is a mount or a lock, over something that the catalog has under this name
-  bool newly_covers = false;   // as the first capture said
+  bool other_number = false;    // the name led to another object than the one that was listed
+  bool may_have_moved = true;   // here, from somewhere in the catalog
+  bool covers_saved = false;    // it is a mount or a lock, over something that the catalog has under this name
+  bool newly_covers = false;    // as the first capture said
+  bool may_hide_moves = false;  // it is a mount that the catalog does not know, over what cannot be seen
 
   // The object that it probably is.
   ObjectId guess() const { return id ? id : entry->guess(); }

@@ -162,11 +162,25 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
   return kCovered;
 }
 
+bool mayHideMoves(Walk& walk, Directory& directory, const Node& parent, const Facts& facts) {
+  const Entry& entry = *facts.entry;
+  const auto is_mount = [&](ObjectId id) {
+    return isTopOfMount(id, parent.handle.id) || id == mountPointId(parent.handle.id, entry.listed.name);
+  };
+  if (!walk.state.base || facts.type != FileType::kDirectory || facts.covers_saved || facts.capture.lost_mount ||
+      facts.newly_covers || !is_mount(facts.id) || (entry.held && !entry.held->excluded && is_mount(entry.held->id)))
+    return false;
+  Capture beneath;
+  std::ignore = directory.capture(entry.listed, {.status_only = true, .looks_beneath = true}, beneath);
+  return beneath.may_cover_files || !beneath.handle.id;
+}
+
 void capture(Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched, Facts& facts) {
   const Outcome outcome = captureAmongMounts(walk, directory, parent, prefetched, facts);
   learnFromCapture(walk.filter, parent, outcome, facts);
   if (facts.captured->gone() || !facts.id || facts.excluded != Facts::kIncluded) return;
   facts.covers_saved = coversSaved(walk, facts);
+  facts.may_hide_moves = mayHideMoves(walk, directory, parent, facts);
   if (parent.policy == kAddNew && facts.captured->ok()) {
     facts.may_have_moved = walk.mayBeKnown(facts.id, facts.capture.attributes);
   }

@@ -80,6 +80,7 @@ class Walk {
   const Snapshot& baseSnapshot() { return context_.base(state); }
   // The same, also in a run that does not build on it.
   CatalogView& last();
+  const Snapshot& lastSnapshot() { return context_.last(state); }
   const Handover& handover() { return context_.handover(state); }
   bool isDamaged(ObjectId id) { return has_damage_ && table(kDamagedTable).get(idKey(id)); }
 

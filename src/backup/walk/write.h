@@ -26,6 +26,8 @@ struct NameDifference {
 void listRestoreStaging(const Walk& walk, const Place& place, Step& step);
 // An error of this night: nothing shows that what a new crossed mount covers there was saved as it is.
 void listNewlyCovered(const Place& place, Step& step);
+// What the night drops may have moved beneath that mount before it came. The seal keeps the note only if there is any.
+void listNewMount(const Walk& walk, const Place& place, Step& step);
 // Has a directory that a list of changes names listed in a later stage.
 void listAgainLater(Node directory, Step& step);
 // The rule that leaves out what the catalog has saved under that name. It takes no call of the source.

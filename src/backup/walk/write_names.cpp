@@ -162,6 +162,7 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
   }
   if (facts.newly_covers && facts.excluded == Facts::kIncluded)
     listNewlyCovered({parent.handle.id, facts.entry->listed.name}, step);
+  if (facts.may_hide_moves) listNewMount(walk, {parent.handle.id, facts.entry->listed.name}, step);
   if (facts.capture.not_in_view && facts.excluded == Facts::kIncluded)
     putNote(step, {.reason = Note::kMountPoint, .place = {parent.handle.id, facts.entry->listed.name}, .error = EXDEV});
   if (decision.note == Note::kHidden) {
@@ -195,6 +196,12 @@ void listRestoreStaging(const Walk& walk, const Place& place, Step& step) {
 void listNewlyCovered(const Place& place, Step& step) {
   putNote(step, {.reason = Note::kHidden, .place = place, .is_error = true});
   step.count(kNewCoversCounter);
+}
+
+void listNewMount(const Walk& walk, const Place& place, Step& step) {
+  putNote(step, {.reason = Note::kHidden, .place = place, .error = Note::kNewMountErrno});
+  // Any other is a blind place.
+  if (walk.crosses_mounts || walk.source.info().trust.opensById()) step.count(kNewCoversCounter);
 }
 
 void listAgainLater(Node directory, Step& step) {

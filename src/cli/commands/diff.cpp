@@ -16,6 +16,7 @@
 #include "cli/output/verdicts.h"
 #include "repository/contents.h"
 #include "runner/scratch_run.h"
+#include "upkeep/check/damage_met.h"
 
 namespace sheaf {
 namespace {
@@ -129,11 +130,14 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
                      info->id));
   }
   DifferencePrinter printer(session);
+  DamagedReads damage;
   if (!comparesByIds(first, second)) {
     SnapshotReader later(before.cache, second);
     before.copy.add(second);
     ContentReader contents(session.repository().store(), session.repository().sealer());
+    contents.on_damage = damage.listener();
     diffByPaths(before.reader, later, contents, [&](const Difference& difference) { printer.print(difference); });
+    damage.report(session.repository());
     return printer.finish();
   }
   const Table unshared = unsharedObjects(first, second);
@@ -141,6 +145,7 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
   RangeQueue ranges(divided, kLeastRangeRows);
   before.copy.add(second);
   ranges.drain(before.origin(session), kCaches, [&](SegmentCache& cache, ContentReader& contents) {
+    contents.on_damage = damage.listener();
     SnapshotReader old_snapshot(cache, first);
     SnapshotReader new_snapshot(cache, second);
     TableReader candidates(cache, unshared);
@@ -149,6 +154,7 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
                     [&](const Difference& difference) { printer.print(difference); });
     }
   });
+  damage.report(session.repository());
   return printer.finish();
 }
 

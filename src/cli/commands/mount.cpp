@@ -9,6 +9,7 @@
 #include "runner/own_directories.h"
 #include "source/identity/identity.h"
 #include "source/view.h"
+#include "upkeep/check/damage_met.h"
 
 namespace sheaf {
 namespace {
@@ -41,6 +42,13 @@ Exit mount(Session& session, MountOptions options) {
   }
   options.source = session.sourceNamed(options.source);
   options.format_time = [](Time time) { return formatTime(time); };
+  DamagedReads damage;
+  options.on_damage = damage.listener();
+  Group reporter;
+  // Not at each file, since every backup reads all reports.
+  reporter.spawn([&] {
+    for (;; sleepFor(1s)) damage.report(repository);
+  });
   RunsOfBackups runs;
   serveSnapshots(repository, options, runs, [&] {
     if (session.json) {
@@ -52,6 +60,7 @@ Exit mount(Session& session, MountOptions options) {
           fmt::format("The snapshots are in {}. To end, press Ctrl-C or unmount it.\n", shownPath(options.directory)));
     }
   });
+  damage.report(repository);
   return Exit::kComplete;
 }
 

@@ -7,6 +7,7 @@
 #include "cli/last_seen.h"
 #include "cli/output/browsing.h"
 #include "repository/contents.h"
+#include "upkeep/check/damage_met.h"
 
 namespace sheaf {
 namespace {
@@ -38,7 +39,9 @@ class History {
   explicit History(Repository& repository)
       : repository_(repository),
         cache_(repository.store(), repository.sealer()),
-        contents_(repository.store(), repository.sealer()) {}
+        contents_(repository.store(), repository.sealer()) {
+    contents_.on_damage = damage_.listener();
+  }
 
   void look(Sighting& sighting, ByteView path) {
     try {
@@ -62,12 +65,14 @@ class History {
     SnapshotReader new_snapshot(cache_, repository_.load(after.info));
     const auto change =
         compareSaved(contents_, {old_snapshot, old.id, old.record}, {new_snapshot, fresh.id, fresh.record});
+    damage_.report(repository_);
     return change ? differenceName(change->kind) : "";
   }
 
  private:
   Repository& repository_;
   SegmentCache cache_;
+  DamagedReads damage_;
   ContentReader contents_;
 };
 

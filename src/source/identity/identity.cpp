@@ -112,6 +112,10 @@ class FidIdentity : public InodeIdentity {
     if (id.high <= UINT32_MAX) return id.high;
     return (id.high << 24) + (id.high >> 24 & 0xffffff0000) + (id.low >> 32);
   }
+  // A metadata server's sequence has far fewer than 2^24 objects.
+  ObjectId withNumber(uint32_t /*volume*/, uint64_t number) const override {
+    return {number >> 24, (number & 0xffffff) << 32};
+  }
   // `lfs migrate -m` does.
   bool renumbers() const override { return true; }
 

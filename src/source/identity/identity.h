@@ -17,6 +17,8 @@ class Identity {
   virtual ObjectId idOf(const Node& node, const Status& status, ByteView path, FileHandle& handle) const = 0;
   // As Source::numberOf().
   virtual uint64_t numberOf(ObjectId id) const = 0;
+  // Its inverse, but for the last four bytes, wherever numberOf() leads back to `number`.
+  virtual ObjectId withNumber(uint32_t volume, uint64_t number) const { return makeId(volume, number, 0); }
   // Only with kOpenable. An empty node and errno if it fails; ESTALE may stand for any error.
   virtual Node open(ObjectId /*id*/, int /*flags*/) const { return {}; }
   // For a directory that it has not cached, open() has the kernel search all of the parent for the name. This may do

@@ -197,6 +197,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
     refuseErrno(kMountGone);
   if (request.known_mounts != nullptr && tree.crossesMounts() && isTop(found))
     capture.newly_covers = tree.crossings().newlyCovers(found.trail.path, found.status, *request.known_mounts);
+  capture.may_cover_files = request.looks_beneath && tree.crossings().mayCover(found.trail.path, found.status);
   capture.handle = found.handle;
   capture.version = versionOf(found.status);
   Attributes& attributes = capture.attributes;

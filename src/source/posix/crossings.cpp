@@ -277,4 +277,8 @@ bool Crossings::newlyCovers(ByteView path, const Status& top, const MountMarks& 
   return mayCoverFiles(top);
 }
 
+bool Crossings::mayCover(ByteView path, const Status& top) const {
+  return points().contains(path) && mayCoverFiles(top);
+}
+
 }  // namespace sheaf::posix

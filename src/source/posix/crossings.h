@@ -48,6 +48,8 @@ class Crossings {
   bool hasGoneFrom(ByteView path, const MountMarks& then) const;
   // Whether the mount whose top has that path and status has come since then, and may cover files.
   bool newlyCovers(ByteView path, const Status& top, const MountMarks& then) const;
+  // The same whenever it came. False if that is no mount's top.
+  bool mayCover(ByteView path, const Status& top) const;
 
   // Refuses once the root's mount has been unmounted lazily. It still answers then, but has lost the mounts below it.
   void requireAttached() const;

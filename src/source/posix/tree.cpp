@@ -392,7 +392,7 @@ ObjectId Tree::coveredAt(const Found& directory, const DirectoryEntry& entry) co
   const Bytes& name = entry.name;
   // A listing shows the number of what a mount covers. That of a subvolume is no inode's.
   if (!opens_by_id_) {
-    const ObjectId id = makeId(volumeOf(directory.handle.id), entry.number, 0);
+    const ObjectId id = own_->identity->withNumber(volumeOf(directory.handle.id), entry.number);
     const bool tells = entry.number != 0 && own_->identity->numberOf(id) == entry.number;
     return tells && crossings_->points().contains(trailTo(directory, name).path) ? id : ObjectId();
   }

@@ -67,4 +67,33 @@ void DamageMet::tell(Repository& repository) const {
       noted ? "" : " --read-data"));
 }
 
+DamageListener DamagedReads::listener() {
+  return [this](const Snapshot& snapshot, ObjectId file, const PackId& pack) {
+    const std::scoped_lock lock(mutex_);
+    if (known_.size() == kMostFiles || !known_.emplace(snapshot.info.id, file, pack).second) return;
+    Failures& failures = unreported_.try_emplace(snapshot.info.id, snapshot).first->second;
+    failures.files.insert(file);
+    failures.packs.insert(pack);
+  };
+}
+
+void DamagedReads::report(Repository& repository) {
+  const Budget::Lease turn = reporting_.take();
+  std::unique_lock lock(mutex_);
+  auto due = std::exchange(unreported_, {});
+  lock.unlock();
+  for (auto& [id, failures] : due) {
+    auto file = failures.files.begin();
+    try {
+      reportHeirs(
+          repository, failures.snapshot, [&](const PackId& pack) { return failures.packs.contains(pack); },
+          [&] { return file == failures.files.end() ? std::nullopt : std::optional(*file++); });
+    } catch (const Error&) {
+      // A reader need not be able to write. The next failure tries again.
+      const std::scoped_lock again(mutex_);
+      known_.clear();
+    }
+  }
+}
+
 }  // namespace sheaf

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <mutex>
 #include <set>
 
+#include "base/budget.h"
 #include "browse/snapshot_reader.h"
+#include "repository/contents.h"
 #include "repository/repository.h"
 
 namespace sheaf {
@@ -23,6 +26,26 @@ class DamageMet {
   std::set<PackId> packs_;
   bool met_ = false;
   bool untraced_ = false;
+};
+
+// The same for a reader that goes on after damage, in any snapshot and thread. The reading itself notes the packs.
+class DamagedReads {
+ public:
+  DamageListener listener();
+  // Reports the files that have failed since the last call, if it may write.
+  void report(Repository& repository);
+
+ private:
+  struct Failures {
+    Snapshot snapshot;
+    std::set<ObjectId> files;
+    std::set<PackId> packs;
+  };
+
+  Budget reporting_{1};  // so that the last call waits for one that is under way
+  std::mutex mutex_;
+  std::map<std::string, Failures> unreported_;  // by the snapshot's id
+  std::set<std::tuple<std::string, ObjectId, PackId>> known_;
 };
 
 }  // namespace sheaf

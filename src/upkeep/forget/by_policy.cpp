@@ -50,10 +50,24 @@ std::string howToForce(const SnapshotInfo& info) {
                                  : fmt::format("run `sheaf forget --force --source {}` once", info.source);
 }
 
-void askAboutFall(Store& store, const std::vector<Decision>& decisions, const SnapshotInfo& newest,
+// A short night has yet to find what has moved. Its `~lost` has about that many names.
+SnapshotInfo withWhatMayHaveMoved(Repository& repository, SnapshotInfo info) {
+  if (info.verdict == Verdict::kIncomplete && info.extract_of.empty())
+    lossIn([&] { info.files += rowCount(tableOf(repository.load(info).tables, kLostNamesTable)); });
+  return info;
+}
+
+void askAboutFall(Repository& repository, std::vector<Decision>& decisions, const SnapshotInfo& newest, bool force,
                   std::vector<Question>& questions) {
-  const std::vector<std::string> accepted = listKeys(store, acceptedFolder(newest.source));
+  const std::vector<std::string> accepted = listKeys(repository.store(), acceptedFolder(newest.source));
   const auto isBeforeFall = [&](const Decision& decision) { return showsFall(decision.info, newest, accepted); };
+  if (!force && std::ranges::any_of(decisions, isBeforeFall)) {
+    const SnapshotInfo at_best = withWhatMayHaveMoved(repository, newest);
+    for (Decision& each : decisions) {
+      if (goes(each) && isBeforeFall(each) && !showsFall(each.info, at_best, accepted))
+        each.reasons.emplace_back("has many files that a short night has yet to find");
+    }
+  }
   auto lost = std::ranges::find_if(decisions, [&](const Decision& each) { return goes(each) && isBeforeFall(each); });
   if (lost == decisions.end()) lost = std::ranges::find_if(decisions, isBeforeFall);
   if (lost == decisions.end()) return;
@@ -277,7 +291,7 @@ bool planSource(Repository& repository, const SnapshotList& list, const ForgetOp
     std::vector<Decision> extracts = applyRules(repository, list, policy, snapshots, report);
     if (extracts.empty()) continue;
     heedDamage(repository, list.damage, snapshots, extracts, questions);
-    askAboutFall(repository.store(), extracts, snapshots.back(), questions);
+    askAboutFall(repository, extracts, snapshots.back(), options.force, questions);
     of_extracts.insert(of_extracts.end(), extracts.begin(), extracts.end());
     const std::set<std::string> before = list.damage.lastBefore(snapshots, infos);
     for (Decision& decision : decisions) {
@@ -286,7 +300,7 @@ bool planSource(Repository& repository, const SnapshotList& list, const ForgetOp
     }
   }
   heedDamage(repository, list.damage, infos, decisions, questions);
-  askAboutFall(repository.store(), decisions, infos.back(), questions);
+  askAboutFall(repository, decisions, infos.back(), options.force, questions);
   decisions.insert(decisions.end(), of_extracts.begin(), of_extracts.end());
   settle(questions, options.force, decisions, report);
   for (auto first = decisions.begin(); first != decisions.end();) {

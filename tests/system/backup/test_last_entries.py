@@ -143,7 +143,6 @@ def test_a_subvolume_that_the_first_view_lacks_keeps_its_copy_without_crossing(r
     repo("check")
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="stated limit: it is listed as hidden for one night")
 def test_a_mount_at_the_name_of_a_directory_that_has_moved_hides_nothing(repo, owned):
     tree = owned(Local, "ext4").path / "tree"
     write(tree / "d/old")
@@ -151,5 +150,28 @@ def test_a_mount_at_the_name_of_a_directory_that_has_moved_hides_nothing(repo, o
     (tree / "d").rename(tree / "aside")
     write(owned(Local, "tmpfs", tree / "d").path / "new")
     repo.backup(tree, "--cross-mounts", *FEW)
-    if listed(repo):
-        raise KeyError(listed(repo))
+    assert not listed(repo)
+    assert_restores_as(repo, tree)
+
+
+def test_a_night_with_new_ids_keeps_what_may_have_moved(repo, owned):
+    repo.prefix = PLAIN
+    old, new = (owned(Local, "tmpfs").path / "tree" for _ in range(2))
+    for name in ("still/file", "early/file", "late/file"):
+        write(old / name, f"<{name}>".encode())
+    (old / "closed").mkdir(0)
+    options = ("--name", "tree", "--accept-new-filesystem", *FEW)
+    repo.backup(old, *options, code=3)
+    (old / "early").rename(old / "closed/early")
+    repo.backup(old, *options, code=3)
+    shutil.copytree(old, new)
+    (new / "late").rename(new / "closed/late")
+    for _ in range(2):
+        repo.backup(new, *options, code=3)
+        archive = repo("dump", "latest", ".", "--with-lost", code=3).out
+        assert [archive.count(f"<{name}/file>".encode()) for name in ("still", "early", "late")] == [1, 1, 1]
+        repo("forget", *[line["id"] for line in repo.json("snapshots")][:-1], "--prune", "--max-unused", 0, *FEW)
+    repo("check", "--read-data", *FEW)
+    (new / "closed").chmod(0o755)
+    repo.backup(new, *options)
+    assert "~lost" not in repo("ls", "latest", "--with-lost").stdout

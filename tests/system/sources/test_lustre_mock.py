@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from mounts import needs_root, unmount
+from mounts import Local, needs_root, unmount
 from odd_sources import FEW, held_at, saved
 from programs import BIN, run
 from trees import MIB, write
@@ -294,3 +294,13 @@ def test_a_store_on_lustre_has_every_metadata_server_commit_its_names(repo, lust
     repo.backup(write(tmp_path / "tree/file", b"text").parent, *FEW)
     synced = set(re.findall(r"/repo/(\w+)[^\n]*:VOLATILE:(\d+)", syncs.read_bytes().decode()))
     assert synced >= {(folder, server) for folder in ("manifests", "ledger") for server in ("0000", "0001")}
+
+
+def test_what_is_logged_as_moved_beneath_a_new_mount_waits_in_lost(repo, lustre, owned):
+    old, new = write(lustre.path / "one/thesis", b"years of work").parent, lustre.path / "renamed"
+    lustre.night()
+    lustre.record(RENAME, bytes(16), fid(lustre.path), "renamed\0one", HAS_SOURCE, fid(old) + fid(lustre.path))
+    owned(Local, "tmpfs", old.rename(new))
+    night = repo.backup(lustre.path, "--changelog-user", "cl1", "--rescan-every", 0, *FEW, code=3)
+    assert night["mode"] == "log"
+    assert b"years of work" in repo("dump", "latest", ".", "--with-lost", code=None).out

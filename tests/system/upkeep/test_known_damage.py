@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from mounts import NOBODY, needs_root
+from programs import wait_until
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 1)
@@ -219,10 +220,40 @@ def test_a_copy_heeds_a_reader_though_it_never_had_the_night_that_stored_the_byt
     assert repo.json("-r", copy, "snapshots")[0]["id"] == home.ids[0]
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: mount and diff note only packs")
-def test_damage_that_a_diff_has_met_fails_the_morning_check(repo, home):
-    home.lose(1)
-    repo("diff", "latest", home.path, "--read-data", *SMALL, code=None)
-    assert "DAMAGED" in repo("explain", home.path / "ann/thesis").stdout
-    if repo("projects", code=None).code == 0:
-        raise KeyError("ann")
+@pytest.mark.parametrize("night", [0, 1])
+@pytest.mark.parametrize("reader", ["diff", pytest.param("mount", marks=needs_root)])
+def test_damage_that_a_browser_has_met_counts_if_the_newest_has_it(repo, home, tmp_path, reader, night):
+    home.lose(night)
+    if reader == "diff":
+        repo("diff", home.ids[night], home.path, "--read-data", *SMALL, code=None)
+    else:
+        (tmp_path / "mount").mkdir()
+        mount = repo.start("mount", tmp_path / "mount")
+        try:
+            mount.wait_for("mounted")
+            with pytest.raises(OSError, match="Input/output"):
+                (tmp_path / "mount/ids" / home.ids[night] / "ann/thesis").read_bytes()
+            wait_until(lambda: night == 0 or repo("projects", code=None).code == 3, "the report", 20)
+        finally:
+            mount.signal_all(signal.SIGINT)
+            mount.wait()
+    repo("projects", code=3 if night == 1 else 0)
+    home.night()
+    repo("projects")
+    assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096
+
+
+@pytest.mark.parametrize("reader", ["diff", "versions"])
+def test_damage_that_a_comparison_of_snapshots_has_met_stops_a_copys_forget(repo, tmp_path, reader):
+    site = write(tmp_path / "site/thesis", b"text").parent
+    ids = [repo.backup(site, "--full", *SMALL)["snapshot"]]
+    repo.new_copy(copy := tmp_path / "copy", *SMALL)
+    sound = set(copy.glob("packs/*/*"))
+    ids.append(repo.backup(site, "--full", *SMALL)["snapshot"])
+    repo("copy", "--to", copy, *SMALL)
+    for bundle in set(copy.glob("packs/*/*")) - sound:
+        bundle.unlink()
+    repo("-r", copy, reader, *(ids if reader == "diff" else [site / "thesis"]), code=None)
+    repo("-r", copy, "projects", code=3)
+    repo("-r", copy, "forget", "--keep-last", 1, code=1)
+    assert repo("-r", copy, "dump", ids[0], "thesis").out == b"text"

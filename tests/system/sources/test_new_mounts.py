@@ -1,0 +1,52 @@
+"""What has gone since the last backup may lie beneath a mount that has come since."""
+
+import shutil
+
+import pytest
+
+from mounts import Local, Overlay, needs_root
+from odd_sources import BY_PATHS, FEW, listed
+from trees import write
+
+pytestmark = [needs_root, pytest.mark.parametrize("options", [FEW, (*FEW, "--cross-mounts")], ids=["", "crossing"])]
+
+
+def has_thesis(repo, snapshot):
+    return b"years of work" in repo("dump", snapshot, ".", "--with-lost", code=None).out
+
+
+@pytest.mark.parametrize("kind, prefix, to", [("overlay", BY_PATHS, "new"), ("tmpfs", BY_PATHS, "new/data"),
+                                              ("tmpfs", [], "new/data")], ids=["renamed", "moved", "moved-for-root"])
+def test_what_moves_and_is_then_covered_keeps_a_copy(repo, owned, options, kind, prefix, to):
+    repo.prefix = prefix
+    disk = owned(Local, "tmpfs").path
+    tree = owned(Overlay, disk).path if kind == "overlay" else disk
+    write(tree / "still")
+    write(tree / "data/thesis", b"years of work")
+    before = repo.backup(tree, *options)["snapshot"]
+    (tree / to).parent.mkdir(exist_ok=True)
+    (tree / "data").rename(tree / to)
+    write(owned(Local, "tmpfs", tree / "new").path / "stray")
+    assert repo.backup(tree, *options, code=3)["out_of_reach"] == 1
+    assert listed(repo) == {b"new"}
+    assert has_thesis(repo, "latest")
+    repo.backup(tree, *options)
+    repo("forget", "--keep-last", 1)
+    assert has_thesis(repo, before)
+
+
+@pytest.mark.parametrize("prefix, deletes", [(BY_PATHS, False), ([], True)], ids=["nothing-gone", "nothing-beneath"])
+def test_a_mount_that_can_hide_nothing_costs_nothing(repo, owned, options, prefix, deletes):
+    repo.prefix = prefix
+    tree = owned(Local, "tmpfs").path
+    write(tree / "still")
+    write(tree / "data/thesis", b"years of work")
+    repo.backup(tree, *options)
+    if deletes:
+        shutil.rmtree(tree / "data")
+    write(owned(Local, "tmpfs", tree / "new").path / "stray")
+    repo.backup(tree, *options)
+    write(tree / "another").rename(tree / "still")
+    repo.backup(tree, *options)
+    repo("forget", "--keep-last", 1)
+    assert len(repo.json("snapshots")) == 1
