@@ -9,6 +9,7 @@
 #include "runner/erase_run.h"
 #include "store/approach.h"
 #include "store/listing_lag.h"
+#include "upkeep/check/damage_met.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
 #include "upkeep/erase/copies.h"
@@ -75,6 +76,9 @@ class Pull {
       outcome_.refusals[*sources.begin()] = *refusal;
     }
     if (report().exit == Exit::kComplete) review(due, holds_before);
+    const bool may_have_met_damage =
+        !outcome_.damaged.empty() || !outcome_.refusals.empty() || report().exit == Exit::kFailed;
+    if (may_have_met_damage && !request_.guards.vault) reportFilesOfSuspects(origin_);
     return std::move(outcome_);
   }
 

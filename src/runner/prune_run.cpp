@@ -4,6 +4,7 @@
 #include "repository/places.h"
 #include "repository/reserve.h"
 #include "runner/scratch_run.h"
+#include "upkeep/check/damage_met.h"
 #include "upkeep/open_uploads.h"
 #include "upkeep/writing.h"
 
@@ -22,6 +23,7 @@ RunReport runPrune(Caller& caller, PruneParameters parameters, const RunnerOptio
   // After any other stop, the store may not answer.
   if (!parameters.dry_run && (report.exit == Exit::kComplete || report.lacks_room)) regainReserve(repository.store());
   if (parameters.dry_run || report.exit != Exit::kComplete) return report;
+  if (!decode<PruneResult>(report.run.result).damage.empty()) reportFilesOfSuspects(repository);
   dropAbandonedUploads(repository);
   removeVoidResumePoints(repository.store());
   return report;

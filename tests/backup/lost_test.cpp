@@ -188,6 +188,30 @@ TEST_P(Lost, NeitherHideAFallNorFeignOne) {
   });
 }
 
+TEST_P(Lost, AShortNightThatHasYetToFindThemShowsNoFall) {
+  for (const bool is_gone : {false, true}) {
+    onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const auto problems = [&] { return forget(site.repository, {.policy = {{1}}}).problems; };
+      mount(site, GetParam());
+      const ObjectId top = makeFiles(filesystem, {kRoot, "a"}, 0);
+      for (int number = 0; number < 20; ++number) makeFiles(filesystem, {top, std::to_string(number)}, 10);
+      site.backUp();
+      site.backUp();
+      ObjectId deep = kRoot;
+      for (int level = 0; level < 30; ++level) deep = makeFiles(filesystem, {deep, "deep"}, 0);
+      filesystem.rename({kRoot, "a"}, {is_gone ? MemoryFilesystem::kTop : deep, "b"});
+      const SnapshotInfo cut = Night(site, {.begin = 20, .hurry = 30}).run([] {});
+      ASSERT_EQ(cut.verdict, Verdict::kIncomplete);
+      ASSERT_LT(cut.files, 100);
+      EXPECT_THAT(problems(), IsEmpty());
+      EXPECT_EQ(site.repository.snapshots().size(), 3);
+      site.backUp();
+      EXPECT_EQ(problems().size(), is_gone);
+      EXPECT_EQ(site.repository.snapshots().size(), is_gone ? 4 : 1);
+    });
+  }
+}
+
 // A file moves into a directory that cannot be listed. `plant` changes the second night after that.
 std::string judgeWith(const std::function<void(SnapshotRows::LostFile&, SnapshotRows&)>& plant) {
   std::string flaw;

@@ -29,7 +29,9 @@ TEST(ReportedDamage, ARunThatIsOpenMeanwhileIsNotComplete) {
     backUp(site);
     filesystem.make({kRoot, "new"}, FileType::kRegular);
     beforeRow(site, "catch-up", [&] { report(site, id); });
-    EXPECT_EQ(site.backUp().info.verdict, Verdict::kPartial);
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_EQ(info.verdict, Verdict::kPartial);
+    EXPECT_EQ(lackOf(SnapshotRows(site.repository, info).notes.at(0)).word, "damaged");
     EXPECT_EQ(counter(backUp(site).counters, "files_read"), 1);
   });
 }

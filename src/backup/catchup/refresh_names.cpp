@@ -3,6 +3,7 @@
 #include "backup/catchup/worker.h"
 #include "backup/night/order.h"
 #include "backup/walk/by_place.h"
+#include "backup/walk/observe.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/write.h"
 
@@ -98,6 +99,23 @@ bool coversSaved(CatchUpTools& tools, const std::optional<NameRow>& old) {
   return old->type != FileType::kDirectory || tools.catalog.names.scan(prefixRange(idKey(old->id))).row() != nullptr;
 }
 
+// For a name that shows a mount. Returns the saved directory that was renamed to it before, if any.
+ObjectId lookBeneath(CatchUpTools& tools, const DirtyPlace& dirty, Directory& parent, Step& step) {
+  const Place& place = dirty.place;
+  const ObjectId point = mountPointId(place.parent, place.name);
+  if (dirty.old && (dirty.old->id == point || tools.walk.source.isMountPoint(dirty.old->id))) return {};
+  Capture beneath;
+  std::ignore = parent.capture({.name = place.name}, {.status_only = true, .looks_beneath = true}, beneath);
+  if (beneath.attributes.type != FileType::kDirectory || tools.excluded(place, point, FileType::kDirectory, step))
+    return {};
+  if (beneath.covered && coversSaved(tools, NameRow{beneath.covered, FileType::kDirectory})) {
+    failLookup(step, tools.walk.state, place, {}, kCovered);
+    return beneath.covered;
+  }
+  if (beneath.may_cover_files) listNewMount(tools.walk, place, step);
+  return {};
+}
+
 bool hasOtherParent(CatchUpTools& tools, const NameRow& row, const Place& place) {
   ObjectId parent;
   return row.type == FileType::kDirectory && tools.walk.source.parentOf({row.id}, parent).ok() &&
@@ -112,7 +130,9 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
     // No record tells when it goes.
     oweLookup(step, tools.walk.state, dirty.place);
     if (coversSaved(tools, dirty.old)) outcome = kCovered;
-    if (outcome.ok() && !dirty.claimants.empty()) listNewMount(tools.walk, dirty.place, step);
+    if (const ObjectId moved =
+            outcome.ok() && !parent.unseen ? lookBeneath(tools, dirty, *parent.directory, step) : ObjectId{})
+      handle = {moved};
   }
   std::optional<NameRow> row;
   if (parent.unseen) {

@@ -9,13 +9,6 @@ namespace {
 
 constexpr int kCaptureTries = 2;
 
-// One filesystem can be mounted in many places, each of which is an empty directory of its own.
-ObjectId mountPointId(ObjectId parent, ByteView name) {
-  const Bytes key = nameKey(parent, name);
-  const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
-  return {hash.high64, hash.low64};
-}
-
 // The rules are applied again whenever more is known.
 void identify(const Filter& filter, const Node& parent, ObjectId id, FileType type, Facts& facts) {
   const bool judged = facts.type == type && (facts.id == id || type != FileType::kDirectory);
@@ -193,6 +186,12 @@ void capture(Walk& walk, Directory& directory, const Node& parent, const Prefetc
 }
 
 }  // namespace
+
+ObjectId mountPointId(ObjectId parent, ByteView name) {
+  const Bytes key = nameKey(parent, name);
+  const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
+  return {hash.high64, hash.low64};
+}
 
 Facts listedFacts(const Source& source, const Filter& filter, const Node& parent, const Entry& entry) {
   Facts facts{.entry = &entry,

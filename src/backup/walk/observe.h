@@ -7,6 +7,9 @@
 
 namespace sheaf {
 
+// One filesystem can be mounted in many places, each of which is an empty directory of its own.
+ObjectId mountPointId(ObjectId parent, ByteView name);
+
 // Answers that were fetched ahead, for many entries at once.
 struct Prefetched {
   std::optional<ByteView> record;   // of Entry::guess(); empty if the catalog has none

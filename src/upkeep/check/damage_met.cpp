@@ -1,11 +1,17 @@
 #include "upkeep/check/damage_met.h"
 
+#include "backup/seal/stored_objects.h"
 #include "base/warnings.h"
 #include "browse/damage.h"
 #include "browse/file_reader.h"
 #include "browse/tree_walk.h"
+#include "format/lost.h"
+#include "format/pack_place.h"
+#include "repository/damage.h"
+#include "repository/sealed_object.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/check/reports.h"
+#include "upkeep/extract/members.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -13,6 +19,27 @@ namespace {
 
 constexpr size_t kMostPacks = 100'000;
 constexpr size_t kMostFiles = 100'000;
+
+void reportFilesIn(Repository& repository, const SnapshotInfo& info, const std::set<PackId>& packs) {
+  SegmentCache cache(repository.store(), repository.sealer());
+  SnapshotReader snapshot(cache, withLost(repository.load(info)));
+  TableReader reported(cache, repository.damagedFiles(info.source));
+  DamageSearch search(repository, {packs.begin(), packs.end()});
+  std::set<ObjectId> files;
+  const auto report = [&] {
+    reportDamage(repository, info.source,
+                 [&] { return files.empty() ? std::nullopt : std::optional(files.extract(files.begin()).value()); });
+  };
+  ObjectId last;
+  forEachContent(snapshot.objects(), {}, [&](ByteView key, const ContentRef& content, bool unfinished) {
+    if (unfinished || !packs.contains(content.pack) || std::exchange(last, keyId(key)) == keyId(key)) return true;
+    if (!reported.get(idKey(last)) && search.isDamaged(snapshot, last, snapshot.requireRecord(last)))
+      files.insert(last);
+    if (files.size() == kMostFiles) report();
+    return true;
+  });
+  report();
+}
 
 }  // namespace
 
@@ -94,6 +121,29 @@ void DamagedReads::report(Repository& repository) {
       known_.clear();
     }
   }
+}
+
+void noteSuspectsIn(Repository& repository, TableReader& rows, const std::function<ByteView(ByteView key)>& pack_in) {
+  std::set<PackId> packs;
+  for (Cursor cursor = rows.scan({}); cursor.row() != nullptr && packs.size() < kMostPacks; cursor.next()) {
+    if (const ByteView key = pack_in(cursor.row()->key); !key.empty()) packs.insert(packOfKey(key));
+  }
+  if (packs.empty()) return;
+  for (const PackId& known : loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs) packs.erase(known);
+  if (packs.empty()) return;
+  tryWriting("the damage", [&] {
+    putSealed(repository.store(), repository.sealer(), stored::kFindings.key(randomName()),
+              CheckRecord{.damaged_packs = {packs.begin(), packs.end()}});
+  });
+}
+
+void reportFilesOfSuspects(Repository& repository) {
+  const std::set<PackId> packs = loadCheckRecord(repository).value_or(CheckRecord{}).untraced_packs;
+  if (packs.empty()) return;
+  std::map<std::string, SnapshotInfo> newest;
+  for (const SnapshotInfo& info : repository.snapshots([](const Error& /*damage*/) {})) newest[info.source] = info;
+  for (const auto& [source, info] : newest)
+    tryWriting("the damaged files", [&] { lossIn([&] { reportFilesIn(repository, info, packs); }); });
 }
 
 }  // namespace sheaf

@@ -48,4 +48,11 @@ class DamagedReads {
   std::set<std::tuple<std::string, ObjectId, PackId>> known_;
 };
 
+// For a run that reads packs without knowing their files, if it may write. `pack_in` gives the part of a row's key that
+// starts with a packRowKey(), or nothing.
+void noteSuspectsIn(Repository& repository, TableReader& rows, const std::function<ByteView(ByteView key)>& pack_in);
+// After such a run: reads what the newest snapshots have in the packs that no check has traced, and reports the files
+// that fail. While there are such packs, it goes through all of those snapshots' objects.
+void reportFilesOfSuspects(Repository& repository);
+
 }  // namespace sheaf

@@ -223,6 +223,7 @@ class CopyProgram final : public Program {
   }
 
   void planAgain(Stage& stage, State& state) {
+    if (!parameters_.guards.vault) tellOriginOfLosses(origin_, services_.cache, stage);
     const std::string loss = endBlame(services_.cache, stage, state);
     const DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
     if (hasNewEditions(state, due)) stage.tables.erase(kFetched);

@@ -4,6 +4,7 @@
 #include "engine/stage_table.h"
 #include "repository/segments.h"
 #include "store/unserved.h"
+#include "upkeep/check/damage_met.h"
 #include "upkeep/check/pack_reading.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
@@ -116,6 +117,11 @@ void beginBlame(Repository& origin, Stage& stage, State& state) {
 
 std::unique_ptr<Worker> makeBlameWorker(Repository& origin, SegmentCache& scratch, const Stage& stage) {
   return std::make_unique<BlameWorker>(origin, scratch, stage);
+}
+
+void tellOriginOfLosses(Repository& origin, SegmentCache& scratch, const Stage& stage) {
+  TableReader losses(scratch, tableOf(stage.tables, kLosses));
+  noteSuspectsIn(origin, losses, [](ByteView key) { return key.starts_with(kCatalogKey) ? ByteView() : key; });
 }
 
 std::string endBlame(SegmentCache& scratch, Stage& stage, State& state) {

@@ -20,6 +20,8 @@ std::optional<Bytes> readOrNoteLosses(Repository& origin, PackFinder& finder, co
 // Once a stage has left rows in kLosses.
 void beginBlame(Repository& origin, Stage& stage, State& state);
 std::unique_ptr<Worker> makeBlameWorker(Repository& origin, SegmentCache& scratch, const Stage& stage);
+// Before endBlame(). Not for a vault, which writes nothing to its origin.
+void tellOriginOfLosses(Repository& origin, SegmentCache& scratch, const Stage& stage);
 // Adds to State::damaged, and clears the tables for a new plan. Returns the message of one loss.
 std::string endBlame(SegmentCache& scratch, Stage& stage, State& state);
 

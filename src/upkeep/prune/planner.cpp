@@ -151,7 +151,7 @@ bool Planner::readHeader(const PackId& pack, KnownCopy& copy, bool alone, Step& 
   };
   bool found = false;
   const auto damage = damageIn([&] { found = readsAnything(read); });
-  if (damage && alone) step.put(kProblems, fmt::format("{}: {}", key, *damage), {});
+  if (damage && alone) step.put(kProblems, problemKey(fmt::format("{}: {}", key, *damage), pack), {});
   // One that is damaged is replaced from the others.
   if (!found && (alone || !damage)) letStay(key, step);
   return found;
@@ -209,7 +209,7 @@ void Planner::planPack(PackUse use, Step& step) {
   if (listed.empty()) step.count(kPacksUnlisted);
   // Two copies may have all of it between them.
   if (damage && listed.size() == 1) {
-    step.put(kProblems, *damage, {});
+    step.put(kProblems, problemKey(*damage, use.pack), {});
     letStay(listed.front(), step);
   }
 }

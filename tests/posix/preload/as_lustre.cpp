@@ -10,8 +10,10 @@
 //   user.lov           a directory's default. With LUSTRE_PLAIN the user is not root, and is shown the root's for none.
 // With LUSTRE_DAYS_OLD, every ctime is so much older. LUSTRE_BORN is every time of birth.
 // There are two metadata servers, and only a path that ends in "on-second/directory" lies on the second.
+// With LUSTRE_FOLDS, FIDs have a sequence of today's servers and do not open, and inode numbers are folded from them.
 // With LUSTRE_SYNCS, that file gets the path of each volatile file that is synced.
 
+#include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/fs.h>
@@ -37,6 +39,7 @@ namespace fs = std::filesystem;
 
 constexpr off_t kRecordBytes = 256;
 constexpr int kFidHandle = 0x97;
+constexpr uint64_t kSequence = 0x200000401;
 
 struct Fid {
   uint64_t sequence = 0;
@@ -59,6 +62,7 @@ bool isMock(int fd) {
   return ::fstat(fd, &status) == 0 && std::to_string(status.st_dev) == std::getenv("LUSTRE_DEVICE");
 }
 
+bool folds() { return std::getenv("LUSTRE_FOLDS") != nullptr; }
 bool isLog(int fd) { return pathOf(fd).native().starts_with("/dev/changelog-"); }
 bool has(int fd, const char* xattr) {
   return ::getxattr(("/proc/self/fd/" + std::to_string(fd)).c_str(), xattr, nullptr, 0) >= 0;
@@ -73,7 +77,7 @@ Fid fidOf(int fd) {
   Handle own;
   int mount = 0;
   REAL(name_to_handle_at)(fd, "", reinterpret_cast<file_handle*>(&own), &mount, AT_EMPTY_PATH);
-  return {own.inode, own.generation};
+  return folds() ? Fid{kSequence, own.inode} : Fid{own.inode, own.generation};
 }
 
 int tellPath(int top, char* request) {
@@ -165,10 +169,21 @@ int open_by_handle_at(int mount, file_handle* handle, int flags) {
 int statx(int fd, const char* name, int flags, unsigned mask, struct statx* status) noexcept {
   const int result = REAL(statx)(fd, name, flags, mask, status);
   if (result != 0 || !isMock(fd)) return result;
+  if (folds()) status->stx_ino += kSequence << 24;
   if (has(fd, "trusted.encrypted")) status->stx_attributes |= STATX_ATTR_ENCRYPTED;
   if (const char* days = std::getenv("LUSTRE_DAYS_OLD")) status->stx_ctime.tv_sec -= std::stol(days) * 86400;
   if (const char* born = std::getenv("LUSTRE_BORN")) status->stx_btime.tv_sec = std::stol(born);
   return 0;
+}
+
+ssize_t getdents64(int fd, void* buffer, size_t room) noexcept {
+  const ssize_t size = REAL(getdents64)(fd, buffer, room);
+  for (ssize_t at = 0; at < size && folds() && isMock(fd);) {
+    auto* entry = reinterpret_cast<dirent64*>(static_cast<char*>(buffer) + at);
+    entry->d_ino += kSequence << 24;
+    at += entry->d_reclen;
+  }
+  return size;
 }
 
 int mkdirat(int directory, const char* name, mode_t mode) noexcept {

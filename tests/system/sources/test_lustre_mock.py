@@ -296,11 +296,30 @@ def test_a_store_on_lustre_has_every_metadata_server_commit_its_names(repo, lust
     assert synced >= {(folder, server) for folder in ("manifests", "ledger") for server in ("0000", "0001")}
 
 
-def test_what_is_logged_as_moved_beneath_a_new_mount_waits_in_lost(repo, lustre, owned):
-    old, new = write(lustre.path / "one/thesis", b"years of work").parent, lustre.path / "renamed"
+@pytest.mark.parametrize("to", ["new", "new/one"])
+def test_what_is_logged_as_moved_and_is_then_covered_keeps_a_copy(repo, lustre, owned, to):
+    old, new = write(lustre.path / "one/thesis", b"years of work").parent, lustre.path / to
     lustre.night()
-    lustre.record(RENAME, bytes(16), fid(lustre.path), "renamed\0one", HAS_SOURCE, fid(old) + fid(lustre.path))
-    owned(Local, "tmpfs", old.rename(new))
-    night = repo.backup(lustre.path, "--changelog-user", "cl1", "--rescan-every", 0, *FEW, code=3)
-    assert night["mode"] == "log"
-    assert b"years of work" in repo("dump", "latest", ".", "--with-lost", code=None).out
+    if new.parent != lustre.path:
+        new.parent.mkdir()
+        lustre.record(MKDIR, fid(new.parent), fid(lustre.path), "new")
+    lustre.record(RENAME, bytes(16), fid(new.parent), f"{new.name}\0one", HAS_SOURCE, fid(old) + fid(lustre.path))
+    old.rename(new)
+    mount = owned(Local, "tmpfs", lustre.path / "new")
+    for _ in range(2 if to == "new" else 1):
+        assert repo.backup(lustre.path, "--changelog-user", "cl1", "--rescan-every", 0, *FEW, code=3)["mode"] == "log"
+        assert b"years of work" in repo("dump", "latest", ".", "--with-lost", code=None).out
+        assert (b"new/thesis" in repo.paths()) == (to == "new")
+    mount.stop()
+    assert lustre.night()["mode"] == "log"
+    assert repo("dump", "latest", f"{to}/thesis").out == b"years of work"
+
+
+def test_a_plain_user_knows_a_covered_directory_by_its_folded_fid(repo, lustre, owned):
+    repo.prefix = [*repo.prefix, "LUSTRE_FOLDS=1", "setpriv", "--bounding-set=-dac_read_search,-sys_admin"]
+    old = write(lustre.path / "one/thesis", b"years of work").parent
+    repo.backup(lustre.path, *FEW)
+    owned(Local, "tmpfs", old.rename(lustre.path / "new"))
+    for _ in range(2):
+        repo.backup(lustre.path, *FEW, code=3)
+        assert repo("dump", "latest", "new/thesis", code=3).out == b"years of work"

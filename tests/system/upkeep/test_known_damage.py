@@ -257,3 +257,27 @@ def test_damage_that_a_comparison_of_snapshots_has_met_stops_a_copys_forget(repo
     repo("-r", copy, "projects", code=3)
     repo("-r", copy, "forget", "--keep-last", 1, code=1)
     assert repo("-r", copy, "dump", ids[0], "thesis").out == b"text"
+
+
+@pytest.mark.parametrize("finder", ["prune", "copy", "vault"])
+def test_rot_that_is_met_in_a_pack_counts_for_its_file(repo, tmp_path, finder):
+    text, site = random.Random(1).randbytes(300_000), tmp_path / "site"
+    write(site / "ann/thesis", text)
+    junk = write(site / "ann/junk", random.Random(2).randbytes(200_000))
+    repo.backup(site, *SMALL)
+    junk.unlink()
+    repo.backup(site, *SMALL)
+    with max(repo.path.glob("packs/*/*"), key=os.path.getsize).open("r+b") as pack:
+        pack.seek(250_000)  # in the thesis, whichever comes first
+        pack.write(b"rotten")
+    if finder == "prune":
+        repo("forget", "--keep-last", 1, "--prune", *SMALL, code=3)
+    else:
+        repo.new_copy(tmp_path / "copy", *SMALL, *["--vault"] * (finder == "vault"), code=1)
+    if finder == "vault":
+        assert not list(repo.path.glob("findings/*")) + list(repo.path.glob("damage/*"))
+        return
+    repo("projects", code=3)
+    repo.backup(site, *SMALL)
+    assert repo("dump", "latest", "ann/thesis").out == text
+    assert "ann/thesis" in repo("check", *SMALL, code=1).stdout
