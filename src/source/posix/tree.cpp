@@ -396,8 +396,10 @@ ObjectId Tree::coveredAt(const Found& directory, const DirectoryEntry& entry) co
     const bool tells = entry.number != 0 && own_->identity->numberOf(id) == entry.number;
     return tells && crossings_->points().contains(trailTo(directory, name).path) ? id : ObjectId();
   }
-  if (!quiet_mount_) return {};
-  const Node parent = openByHandle(quiet_mount_, own_->volume.handleOf(directory.handle.id), O_PATH);
+  // A server's filesystem is not kept in use.
+  const Node brief = own_->traits().local ? Node() : quietCopy(root_.node, own_->volume.mount());
+  if (!quiet_mount_ && !brief) return {};
+  const Node parent = openByHandle(brief ? brief : quiet_mount_, own_->volume.handleOf(directory.handle.id), O_PATH);
   const Node covered = parent ? parent.open(name.c_str(), O_PATH | O_DIRECTORY) : Node();
   FileHandle unused;
   return covered ? own_->identity->idOf(covered, covered.status(), "", unused) : ObjectId();
