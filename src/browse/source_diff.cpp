@@ -307,14 +307,10 @@ class SourceDiffProgram final : public Program {
         contents_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         source_(std::move(source)),
-<<<<<<< HEAD
-        read_data_(parameters.read_data) {
+        read_data_(parameters.read_data),
+        tags_(parameters.tags) {
     contents_.on_damage = std::move(on_damage);
   }
-=======
-        read_data_(parameters.read_data),
-        tags_(parameters.tags) {}
->>>>>>> main
 
   // What it had found would be out of date.
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {Resumption::kReplace}; }
