@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "engine/costs.h"
 #include "engine/losses.h"
 #include "engine/resume_points.h"
 #include "engine/survey.h"
@@ -43,6 +44,7 @@ std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest
   Resumption resumption;
   std::optional<std::string> loss;
   try {
+    if (request.outlives_ledger && endIfPublished(workspace, run)) return std::nullopt;
     loss = lastingLoss(workspace, run);
     if (loss && resumeFromPoint(workspace, run.name, /*is_broken=*/true)) return std::nullopt;
     if (!loss) resumption = ask(workspace, run, request, factory);
@@ -71,6 +73,21 @@ void capBeforehand(Workspace& workspace, const RunRequest& request) {
   prepareSwap(workspace, key, version, request.limits.over({}))();
 }
 
+// What the command has asked of the store since it opened the run. A lead would have to begin again for that.
+void chargeToRun(Workspace& workspace, const Run& run) {
+  auto [latest, version] = readRecord<Run>(workspace, runKey(run.name));
+  if (latest.id != run.id || !latest.live() || workspace.ledger.get(leadKey(run.id)).version != Ledger::kAbsent) return;
+  packTraffic(latest.counters, takeTraffic());
+  prepareSwap(workspace, runKey(run.name), version, latest)();
+}
+
+// False if the ledger has lost the run before that. If the store is full, the run's jobs say so.
+bool secure(Workspace& workspace, const RunRequest& request, const Run& run) {
+  bool is_known = true;
+  if (request.outlives_ledger) tolerate(Fault::kNoSpace, [&] { is_known = ensureResumePoint(workspace, run); });
+  return is_known;
+}
+
 }  // namespace
 
 OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory) {
@@ -80,7 +97,7 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     const bool live = run && run->live();
     if (live) {
       const std::optional<Resumption> resumption = judge(workspace, *run, request, factory);
-      if (!resumption) {
+      if (!resumption || (resumption->answer == Resumption::kResume && !secure(workspace, request, *run))) {
         run = findRun(workspace, request.name);
         continue;
       }
@@ -98,6 +115,11 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     capBeforehand(workspace, request);
     run = openRun(workspace, request.name, request.kind, fresh.parameters, fresh.start, fresh.id);
     if (run->id != fresh.id) continue;
+    if (!secure(workspace, request, *run)) {
+      run = findRun(workspace, request.name);
+      continue;
+    }
+    if (request.outlives_ledger) chargeToRun(workspace, *run);
     run->parameters = std::move(fresh.parameters);
     return {.run = *run, .replaced = replaced};
   }
