@@ -17,7 +17,8 @@ CheckParameters parametersFor(Repository& repository, const CheckRequest& reques
                              .suspects = {last.damaged_packs.begin(), last.damaged_packs.end()},
                              .repair = request.repair,
                              .copy = request.copy,
-                             .started = wallClock()};
+                             .started = wallClock(),
+.skip_offline = request.skip_offline};
   if (request.instalments > 0) {
     parameters.read_from = loadCheckPlace(repository);
     parameters.read_size = (kRingSize + request.instalments - 1) / request.instalments;

@@ -11,6 +11,7 @@ struct CheckRequest {
   uint64_t instalments = 0;  // unless zero, it reads the next of so many parts
   bool repair = false;
   std::string copy;  // see CheckParameters
+  bool skip_offline = false;
 };
 
 struct CheckOutcome {

@@ -28,9 +28,20 @@ struct Totals {
   // Of the first two, those that only could not be read.
   uint64_t unserved_problems = 0;
   uint64_t unserved_files = 0;
+  bool is_partial = false;
+
+  // Only a recall tells a bundle on tape from one that has become a hole.
+  void noteOffline(const Run& run, bool skip_offline) {
+    is_partial = !skip_offline && counter(run.counters, kPacksOffline) > 0;
+  }
+
+  Exit exit() const {
+    if (problems > 0) return Exit::kFailed;
+    return is_partial ? Exit::kPartial : Exit::kComplete;
+  }
 
   const char* verdict() const {
-    if (problems == 0) return "sound";
+    if (problems == 0) return is_partial ? "partial" : "sound";
     return problems == unserved_problems ? "unread" : "damaged";
   }
 };
@@ -106,7 +117,8 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
   fmt::print("Checked {} snapshots, {} catalog objects and {} packs of file contents, and read {} of those packs.\n",
              snapshots, counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
   if (counted(kPacksOffline) > 0)
-    fmt::print("{} packs were not read, since they are offline, on tape.\n", counted(kPacksOffline));
+    fmt::print("{} packs were not read, since they are offline. Only a recall shows that a tape has them.{}\n", counted(kPacksOffline),
+ totals.is_partial ? " --skip-offline checks only the rest." : "");
   if (counted(kPacksRead) + counted(kPacksOffline) < counted(kPacksChecked))
     fmt::print("The other packs were not read. Only --read-data tells whether they are sound, or archived.\n");
   fmt::print("The check began at {}.\n", started);
@@ -131,10 +143,11 @@ Exit run(Session& session, Options options) {
   const auto [report, repeats] = runCheck(repository, scratch, options.request);
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
   CheckFindings findings(repository, scratch.cache(), report.run.result);
-  const Totals totals = printFindings(session, options.request.repair, report, findings);
+  Totals totals = printFindings(session, options.request.repair, report, findings);
+  totals.noteOffline(report.run, options.request.skip_offline);
   if (totals.repaired > 0) noteProblemsLeft(repository, totals.problems);
   printSummary(session, report, findings.snapshots(), totals);
-  return totals.problems == 0 && !repeats ? Exit::kComplete : Exit::kFailed;
+  return repeats ? Exit::kFailed : totals.exit();
 }
 
 const Command kCommand("check", "Audit the repository, and name what is damaged", [](CLI::App& app) -> Action {
@@ -144,6 +157,7 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
                  "Read only the next Nth of the contents; N checks in a row read all")
       ->check(CLI::Range(uint64_t{1}, kMostInstalments))
       ->excludes(all);
+  app.add_flag("--skip-offline", options->request.skip_offline, "Exit with 0 though contents on tape were not read");
   CLI::Option* repair = app.add_flag("--repair", options->request.repair,
                                      "Write again whatever is lost or damaged and has a sound second copy");
   CLI::Option* from = app.add_option("--from", options->from, "Also mend contents, from this copy or origin")
@@ -160,9 +174,11 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
 
 Exit tellOfCheck(Session& session, SegmentCache& scratch, const RunReport& report) {
   CheckFindings findings(session.repository(), scratch, report.run.result);
-  const Totals totals = printFindings(session, decode<CheckParameters>(report.run.parameters).repair, report, findings);
+  const auto parameters = decode<CheckParameters>(report.run.parameters);
+  Totals totals = printFindings(session, parameters.repair, report, findings);
+  totals.noteOffline(report.run, parameters.skip_offline);
   printSummary(session, report, findings.snapshots(), totals);
-  return totals.problems == 0 ? Exit::kComplete : Exit::kFailed;
+  return totals.exit();
 }
 
 }  // namespace sheaf

@@ -164,6 +164,7 @@ class Check final : public Program {
     auto other = decode<CheckParameters>(begun);
     other.suspects = parameters_.suspects;
     other.started = parameters_.started;
+    other.skip_offline = parameters_.skip_offline;
     return {encode(other) == encode(parameters_) ? Resumption::kResume : Resumption::kReplace};
   }
 

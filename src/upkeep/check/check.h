@@ -42,6 +42,7 @@ struct CheckParameters {
   std::string copy;     // the location of a repository with the same master key, from which packs are mended
   Time started;         // dates the verdict, since a resumed run does not read again
   std::set<CarriedFinding> carried;  // from the check that this one follows up
+  bool skip_offline = false;  // it is whole without the packs that look as if they lay on tape
 
   bool isInstalment() const { return read_size > 0 && read_size < kRingSize; }
 };

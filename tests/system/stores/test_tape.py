@@ -81,7 +81,8 @@ def test_nights_and_upkeep_read_no_cold_bundle(cold):
 
 @on_both
 def test_nothing_is_recalled_unasked(cold):
-    check = cold("check", "--read-data", "--json").summary
+    assert cold("check", "--read-data", "--json", code=3).summary["verdict"] == "partial"
+    check = cold("check", "--read-data", "--skip-offline", "--json").summary
     assert check["verdict"] == "sound" and check["packs_offline"] >= 3 and check["packs_read"] > 0
     drill = cold("verify", "latest", "--json").summary
     assert (drill["pieces"], drill["pieces_offline"]) == (1, 6)
@@ -170,7 +171,7 @@ def test_parts_are_whole_blocks_also_in_a_bundle_that_prune_writes(cold):
     cold.backup(cold.tree, *SMALL)
     cold.proxy.requests.clear()
     cold("forget", "--keep-last", 1, "--prune", "--max-unused", 0)
-    cold("check", "--read-data")
+    cold("check", "--read-data", "--skip-offline")
     parts = [int(headers["content-length"]) for _, path, headers in cold.proxy.requests if ".bundle?partNumber" in path]
     assert len(parts) > 1 and not any(size % 4096 for size in parts[:-1])
 
@@ -303,7 +304,6 @@ def test_a_reserve_that_is_released_too_makes_no_bundle_look_online(cold):
     assert listed(cold) == sorted(cold.tape.offline)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only its blocks tell a released bundle")
 def test_a_bundle_that_is_all_hole_where_there_is_no_tape_fails_the_check(repo, tmp_path):
     repo("set", "cold", "on")
     repo.backup(write(tmp_path / "tree/large", os.urandom(LARGE)).parent, *SMALL)

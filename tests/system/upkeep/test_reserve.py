@@ -61,3 +61,18 @@ def test_prune_on_an_ext4_that_takes_less_than_it_tells(owned, tmp_path):
     fill(disk)
     repo("forget", "--keep-last", 1)
     assert repo("prune", "--max-unused", 0, "--json").summary["bytes_freed"] > 4 * MIB
+
+
+def test_a_prune_without_room_tells_how_much_more_room_would_gain(owned, tmp_path):
+    disk, tree = owned(Local, "ext4", size="128M"), tmp_path / "tree"
+    for number in range(30):
+        write(tree / str(number), os.urandom(MIB))
+    repo = back_up(owned, disk, tree, 1)
+    for number in range(0, 30, 3):
+        (tree / str(number)).unlink()
+    repo.backup(tree, *ONE)
+    fill(disk)
+    pruned = repo("forget", "--keep-last", 1, "--prune", "--json", code=3).summary
+    assert pruned["packs_without_room"] > 0 and 9 * MIB < pruned["bytes_unused"] < 11 * MIB
+    (disk.path / "filler").unlink()
+    assert repo("prune", "--json").summary["bytes_unused"] < MIB
