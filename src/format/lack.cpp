@@ -119,6 +119,11 @@ void applyTag(const Note& note, Lack& lack) {
     outOfReach("is saved, but has more blocks than data, and its holes are too large to read");
     lack.word = "unproved_holes";
     lack.flaw = "contents, perhaps: its holes were too large to read";
+  } else if (is(Note::kLacksAttributes, EINPROGRESS)) {
+    lack.word = "being_restored";
+    lack.meaning = "is saved as an unfinished restore has it, without its own rights, and may lack entries";
+    lack.flaw = kFlawOfUnfinished;
+    lack.is_lasting = true;
   } else if (is(Note::kRenamed, ENOTUNIQ)) {
     lack = {.word = "shared_id", .meaning = "is saved, but another object has the same inode number"};
   } else if (note.error == ENOTUNIQ) {
@@ -161,7 +166,7 @@ Lack lackOf(const Note& note) {
   if (note.error == Note::kPostponedErrno) lack.why = Lack::kPending;
   lack.is_error = !lack.isPending() && note.is_error.value_or(lack.why != Lack::kSkipped);
   if (lack.why == Lack::kSkipped || lack.why == Lack::kError) lack.why = lack.is_error ? Lack::kError : Lack::kSkipped;
-  lack.is_lasting = lack.why == Lack::kSkipped && note.earlier_nights >= 2;
+  lack.is_lasting |= lack.why == Lack::kSkipped && note.earlier_nights >= 2;
   lack.leaves_tree_stale =
       lack.not_in_view || lack.extent == Lack::kBelow || lack.leaves_directory_open || lack.isPending();
   return lack;

@@ -45,12 +45,14 @@ struct Lack {
   bool is_lost =
       false;  // it has left that place, and stays for that reason, or since it may be where the run cannot see
   bool was_covered = false;  // a crossed mount came to this name during the run, over what may never have been saved
-  bool is_lasting = false;   // a skip that is no error, but has come three nights in a row
+  bool is_lasting = false;   // a skip that is no error, but counts against its project, as after three nights in a row
   bool is_error = false;     // its run took it for a reason to call the snapshot partial
   int error = 0;             // the note's errno, unless that only tells which kind of note it is
 
   bool isPending() const { return why == kPending; }
 };
+
+constexpr std::string_view kFlawOfUnfinished = "rights, and perhaps entries: it was saved while a restore was filling it";
 
 Lack lackOf(const Note& note);
 // What its errno adds to its meaning, if anything.

@@ -138,7 +138,15 @@ bool Census::hasNote(ByteView note) {
 
 void Census::noteGap() { addNote(kGap); }
 
-void Census::write(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks) {
+bool Census::write(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks) try {
+  writePage(area, page, entries, clocks);
+  return true;
+} catch (const TargetError& failure) {
+  if (failure.error != ENOSPC && failure.error != EDQUOT) throw;
+  return false;
+}
+
+void Census::writePage(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks) {
   if (unwritten_ != nullptr) {
     for (size_t at = 0; at < entries.size(); at += kEntryBytes)
       addNote(Bytes(kEntry) + entries.substr(at, kEntryBytes));
@@ -166,7 +174,7 @@ void Census::open() {
       volumes_.push_back({std::move(directory), bits});
     });
   }
-  if (isWhole() && !own().hasNote(kGap)) if_absent_ = kAbsent;
+  if ((elsewhere_ || isWhole()) && !own().hasNote(kGap)) if_absent_ = kAbsent;
   is_open_ = true;
 }
 
@@ -189,6 +197,8 @@ Census::Finding Census::find(const CensusEntry& now) {
     if (entry != unwritten_->end() && entry->starts_with(kEntry))
       finding = std::max(finding, compare(entry->substr(kEntry.size()), now));
   }
+  if (const std::optional<Bytes> value = elsewhere_ ? elsewhere_(now.key) : std::nullopt)
+    finding = std::max(finding, compare(now.key + *value, now));
   for (size_t i = 0; i < volumes_.size(); ++i)
     finding = std::max(finding, compare(*read(i, CensusPage::of(now.key, volumes_[i].bits).number), now));
   return finding;

@@ -4,7 +4,8 @@
 //
 // A stamp shows a change only if it comes from a clock that agrees with the restore's. Two looks that differ show one
 // whatever the clocks did. The census lies in the target, so it serves every attempt and every restore that shares the
-// beginning. It is a hash table of 16 bytes for each name, in files of a few KiB (journal/the-census.md).
+// beginning. It is a hash table of 16 bytes for each name, in files of a few KiB (journal/the-census.md). A target
+// that is short of room gets none, and then only the run that has taken it has it.
 
 #include <map>
 #include <set>
@@ -57,13 +58,15 @@ class Census {
   // The arguments must outlive it. A restore that has no staging areas keeps its entries in `unwritten`.
   Census(Staging& own, ByteView snapshot, std::set<Bytes>* unwritten);
   void share(Staging& other) { stagings_.push_back(&other); }
+  // For one that is not in the target. `get` gives the value of a key.
+  void keepElsewhere(std::function<std::optional<Bytes>(ByteView)> get) { elsewhere_ = std::move(get); }
 
   Finding find(const CensusEntry& now);
 
-  // It goes to a data server that has shown its clock, if there are such.
-  void write(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks);
-  // Once all pages are durable. No later attempt with this snapshot takes another.
-  void noteWhole() { addNote(whole_); }
+  // It goes to a data server that has shown its clock, if there are such. False if there is no room.
+  bool write(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks);
+  // Once all pages are durable. No later attempt with this snapshot takes another, unless it is kept elsewhere.
+  void noteWhole() { elsewhere_ ? own().removeCensus() : addNote(whole_); }
   bool isWhole() { return hasNote(whole_); }
   // That this user may not look into some directory, before the restore has opened it.
   void noteGap();
@@ -75,6 +78,7 @@ class Census {
   };
 
   Staging& own() const { return *stagings_.front(); }
+  void writePage(Area area, CensusPage page, const Bytes& entries, const Clocks& clocks);
   void addNote(ByteView note);
   bool hasNote(ByteView note);
   void open();
@@ -83,6 +87,7 @@ class Census {
   std::vector<Staging*> stagings_;
   Bytes whole_;
   std::set<Bytes>* unwritten_;
+  std::function<std::optional<Bytes>(ByteView)> elsewhere_;
   Budget opening_{1};
   bool is_open_ = false;
   Finding if_absent_ = kUncounted;

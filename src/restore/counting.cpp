@@ -136,6 +136,16 @@ void count(Context& context, std::span<const DirectoryTask> directories, size_t 
   counter.finish(most_within_stage);
 }
 
+// The room that is left is for the files. One of a small restore is tried anyway, since that has no scratch to keep it in.
+bool wouldCrowdTarget(Context& context, uint32_t bits) {
+  constexpr uint32_t kBitsOfSmall = 3;
+  constexpr uint64_t kAmpleForPage = 128 * kKiB;
+  std::optional<uint64_t> room;
+  const auto ask = [&] { room = openObject(context.target, context.target.root(), FileType::kDirectory)->freeBytes(); };
+  if (bits > kBitsOfSmall) std::ignore = catchTrouble({}, ask);
+  return room && *room < kAmpleForPage << bits;
+}
+
 }  // namespace
 
 void countRoot(Context& context, DirectoryTask root, Step& step) {
@@ -171,6 +181,8 @@ void countNames(Context& context, const ListTask& task, Step& step) {
 }
 
 void writeCensus(Context& context, const PagesTask& task, Step& step) {
+  const bool is_all = task.to - task.from == uint64_t{1} << task.bits;
+  if (is_all && wouldCrowdTarget(context, task.bits)) return step.put(kCensusHasNoRoom, "none", {});
   if (task.to - task.from > kPagesPerTask) {
     const uint64_t share = std::max((task.to - task.from) / kFanOut, kPagesPerTask);
     for (uint64_t from = task.from; from < task.to; from += share)
@@ -183,16 +195,18 @@ void writeCensus(Context& context, const PagesTask& task, Step& step) {
     const Row& row = *cursor.row();
     pages.at(CensusPage::of(row.key, task.bits).number - task.from).append(row.key).append(row.value);
   }
+  bool has_room = true;
   parallelFor(pages.size(), context.callsAtOnce(), [&](size_t i) {
-    if (pages[i].empty()) return;
+    if (pages[i].empty() || !has_room) return;
     const Area area = context.moment.area(Area::kFiles);
     // Once its area has gone, this attempt replaces nothing.
     insist(context.parameters, "prepare", [&] {
       unlessGone([&] {
-        context.originals.census().write(area, {task.bits, task.from + i}, pages[i], context.parameters.clocks);
+        if (!context.originals.census().write(area, {task.bits, task.from + i}, pages[i], context.parameters.clocks)) has_room = false;
       });
     });
   });
+  if (!has_room) step.put(kCensusHasNoRoom, "none", {});
 }
 
 }  // namespace sheaf::restoring

@@ -135,7 +135,7 @@ class Entrance {
 
   // Before anything is put into it.
   Entered guard() {
-    if (overwritesAttributes(parameters_, entered_, task_.whole)) {
+    if (overwritesAttributes(parameters_, entered_, task_.whole, saved_)) {
       found_.mtime = saved_.mtime;
       if (differingFields(saved_, found_).empty()) return entered(found_, found_);
       // The stand-in for a mount has no attributes to give.

@@ -81,7 +81,7 @@ class Finisher {
     const bool other_time = std::erase(differences, "mtime") > 0;
     if (!differences.empty()) {
       RestoreRemark kept{RestoreRemark::kKept, task_.place, listOf(differences)};
-      kept.changed_since = overwritesAttributes(parameters_, task_.target, task_.whole);
+      kept.changed_since = overwritesAttributes(parameters_, task_.target, task_.whole, saved_);
       return remark(step_, kept);
     }
     if (marked) return giveAttributes();
@@ -120,6 +120,9 @@ class Finisher {
       differences.emplace_back("servers");
     if (given_ != saved_ && !differences.empty()) differences.emplace_back(kClosedForItsWay);
     remarkIfInexact(step_, task_.place, differences, read_back.error);
+    // Up to release 0.5.0, no note said so.
+    if (isBeingRestored(saved_) && differences.empty() && !context_.snapshot.notes().get(noteKey({.reason = Note::kLacksAttributes, .id = task_.id})))
+      remarkIfInexact(step_, task_.place, {std::string(kFlawOfUnfinished)}, 0);
     place(found, std::move(differences));
   }
 

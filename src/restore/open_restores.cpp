@@ -175,9 +175,11 @@ constexpr const char* kSmall = ".small";
 void holdForRestore(Repository& repository, const RestoreParameters& parameters, bool is_small) {
   OpenRestore restore = OpenRestore::of(parameters);
   restore.is_small = is_small;
+  // A small one that replaces nothing is no concern of other restores.
+  const bool is_told = !is_small || parameters.overwrite != Overwrite::kNever;
   const auto hold = [&](const std::string& holder, Time lapses) {
     holdForRun(repository, parameters.snapshot, holder, "being restored to " + parameters.target.location,
-               encode(restore), lapses);
+               is_told ? encode(restore) : Bytes(), lapses);
   };
   if (!is_small) return hold(parameters.holder, {});
   within(kPatienceOfSmall, [&] { hold(parameters.holder + kSmall, {wallClock().seconds + kSmallRestoreLasts / 1s}); });
@@ -186,6 +188,11 @@ void holdForRestore(Repository& repository, const RestoreParameters& parameters,
 void releaseForRestore(Repository& repository, const std::string& holder, const std::string& source, bool is_small) {
   if (!is_small) return releaseForRun(repository, holder, source);
   within(kPatienceOfSmall, [&] { releaseForRun(repository, holder + kSmall, source); });
+}
+
+void releaseAllForRestore(Repository& repository, const RestoreParameters& parameters) {
+  for (const bool is_small : {false, true})
+    releaseForRestore(repository, parameters.holder, parameters.snapshot.source, is_small);
 }
 
 std::vector<OpenRestore> restoresWithHolds(Repository& repository) {

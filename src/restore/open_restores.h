@@ -43,6 +43,8 @@ void coverPath(std::vector<Bytes>& cover, ByteView path);
 void holdForRestore(Repository& repository, const RestoreParameters& parameters, bool is_small);
 // `holder` is as in RestoreParameters.
 void releaseForRestore(Repository& repository, const std::string& holder, const std::string& source, bool is_small);
+// Its attempts may have been of either size.
+void releaseAllForRestore(Repository& repository, const RestoreParameters& parameters);
 // Those of release 0.4.0 and older are not among them.
 std::vector<OpenRestore> restoresWithHolds(Repository& repository);
 bool isHeld(Repository& repository, const RestoreParameters& parameters);

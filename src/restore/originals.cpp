@@ -222,6 +222,22 @@ bool Originals::isStill(const TargetDirectory& entered, TargetObject& opened) {
   return !entered.has_token || hasAnyToken(opened);
 }
 
+std::set<Bytes> Originals::lookAtWays(Target& target) const {
+  std::set<Bytes> notes;
+  for (const Bytes& path : parameters_.overwritten) {
+    std::ignore = catchTrouble({}, [&] {
+      std::unique_ptr<TargetObject> parent = openObject(target, target.root(), FileType::kDirectory);
+      for (const ByteView name : splitPath(path)) {
+        std::unique_ptr<TargetObject> next = parent->lookUp(name);
+        if (!next || next->type() != FileType::kDirectory || !next->hasLastingId()) return;
+        notes.insert(noteOnPlace(*parent, name, *next));
+        parent = std::move(next);
+      }
+    });
+  }
+  return notes;
+}
+
 std::optional<int64_t> Originals::measureLag(TargetObject& directory) {
   Time there;
   if (!isAllowed([&] { there = staging_.readClockIn(directory, parameters_.clocks); })) return std::nullopt;

@@ -377,8 +377,11 @@ bool Placement::settle(const Occupant& occupant) {
 }
 
 void Placement::keep(const Occupant& occupant, std::string cause) {
-  if (occupant.changed_since && work_.mode != FileWork::kAdopt)
-    return remark(step_, changedSince(work_.place, std::move(cause)));
+  if (occupant.changed_since && work_.mode != FileWork::kAdopt) {
+    RestoreRemark kept = changedSince(work_.place, std::move(cause));
+    kept.may_have_come = directory_.directory().came_later;
+    return remark(step_, kept);
+  }
   beside_ = keepOrGoBeside(context_, work_, std::move(cause), step_);
 }
 

@@ -167,8 +167,11 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
     Originals originals(parameters, staging, unused);
     const std::vector<TargetDirectory> quiet = quietViews(originals, *root, parameters);
     const Overwrite rule = originals.ruleFor(parameters.root, {}, *root, root->status());
+    const bool begins = first_attempt && !parameters.began && parameters.shared.empty();
+    const std::set<Bytes> ways = begins ? originals.lookAtWays(target) : std::set<Bytes>();
     const auto note_root = [&, found = rule == Overwrite::kNever ? Attributes() : root->attributes()] {
       if (rule != Overwrite::kNever && !hasUnfinishedMode(found)) originals.note(*root, found);
+      for (const Bytes& note : ways) staging.addNote(note);
     };
     std::optional<uint32_t> owner = staging.make(passes, record, measure, note_root);
     parameters.own_user = owner.value_or(::geteuid());

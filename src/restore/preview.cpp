@@ -250,7 +250,7 @@ class Preview {
     std::vector<std::string> differences = differingFields(saved, found);
     std::erase(differences, "mtime");
     if (foreign && !whole) differences.clear();
-    const bool keeps = foreign && rule == Overwrite::kNever;
+    const bool keeps = foreign && (rule == Overwrite::kNever || isBeingRestored(saved));
     action.kind = differences.empty() ? PlannedAction::kNothing
                   : keeps             ? PlannedAction::kKeep
                                       : PlannedAction::kAttributes;

@@ -91,7 +91,8 @@ Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes&
 Entering decideOnDirectory(Overwrite rule, const Attributes& saved, const Attributes& found, DirectoryFacts facts) {
   const bool rightful = found.uid == saved.uid || found.uid == facts.own_user;
   if (!rightful && found.uid != 0) {
-    return facts.whole && rule != Overwrite::kNever ? Entering::kTakeOver : Entering::kStayOut;
+    if (!facts.whole || rule == Overwrite::kNever) return Entering::kStayOut;
+    return isBeingRestored(saved) ? Entering::kAsForeign : Entering::kTakeOver;
   }
   if (facts.anothers) return Entering::kAsForeign;
   if (rightful && facts.on_record && !facts.closed_mode) return Entering::kAsUnfinished;

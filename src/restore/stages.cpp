@@ -79,11 +79,13 @@ void planCensus(Planner& run) {
 
 void planWritingCensus(Planner& run) {
   if (!run.has(inputOf(kCensus))) return;
+  run.stage.tables[kUnwrittenCensus] = tableOf(run.stage.tables, inputOf(kCensus));
   const uint32_t bits = CensusPage::bitsFor(rowCount(tableOf(run.stage.tables, inputOf(kCensus))));
   run.stage.tasks.push_back(makeTask(TaskKind::kWriteCensus, PagesTask{bits, 0, uint64_t{1} << bits}, kBatchWeight));
 }
 
 void planRoot(Planner& run) {
+  if (!run.has(kCensusHasNoRoom)) run.stage.tables.erase(kUnwrittenCensus);
   DirectoryTask root = rootOf(run.parameters);
   root.whole &= run.isLastWave();
   if (run.progress.pass > 0) root.target.origin = std::max(root.target.origin, Origin::kUnfinished);

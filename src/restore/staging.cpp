@@ -265,6 +265,10 @@ void Staging::forEachCensus(const std::function<void(std::unique_ptr<TargetObjec
   });
 }
 
+void Staging::removeCensus() {
+  removeAreas([&](ByteView name) { return name.starts_with(kCensusPrefix) && name.ends_with('-' + attempt_); });
+}
+
 bool Staging::showsCtime() try {
   const std::unique_ptr<TargetObject> notes = requireOwn(findNotes());
   notes->adjust({.mtime = Time{int64_t{1} << 29}});

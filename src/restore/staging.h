@@ -82,6 +82,7 @@ class Staging {
   // The directory of this attempt's census (census.h), which lasts as the notes do; and those of all attempts.
   std::unique_ptr<TargetObject> makeCensus(Area area, uint32_t bits);
   void forEachCensus(const std::function<void(std::unique_ptr<TargetObject>, uint32_t bits)>& visit);
+  void removeCensus();
   // Whether the root's mount is seen to keep a ctime apart from the mtime.
   bool showsCtime();
   // The time by the target's clock, once make() has succeeded.

@@ -13,7 +13,10 @@ namespace {
 
 class RestoreWorker final : public Worker {
  public:
-  explicit RestoreWorker(const WorkerSetting& setting) : context_{setting} {}
+  explicit RestoreWorker(const WorkerSetting& setting) : context_{setting} {
+    if (hasRows(setting.tables, kUnwrittenCensus))
+      context_.originals.census().keepElsewhere([this](ByteView key) { return context_.table(kUnwrittenCensus).get(key); });
+  }
 
   size_t width() const override { return kWidth; }
   Throttle* throttle() override { return &context_.target.throttle(); }

@@ -20,9 +20,7 @@ void addFailures(const RestoreParameters& parameters, const std::vector<RestoreR
 
 // Others let go of their snapshot with the end of their work.
 void releaseIfOverwriting(Repository& repository, const RestoreParameters& parameters) {
-  if (parameters.overwrite == Overwrite::kNever) return;
-  for (const bool is_small : {false, true})
-    releaseForRestore(repository, parameters.holder, parameters.snapshot.source, is_small);
+  if (parameters.overwrite != Overwrite::kNever) releaseAllForRestore(repository, parameters);
 }
 
 RestoreOutcome conclude(Repository& repository, const RestoreParameters& parameters, const RunReport& report,

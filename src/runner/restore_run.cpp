@@ -102,7 +102,7 @@ class RestoreRun {
     if (hadEndedBefore(report)) return std::nullopt;
     if (report.exit == Exit::kComplete) {
       if (!overwrites() && counter(counters, kOverQuota) == 0 && (!scratch.isInMemory() || may_have_hold))
-        releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
+        releaseAllForRestore(repository_, parameters_);
       showRemarksOfRun(parameters_, scratch.cache(), report.run, display.remarks);
       endSeries(repository_, parameters_);
       // If it has been mounted anew meanwhile, the root that is open here has lost the mounts below it.
@@ -273,6 +273,8 @@ class RestoreRun {
     const auto work = [&] { report = drive(scratch, *target_, recall); };
     if (scratch.isInMemory()) {
       holdBriefly(repository_, parameters_.snapshot, "a small restore", work);
+      if (report.exit == Exit::kIncomplete && !overwrites())
+        warnIfItFails("the snapshot is not held", [&] { holdForRestore(repository_, parameters_, /*is_small=*/true); });
       return report;
     }
     restoring::Pause pause(scratch.workspace(), scratch.run());

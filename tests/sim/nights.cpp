@@ -62,7 +62,10 @@ class Site {
         world_.later(0s, [this] { change(); });
       }
     };
-    nemesis_.blackout = [this] { target_.losePower(); };
+    nemesis_.blackout = [this] {
+      target_.losePower();
+      blackout_.notifyAll();
+    };
   }
 
   void live() {
@@ -389,6 +392,18 @@ class Site {
     archive_.checkSnapshots();
   }
 
+  // A blackout ends the command too, which is then given again.
+  RestoreParameters prepared(const RestoreParameters& asked) {
+    std::optional<RestoreParameters> done;
+    const auto prepare = [&] {
+      RestoreParameters parameters = asked;
+      prepareTarget(cluster_.truth, target_, parameters);
+      done = parameters;
+    };
+    while (!done) race({prepare, [this] { blackout_.wait(); }});
+    return *done;
+  }
+
   void restore(const SnapshotInfo& snapshot) {
     RestoreParameters parameters{
         .snapshot = snapshot,
@@ -405,7 +420,7 @@ class Site {
       target_.how.has_borders = false;
       users.ruin();
     }
-    prepareTarget(cluster_.truth, target_, parameters);
+    parameters = prepared(parameters);
     Group recalls;
     if (is_cold_) {
       parameters.recall_window = (200 * kKiB) << world_.below(6);
@@ -433,6 +448,7 @@ class Site {
   World& world_;
   Cluster& cluster_;
   Nemesis& nemesis_;
+  Signal blackout_;
   const bool is_cold_;
   MemoryFilesystem filesystem_;
   std::vector<std::unique_ptr<Source>> sources_;

@@ -13,6 +13,7 @@
 #include "backup/walk/unseen.h"
 #include "backup/walk/write.h"
 #include "model/rights.h"
+#include "model/unfinished.h"
 #include "repository/content_digest.h"
 
 namespace sheaf {
@@ -240,8 +241,9 @@ void keepHiddenXattrs(const ObjectRecord& previous, Attributes& attributes) {
 }
 
 void listIfLacking(ObjectId id, FileType type, const Capture& capture, Step& step) {
-  if (capture.lacks == 0) return;
-  putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
+  const int lacks = isBeingRestored(capture.attributes) ? EINPROGRESS : capture.lacks;
+  if (lacks == 0) return;
+  putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = lacks});
   oweVisit(step, id, type);
 }
 

@@ -18,7 +18,7 @@ std::string lacksText(const ProjectRow& row) {
   std::vector<std::string> lacks;
   if (row.pending > 0) lacks.push_back(fmt::format("{} pending", row.pending));
   if (row.errors > 0) lacks.push_back(fmt::format("{} unreadable", row.errors));
-  if (row.skipped > 0) lacks.push_back(fmt::format("{} skipped for three nights", row.skipped));
+  if (row.skipped > 0) lacks.push_back(fmt::format("{} skipped for three nights or being restored", row.skipped));
   if (row.mounts > 0) lacks.emplace_back("a filesystem that is not crossed");
   if (row.is_only_in_lost) lacks.emplace_back("all files in ~lost");
   if (row.has_empty_source) lacks.emplace_back("no file in the whole source");

@@ -67,3 +67,13 @@ def test_a_large_restore_keeps_its_snapshot_for_weeks_without_its_scratch(repo, 
     repo.prefix = WEEKS_LATER
     repo(*command)
     assert (out / "file").read_bytes() == SAVED
+
+
+@needs_root
+def test_a_small_restore_that_has_filled_its_target_holds_its_snapshot(repo, owned, tmp_path):
+    snapshot = repo.backup(write(tmp_path / "source/file", b"x" * 2 * MIB).parent, *ONE)["snapshot"]
+    out = owned(Local, "tmpfs").path
+    for size, code in (("1m", 4), ("8m", 0)):
+        run("mount", "-o", f"remount,size={size}", out)
+        repo("restore", "latest", out, code=code)
+        assert (snapshot in repo("hold").stdout) == (code == 4)
