@@ -4,7 +4,7 @@
 
 **Cause.** Only the restore knew its mark on an unfinished directory, and only in the target.
 
-**Fix.** The backup lists such a directory as `being_restored`, and looks at it again each night. That counts against its project, so `last-proved` passes over the snapshot.
+**Fix.** The backup lists such a directory as `being_restored`, and looks at it again each night. That counts against its project, so `last-proved` passes over the snapshot. It finds the earlier ones by path, since the directory has a new id.
 A restore gives such rights to no directory that is there, and calls the directory `inexact`. It goes by the saved mark, and so does the same with snapshots of 0.5.0.
 
 **Not chosen.** A `partial` verdict: the snapshot is true to the disk, and one user's abandoned restore would fail every night. Saving the directory's earlier rights: it has a new id, and its predecessor may have gone many nights before.

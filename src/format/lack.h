@@ -52,7 +52,8 @@ struct Lack {
   bool isPending() const { return why == kPending; }
 };
 
-constexpr std::string_view kFlawOfUnfinished = "rights, and perhaps entries: it was saved while a restore was filling it";
+constexpr std::string_view kFlawOfUnfinished =
+    "rights, and perhaps entries: it was saved while a restore was filling it";
 
 Lack lackOf(const Note& note);
 // What its errno adds to its meaning, if anything.

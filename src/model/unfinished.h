@@ -17,6 +17,8 @@ inline std::optional<Bytes> markOf(const Attributes& attributes) {
 }
 inline bool isMarked(const Attributes& attributes) { return markOf(attributes).has_value(); }
 // Its rights are then none that its users chose, and it may lack entries.
-inline bool isBeingRestored(const Attributes& is) { return is.type == FileType::kDirectory && (is.mode & S_ISVTX) != 0 && isMarked(is); }
+inline bool isBeingRestored(const Attributes& is) {
+  return is.type == FileType::kDirectory && (is.mode & S_ISVTX) != 0 && isMarked(is);
+}
 
 }  // namespace sheaf

@@ -136,7 +136,8 @@ void count(Context& context, std::span<const DirectoryTask> directories, size_t 
   counter.finish(most_within_stage);
 }
 
-// The room that is left is for the files. One of a small restore is tried anyway, since that has no scratch to keep it in.
+// The room that is left is for the files. One of a small restore is tried anyway, since that has no scratch to keep it
+// in.
 bool wouldCrowdTarget(Context& context, uint32_t bits) {
   constexpr uint32_t kBitsOfSmall = 3;
   constexpr uint64_t kAmpleForPage = 128 * kKiB;
@@ -202,7 +203,8 @@ void writeCensus(Context& context, const PagesTask& task, Step& step) {
     // Once its area has gone, this attempt replaces nothing.
     insist(context.parameters, "prepare", [&] {
       unlessGone([&] {
-        if (!context.originals.census().write(area, {task.bits, task.from + i}, pages[i], context.parameters.clocks)) has_room = false;
+        if (!context.originals.census().write(area, {task.bits, task.from + i}, pages[i], context.parameters.clocks))
+          has_room = false;
       });
     });
   });

@@ -32,7 +32,8 @@ bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters);
 // `whole` is false for a directory that is only on the way to a path. In a restore in order, that is restored too.
 inline bool isSelected(const RestoreParameters& parameters, bool whole) { return whole || !parameters.selective; }
 // Whether it was there already, and the rule gives it the saved attributes if it is an original.
-inline bool overwritesAttributes(const RestoreParameters& parameters, const TargetDirectory& directory, bool whole, const Attributes& saved) {
+inline bool overwritesAttributes(const RestoreParameters& parameters, const TargetDirectory& directory, bool whole,
+                                 const Attributes& saved) {
   return !isOwn(directory.origin) && !isBeingRestored(saved) && isSelected(parameters, whole) &&
          ruleIn(directory, parameters) != Overwrite::kNever;
 }

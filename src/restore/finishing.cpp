@@ -121,7 +121,8 @@ class Finisher {
     if (given_ != saved_ && !differences.empty()) differences.emplace_back(kClosedForItsWay);
     remarkIfInexact(step_, task_.place, differences, read_back.error);
     // Up to release 0.5.0, no note said so.
-    if (isBeingRestored(saved_) && differences.empty() && !context_.snapshot.notes().get(noteKey({.reason = Note::kLacksAttributes, .id = task_.id})))
+    if (isBeingRestored(saved_) && differences.empty() &&
+        !context_.snapshot.notes().get(noteKey({.reason = Note::kLacksAttributes, .id = task_.id})))
       remarkIfInexact(step_, task_.place, {std::string(kFlawOfUnfinished)}, 0);
     place(found, std::move(differences));
   }

@@ -44,7 +44,8 @@ class Originals {
   // Whether what the handle has opened is the directory that was entered.
   bool isStill(const TargetDirectory& entered, TargetObject& opened);
   bool isQuiet(const TargetDirectory& in, TargetObject& directory);
-  // Before the beginning: notes that the directories on the way to a few chosen paths are in their places, which no stamp shows while users are busy in them.
+  // Before the beginning: notes that the directories on the way to a few chosen paths are in their places, which no
+  // stamp shows while users are busy in them.
   std::set<Bytes> lookAtWays(Target& target) const;
 
   // The rest write to the target.

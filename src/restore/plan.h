@@ -36,8 +36,8 @@ enum ScratchTable : TableId {
   kAwaited,                         // stamp, bundle         -> Store::Entry of one that is offline
   kWaiting,                         // as that, and a rank    -> Task
   kCensus,                          // CensusEntry
-  kCensusHasNoRoom,  // any row says so
-  kUnwrittenCensus,  // as kCensus, if the target has no room for it
+  kCensusHasNoRoom,                 // any row says so
+  kUnwrittenCensus,                 // as kCensus, if the target has no room for it
 };
 
 enum class TaskKind : uint8_t {

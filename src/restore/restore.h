@@ -157,7 +157,7 @@ struct RestoreRemark {
   bool changed_since = false;         // it is kept because it has changed since the restore began
   std::vector<Store::Entry> offline;  // it is unread for lack of these bundles
   bool went_missing = false;          // the target has lost its directory, or its temporary file
-  bool may_have_come = false;  // with `changed_since`: what has changed is a directory above it
+  bool may_have_come = false;         // with `changed_since`: what has changed is a directory above it
 };
 
 // The counter of such remarks. No rule that the user has given excuses them.

@@ -15,7 +15,8 @@ class RestoreWorker final : public Worker {
  public:
   explicit RestoreWorker(const WorkerSetting& setting) : context_{setting} {
     if (hasRows(setting.tables, kUnwrittenCensus))
-      context_.originals.census().keepElsewhere([this](ByteView key) { return context_.table(kUnwrittenCensus).get(key); });
+      context_.originals.census().keepElsewhere(
+          [this](ByteView key) { return context_.table(kUnwrittenCensus).get(key); });
   }
 
   size_t width() const override { return kWidth; }

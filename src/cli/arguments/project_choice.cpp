@@ -10,6 +10,7 @@
 #include "catalog/lineage.h"
 #include "cli/arguments/restore_guards.h"
 #include "cli/output/output.h"
+#include "model/unfinished.h"
 #include "upkeep/check/notes.h"
 
 namespace sheaf {
@@ -95,6 +96,14 @@ void requireOneMeaning(Session& session, const SnapshotInfo& info, const std::ve
 ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const std::vector<Project>& named) {
   const std::vector<SnapshotInfo> all = keptSnapshots(session, latest.source);
   const Snapshot later = session.repository().load(latest);
+  SegmentCache cache(session.repository().store(), session.repository().sealer());
+  SnapshotReader newest(cache, later);
+  // One that a restore is bringing back has a new id.
+  const auto is_coming_back = [&](const Project& project) {
+    bool is = false;
+    tolerate(Fault::kDamaged, [&] { is = isBeingRestored(newest.record(project.row.id).value_or(ObjectRecord{}).attributes); });
+    return is;
+  };
   DamageSearch search(session.repository(),
                       loadCheckRecord(session.repository()).value_or(CheckRecord{}).damaged_packs);
   for (const SnapshotInfo& info : all | std::views::reverse) {
@@ -104,7 +113,7 @@ ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const st
     Bytes old_path;
     for (const Project& found : readProjects(session.repository(), info)) {
       const auto wanted =
-          std::ranges::find_if(named, [&](const Project& each) { return isSameProject(later, each, earlier, found); });
+          std::ranges::find_if(named, [&](const Project& each) { return isSameProject(later, each, earlier, found) || (each.path == found.path && is_coming_back(each)); });
       if (wanted == named.end() || stateOf(found.row) != ProjectState::kProved) continue;
       chosen.paths.push_back(found.path);
       if (found.path == wanted->path) continue;
@@ -112,7 +121,6 @@ ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const st
       old_path = found.path;
     }
     if (chosen.paths.size() < named.size()) continue;
-    SegmentCache cache(session.repository().store(), session.repository().sealer());
     SnapshotReader reader(cache, earlier);
     const auto damaged =
         std::ranges::find_if(chosen.paths, [&](const Bytes& path) { return search.hasDamageBelow(reader, path); });

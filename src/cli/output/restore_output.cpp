@@ -30,7 +30,8 @@ constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
 };
 
 const char* textOf(const RestoreRemark& remark) {
-  if (remark.may_have_come) return "left, since a directory above it may have been moved there since the restore began. It differs in";
+  if (remark.may_have_come)
+    return "left, since a directory above it may have been moved there since the restore began. It differs in";
   if (remark.changed_since) return "changed since the restore began, and left so. It differs in";
   const bool lacks_a_part = remark.kind == RestoreRemark::kMissing && !remark.cause.empty();
   return lacks_a_part ? "restored as far as it was saved, but the snapshot lacks" : kRemarkTexts.at(remark.kind);
@@ -59,7 +60,8 @@ void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters
                       : "--overwrite covers only what was there when the restore first began. To replace those changes "
                         "too, give another list, or no --in-order");
   }
-  if (remark.may_have_come) advice.insert("below directories that are always busy, name what is to be replaced with --path");
+  if (remark.may_have_come)
+    advice.insert("below directories that are always busy, name what is to be replaced with --path");
   if (!remark.offline.empty()) {
     advice.insert(
         "the same command with --recall brings what is offline, and with --dry-run it tells how much that is");
