@@ -17,12 +17,15 @@ std::string proofFor(Repository& repository, const Listed& listed) {
 
 }  // namespace
 
+bool hasProvenTombstone(Repository& repository, const Listed& listed) {
+  return listed.hasTombstoneOf(proofFor(repository, listed));
+}
+
 std::vector<Listed> readListing(Repository& repository, const std::string& source,
                                 const std::vector<SnapshotInfo>& heads) {
   std::vector<Listed> listing = parseListing(repository.store(), source, heads);
   for (Listed& listed : listing) {
-    if (listed.tombstones.empty() || listed.entries.empty() || listed.hasTombstoneOf(proofFor(repository, listed)))
-      continue;
+    if (listed.tombstones.empty() || listed.entries.empty() || hasProvenTombstone(repository, listed)) continue;
     if (!listKeys(repository.store(), stored::kManifests.folder(listed.id)).empty())
       listed.void_tombstones = std::exchange(listed.tombstones, {});
   }
