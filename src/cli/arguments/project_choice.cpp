@@ -101,7 +101,8 @@ ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const st
   // One that a restore is bringing back has a new id.
   const auto is_coming_back = [&](const Project& project) {
     bool is = false;
-    tolerate(Fault::kDamaged, [&] { is = isBeingRestored(newest.record(project.row.id).value_or(ObjectRecord{}).attributes); });
+    tolerate(Fault::kDamaged,
+             [&] { is = isBeingRestored(newest.record(project.row.id).value_or(ObjectRecord{}).attributes); });
     return is;
   };
   DamageSearch search(session.repository(),
@@ -112,8 +113,9 @@ ChosenProjects lastProved(Session& session, const SnapshotInfo& latest, const st
     ChosenProjects chosen{info};
     Bytes old_path;
     for (const Project& found : readProjects(session.repository(), info)) {
-      const auto wanted =
-          std::ranges::find_if(named, [&](const Project& each) { return isSameProject(later, each, earlier, found) || (each.path == found.path && is_coming_back(each)); });
+      const auto wanted = std::ranges::find_if(named, [&](const Project& each) {
+        return isSameProject(later, each, earlier, found) || (each.path == found.path && is_coming_back(each));
+      });
       if (wanted == named.end() || stateOf(found.row) != ProjectState::kProved) continue;
       chosen.paths.push_back(found.path);
       if (found.path == wanted->path) continue;
