@@ -21,6 +21,6 @@ An edition is not published that way, since its snapshot may have been held mean
 **Listings that lag.** To wait before each would add 30 s to every backup on S3. So the first publisher leaves an empty object under a fixed key, and only one who finds that waits. Two who both find none still meet at the head's swap.
 What remains takes a listing that lacks a ballot of the last 30 s, at every member of the store, and within that time either a second loss of the ledger, or an `abort` and a prune.
 
-**Wrong guesses.** I first balloted before looking at the list, to save a listing. A published run that an old ledger shows as open could then win the next number, which no other run could ever have had. That was seen by reading.
+**Wrong guesses.** I first balloted before looking at the list, to save a listing. A published run that an old ledger shows as open could then win the next number, which no other run could ever have had. A vote for a manifest that was damaged later would have done the same, so such a vote binds nobody. Both were seen by reading.
 
 **Cost.** For each snapshot or edition: three empty objects until the next prune, one probe, four listings and four reads of the ledger. Each command that writes lists `ballots/` and the runs. On S3, a lead that takes over in the midst of a ballot waits 30 s.

@@ -8,6 +8,6 @@
 
 **Fix.** The command stores one before `openOrResume` returns. The simulator's excuse is gone.
 
-**Cost.** Two small objects and two listings for each backup.
+**Cost.** One small object and two listings for each backup. At first the command also stored an empty plan, and failed if the store sat on that key. Now it turns to a new key after 10 s.
 
 **Tests.** `OpenOrResume.ARunOutlivesItsLedgerFromTheFirstMoment`, `simulate lost-ledger`.

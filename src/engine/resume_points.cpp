@@ -14,7 +14,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kProbesAtOnce = 16;
-constexpr int kAttemptsAtFirstPoint = 4;
+constexpr int kAttemptsAtFirstPoint = 3;
+constexpr Duration kPatienceAtFirstPoint = 10s;
 
 // The oldest first.
 std::vector<std::string> keysIn(Store& store, const std::string& folder) {
@@ -186,8 +187,7 @@ std::optional<ShardTracker> storeResumePoint(Workspace& workspace, Run run, Time
   for (const auto& [id, shard] : shards->open()) plan.shards.push_back(shard.state.record.checkpoint);
   for (const auto& [id, shard] : shards->finished()) plan.shards.push_back(shard.record.checkpoint);
   plan.planned = std::max(plan.planned, time);
-  run.stage_object = randomName();
-  records.preparePut(run.stage_object, plan)();
+  if (!run.stage_object.empty()) records.preparePut(run.stage_object = randomName(), plan)();
   const std::string key = keyAfter(folder, older.empty() ? newest : std::max(newest, older.back()), plan.planned);
   // One that has been put back meanwhile refuses this, and so still shows as old.
   if (!prepareSwap(workspace, records.newestPointKey(), version, key)()) return std::nullopt;
@@ -198,13 +198,15 @@ std::optional<ShardTracker> storeResumePoint(Workspace& workspace, Run run, Time
 }
 
 bool ensureResumePoint(Workspace& workspace, const Run& run) {
-  // Only a lead that is at work can be in the way, and it stores one itself.
+  // The store may sit on a key. Or a lead is in the way, which stores one itself.
   for (int attempt = 0; attempt < kAttemptsAtFirstPoint; ++attempt) {
     const std::optional<Point> point = newestOf(workspace, pointsOf(workspace.store, run.name));
     if (point && point->run.id == run.id) break;
     const Run latest = findRun(workspace, run.name).value_or(Run{});
     if (latest.id != run.id) return latest.showsEndOf(run.id);
-    if (latest.state != Run::kOpen || storeResumePoint(workspace, latest, {})) break;
+    bool is_done = latest.state != Run::kOpen;
+    if (!is_done) within(kPatienceAtFirstPoint, [&] { is_done = storeResumePoint(workspace, latest, {}).has_value(); });
+    if (is_done) break;
   }
   return true;
 }

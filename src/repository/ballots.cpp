@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/retry.h"
+#include "format/snapshot.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 
@@ -13,6 +14,7 @@ namespace sheaf {
 namespace {
 
 constexpr const char* kNobody = "nobody";
+constexpr size_t kRoundDigits = 10;
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 30s;
 
@@ -37,10 +39,19 @@ std::string manifestOf(std::string vote) {
   return stored::kManifests.key(vote);
 }
 
+// 0 for junk, which no later ballot could sort after.
 uint64_t roundOf(const std::string& ballot) {
   uint64_t round = 0;
   std::from_chars(ballot.data(), ballot.data() + ballot.size(), round);
-  return round;
+  return ballot.starts_with(fmt::format("0{:09}.", round)) && ballot.find('.') == kRoundDigits ? round : 0;
+}
+
+// A vote for one that is lost or damaged must not stop the source's backups for good.
+bool canFill(Store& store, Sealer& sealer, const Seat& seat, const std::string& manifest) {
+  SnapshotInfo info;
+  const auto read = [&] { info = getSealed<Snapshot>(store, sealer, manifest).info; };
+  tolerate(Fault::kDamaged, [&] { awaitListed(store, manifest, [&] { return tolerate(Fault::kNotFound, read); }); });
+  return seat == Seat{info.source, info.sequence, info.edition};
 }
 
 }  // namespace
@@ -74,7 +85,7 @@ bool isCalled(Store& store, const Seat& seat) {
   return is_there;
 }
 
-std::string chooseManifest(Store& store, const Seat& seat, const std::string& manifest, const Publisher& publisher) {
+std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const std::string& manifest, const Publisher& publisher) {
   const auto look = [&] { return listBallots(store, seat.source)[seat]; };
   Ballots seen;
   if (isCalled(store, seat)) {
@@ -84,14 +95,13 @@ std::string chooseManifest(Store& store, const Seat& seat, const std::string& ma
     store.put(callKey(seat), {});
   }
   for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
-    const std::string ballot = fmt::format("{:010}.{}", roundOf(seen.highest) + 1, randomName());
+    const std::string ballot = fmt::format("{:0{}}.{}", roundOf(seen.highest) + 1, kRoundDigits, randomName());
     const std::string key = fmt::format("{}{}-{}", stemOf(seat), ballot, publisher.run);
     store.put(key, {});
     seen = look();
     if (seen.highest <= ballot) {
       std::string choice = seen.manifest;
-      // One that the store has lost can be no snapshot.
-      if (choice.empty() || !(isWhole(store, choice, 1) || isWhole(store, twinKey(choice), 1))) {
+      if (choice.empty() || !canFill(store, sealer, seat, choice)) {
         publisher.require_decided();
         choice = manifest;
       }

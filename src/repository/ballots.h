@@ -11,6 +11,7 @@
 #include <map>
 #include <set>
 
+#include "crypto/sealer.h"
 #include "store/store.h"
 
 namespace sheaf {
@@ -44,7 +45,7 @@ std::map<Seat, Ballots> listBallots(Store& store, const std::string& source = {}
 
 // Returns the key of the manifest that is chosen. Without a `manifest` of its own, it returns an empty key if no
 // earlier ballot can win any more. Prune removes the ballots of a seat that is listed, so look at the list afterwards.
-std::string chooseManifest(Store& store, const Seat& seat, const std::string& manifest = {},
+std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const std::string& manifest = {},
                            const Publisher& publisher = {});
 
 // Whether anybody has begun to ballot. It needs no listing.

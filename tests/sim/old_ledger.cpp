@@ -7,6 +7,7 @@
 #include "repository/config.h"
 #include "sim/archive.h"
 #include "support/memory_source.h"
+#include "table/lists.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"
 #include "upkeep/writing.h"
@@ -28,6 +29,7 @@ class Site {
     createConfig(cluster_.truth.store(), {.features = ownFeatures()});
     cluster_.checkpoint_interval_ms = world_.between(10, 60);
     cluster_.jobs_each = world_.between(1, 2);
+    if (strikes_publisher && world_.chance(0.5)) tableShape() = {.segment_bytes = 64, .list_length = 4};
     cluster_.has_lost_ledger = true;
     cluster_.repeat_command = [this](Repository& repository) { admit(repository); };
     cluster_.ledger.watchers.emplace_back([this](const std::string& key, Node) { noteWrite(key); });
@@ -44,11 +46,21 @@ class Site {
     for (uint64_t nights = world_.between(1, 3); nights > 0; --nights) {
       if (!within(20min, [this] { backUp(); })) fail(Fault::kFailed, "the night does not end");
       archive_.checkSnapshots();
+      requireAllSegments();
       change();
     }
   }
 
  private:
+  // A reader would make do with a twin.
+  void requireAllSegments() {
+    Repository& truth = cluster_.truth;
+    for (const SnapshotInfo& info : truth.snapshots()) {
+      forEachObject(truth.store(), truth.sealer(), allEntries(truth.load(info).tables),
+                    [&](const Segment& segment) { truth.store().size(segment.object); });
+    }
+  }
+
   void change() {
     ChurnMix mix = kEvenMix;
     mix.hold = 0;
@@ -109,6 +121,7 @@ class Site {
     if (info.verdict != Verdict::kComplete) fail(Fault::kFailed, "the snapshot is not complete");
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
+    if (info.sequence > 1 && info.mode != BackupMode::kLog) fail(Fault::kFailed, "the night could not go on in the log");
     archive_.note(info);
   }
 

@@ -134,16 +134,33 @@ TEST(Publishing, AnEditionThatLandsLateIsWholeAndReplacesNoOther) {
   }
 }
 
+TEST(Publishing, NeitherJunkNorAVoteForADamagedManifestStopsIt) {
+  simulate(1, [] {
+    Paused site;
+    putWithTwin(site.store, "manifests/a/damaged", "junk");
+    const std::string listed = site.first.id + '.' + site.first.manifest.substr(site.first.manifest.rfind('/') + 1);
+    uint64_t sequence = 1;
+    for (const std::string& rest : std::vector<std::string>{"0000000001.x-a-a.damaged", "0000000001.x-a-a.missing", "0000000001.x-a-" + listed, "9999999999.x-a", "5-a", "0z-a"}) {
+      site.store.put(fmt::format("ballots/home/{}-0-{}", ++sequence, rest), {});
+      site.publish();
+    }
+    EXPECT_EQ(site.repository.snapshots().size(), sequence);
+    site.prune();
+    EXPECT_TRUE(listKeys(site.store, "ballots/").empty());
+  });
+}
+
 TEST(Publishing, AllWhoBallotAtOnceLearnTheSameChoice) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     simulate(seed, [] {
       WatchedStore store;
+      Sealer sealer(testKey());
       store.before = [](std::string_view, const std::string&) { sleepFor(1ms * (1 << randomNumber() % 10)); };
       std::set<std::string> chosen;
       parallelFor(5, 5, [&](size_t i) {
         const std::string manifest = i < 3 ? stored::kManifests.folder("a") + randomName() : "";
-        if (!manifest.empty()) store.put(manifest, "x");
-        chosen.insert(chooseManifest(store, {"home", 1}, manifest));
+        if (!manifest.empty()) putSealed(store, sealer, manifest, Snapshot{{.source = "home", .sequence = 1}});
+        chosen.insert(chooseManifest(store, sealer, {"home", 1}, manifest));
       });
       chosen.erase("");
       EXPECT_EQ(chosen.size(), 1);

@@ -297,6 +297,7 @@ def test_an_aborted_backup_stays_away_where_nothing_may_be_deleted(saved, proxy,
     filesystem = simfs_up("--files", 3000, "--sizes", "tiny", "--mds", 2, "--oss", 1)
     backup = ("backup", filesystem, "--name", "fs", "--jobs", 1, "--walkers", 1)
     proxy.spoil_path = lambda _, path: (403, "AccessDenied") if "?delete" in path else None
+    proxy.requests.clear()
     run = saved.start(*backup, "--checkpoint-interval", 0.05, "--max-ops", 300)
     wait_until(lambda: sum(how == "PUT" and "/resume/" in path for how, path, _ in proxy.requests) > 1, "points")
     run.kill()
