@@ -85,7 +85,8 @@ bool isCalled(Store& store, const Seat& seat) {
   return is_there;
 }
 
-std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const std::string& manifest, const Publisher& publisher) {
+std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const std::string& manifest,
+                           const Publisher& publisher) {
   const auto look = [&] { return listBallots(store, seat.source)[seat]; };
   Ballots seen;
   if (isCalled(store, seat)) {

@@ -121,7 +121,8 @@ class Site {
     if (info.verdict != Verdict::kComplete) fail(Fault::kFailed, "the snapshot is not complete");
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    if (info.sequence > 1 && info.mode != BackupMode::kLog) fail(Fault::kFailed, "the night could not go on in the log");
+    if (info.sequence > 1 && info.mode != BackupMode::kLog)
+      fail(Fault::kFailed, "the night could not go on in the log");
     archive_.note(info);
   }
 

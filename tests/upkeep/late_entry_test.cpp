@@ -140,7 +140,9 @@ TEST(Publishing, NeitherJunkNorAVoteForADamagedManifestStopsIt) {
     putWithTwin(site.store, "manifests/a/damaged", "junk");
     const std::string listed = site.first.id + '.' + site.first.manifest.substr(site.first.manifest.rfind('/') + 1);
     uint64_t sequence = 1;
-    for (const std::string& rest : std::vector<std::string>{"0000000001.x-a-a.damaged", "0000000001.x-a-a.missing", "0000000001.x-a-" + listed, "9999999999.x-a", "5-a", "0z-a"}) {
+    for (const std::string& rest :
+         std::vector<std::string>{"0000000001.x-a-a.damaged", "0000000001.x-a-a.missing", "0000000001.x-a-" + listed,
+                                  "9999999999.x-a", "5-a", "0z-a"}) {
       site.store.put(fmt::format("ballots/home/{}-0-{}", ++sequence, rest), {});
       site.publish();
     }
