@@ -6,6 +6,7 @@
 #include "backup/run/orphans.h"
 #include "backup/seal/tally.h"
 #include "catalog/lineage.h"
+#include "base/retry.h"
 
 namespace sheaf {
 namespace {
@@ -56,6 +57,24 @@ void addDroppedHidden(Planner& run, CatalogView& tonight, std::set<ObjectId>& to
   }
 }
 
+// Whether a mount may cover saved files, or one that had some is away.
+bool mayMissAnything(Planner& run, const Snapshot& last, CatalogView& tonight) {
+  if (counter(run.stage.counters, kNewCoversCounter) > 0) return true;
+  std::set<ObjectId> tops;
+  const auto compare = [&] {
+    CatalogView before(run.cache, last.tables, last.root);
+    addGoneMounts(before, tonight, tops);
+  };
+  return run.context.parameters.cross_mounts && (!tolerate(Fault::kDamaged, compare) || !tops.empty());
+}
+
+// Those whose catalogs are damaged will be given up, and the run does not know which they are.
+void doubtAllSnapshots(Planner& run, Time since, std::vector<Doubt>& doubts) {
+  for (const Listed& listed : run.context.repository.listing(run.context.parameters.name)) {
+    if (!listed.forgotten()) doubts.push_back({.snapshot = listed.id, .since = since, .is_unproved = true, .awaited = {kLostId}});
+  }
+}
+
 }  // namespace
 
 void updateUnprovedDrops(Planner& run, const Snapshot& last, const SnapshotInfo& tonight, std::vector<Doubt>& doubts) {
@@ -70,6 +89,7 @@ void updateUnprovedDrops(Planner& run, const Snapshot& last, const SnapshotInfo&
     if (counter(run.stage.counters, kNewCoversCounter) > 0 && counter(run.stage.counters, kDroppedObjectsCounter) > 0)
       tops.insert(kLostId);
   }
+  if (run.state.lacks_history && mayMissAnything(run, last, catalog)) doubtAllSnapshots(run, tonight.nightTime(), doubts);
   if (tops.size() > kMostAwaited) tops = {kLostId};
   const std::optional<Time> let_go = lostFilesLetGoSince(run);
   // A night without a base may not have carried `~lost` on.

@@ -1,5 +1,6 @@
 """What has gone since the last backup may lie beneath a mount that has come since."""
 
+import hashlib
 import shutil
 
 import pytest
@@ -50,3 +51,21 @@ def test_a_mount_that_can_hide_nothing_costs_nothing(repo, owned, options, prefi
     repo.backup(tree, *options)
     repo("forget", "--keep-last", 1)
     assert len(repo.json("snapshots")) == 1
+
+
+@pytest.mark.parametrize("hides", [True, False])
+def test_after_a_damaged_catalog_any_mount_counts_as_new(repo, owned, options, hides):
+    tree = owned(Local, "tmpfs").path
+    for number in range(400):  # too many names for a manifest to hold
+        write(tree / hashlib.sha512(b"%d" % number).hexdigest())
+    write(tree / "data/thesis", b"years of work")
+    sound, damaged = (repo.backup(tree, "--full", *options)["snapshot"] for _ in range(2))
+    for folder in list(repo.path.glob(f"**/segments/{damaged}")):
+        shutil.rmtree(folder)
+    repo("check", *FEW, code=1)
+    write(owned(Local, "tmpfs", tree / ("data" if hides else "new")).path / "stray")
+    repo.backup(tree, *options, code=3 if hides else 0)
+    repo("forget", damaged, "--force")
+    repo.backup(tree, *options)
+    repo("forget", "--keep-last", 1)
+    assert has_thesis(repo, sound) == hides
