@@ -11,6 +11,8 @@
 
 For all the rest, a new mount is harmless only on evidence: the night has dropped nothing, root sees an empty directory beneath, or an automounter made it. Otherwise its name is listed, the night is `partial`, what it dropped is in `~lost`, and `forget` keeps the snapshot before.
 
+After a damaged catalog every mount counts as new, and anything as dropped. All snapshots are then kept, since the damaged ones will be given up. So they are if a crossed mount may be away. To build on the newest sound catalog was not chosen: nights share their segments, so it may be weeks old, and each try reads a whole one.
+
 **Why only one night is `partial`.** `mv data new/` and `rm -r data`, each followed by a mount on `new`, look the same to a plain user for as long as the mount stays. To stay `partial` would fail every night after any new mount on a busy site. So later nights are `complete`, and the older snapshot stays until the mount has gone or a person gives it up. With `--cross-mounts`, or as root, only a person does.
 
 **A wrong guess.** In the catch-up, a name's claimants seemed to tell what the log had moved there. They are only backlinks of the catalog.

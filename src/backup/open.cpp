@@ -145,6 +145,8 @@ void openBackupRun(Planner& run) {
     if (catalog_damaged || !same_ids) state.base.reset();
     if (catalog_damaged) state.rescan_reason = "the last snapshot's catalog is damaged";
   }
+  state.lacks_history =
+      head ? catalog_damaged : state.result.sequence > 1 && context.repository.newest(parameters.name);
   state.closing = {.has_deadline = parameters.has_deadline, .source = context.source.info()};
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;

@@ -292,7 +292,8 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, Walk& walk)
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       counter_(context, stage),
       left_unproved_(state_.missesRecords() || windDownOf(stage.counters) != WindDown::kNone),
-      has_dropped_(state_.lacks_history || (state_.base && counter(stage.counters, kDroppedObjectsCounter) > 0) || hasRows(walk.baseSnapshot().tables, kLostObjectsTable)),
+      has_dropped_(state_.lacks_history || (state_.base && counter(stage.counters, kDroppedObjectsCounter) > 0) ||
+                   hasRows(walk.baseSnapshot().tables, kLostObjectsTable)),
       packs_(context, stage, state_, catalog_, left_unproved_ || state_.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {

@@ -5,8 +5,8 @@
 #include "backup/keep/lost.h"
 #include "backup/run/orphans.h"
 #include "backup/seal/tally.h"
-#include "catalog/lineage.h"
 #include "base/retry.h"
+#include "catalog/lineage.h"
 
 namespace sheaf {
 namespace {
@@ -71,7 +71,8 @@ bool mayMissAnything(Planner& run, const Snapshot& last, CatalogView& tonight) {
 // Those whose catalogs are damaged will be given up, and the run does not know which they are.
 void doubtAllSnapshots(Planner& run, Time since, std::vector<Doubt>& doubts) {
   for (const Listed& listed : run.context.repository.listing(run.context.parameters.name)) {
-    if (!listed.forgotten()) doubts.push_back({.snapshot = listed.id, .since = since, .is_unproved = true, .awaited = {kLostId}});
+    if (!listed.forgotten())
+      doubts.push_back({.snapshot = listed.id, .since = since, .is_unproved = true, .awaited = {kLostId}});
   }
 }
 
@@ -86,10 +87,12 @@ void updateUnprovedDrops(Planner& run, const Snapshot& last, const SnapshotInfo&
     addCoveredByNewMounts(before, catalog, tops);
     addDroppedHidden(run, catalog, tops);
     // No night ever sees that id.
-    if (counter(run.stage.counters, kNewCoversCounter) > 0 && counter(run.stage.counters, kDroppedObjectsCounter) > 0)
+    if (counter(run.stage.counters, kNewCoversCounter) > 0 &&
+        (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || hasRows(last.tables, kLostObjectsTable)))
       tops.insert(kLostId);
   }
-  if (run.state.lacks_history && mayMissAnything(run, last, catalog)) doubtAllSnapshots(run, tonight.nightTime(), doubts);
+  if (run.state.lacks_history && mayMissAnything(run, last, catalog))
+    doubtAllSnapshots(run, tonight.nightTime(), doubts);
   if (tops.size() > kMostAwaited) tops = {kLostId};
   const std::optional<Time> let_go = lostFilesLetGoSince(run);
   // A night without a base may not have carried `~lost` on.

@@ -160,8 +160,9 @@ bool mayHideMoves(Walk& walk, Directory& directory, const Node& parent, const Fa
   const auto is_mount = [&](ObjectId id) {
     return isTopOfMount(id, parent.handle.id) || id == mountPointId(parent.handle.id, entry.listed.name);
   };
-  if ((!walk.state.base && !walk.state.lacks_history) || facts.type != FileType::kDirectory || facts.covers_saved || facts.capture.lost_mount ||
-      facts.newly_covers || !is_mount(facts.id) || (entry.held && !entry.held->excluded && is_mount(entry.held->id)))
+  if ((!walk.state.base && !walk.state.lacks_history) || facts.type != FileType::kDirectory || facts.covers_saved ||
+      facts.capture.lost_mount || facts.newly_covers || !is_mount(facts.id) ||
+      (entry.held && !entry.held->excluded && is_mount(entry.held->id)))
     return false;
   Capture beneath;
   std::ignore = directory.capture(entry.listed, {.status_only = true, .looks_beneath = true}, beneath);

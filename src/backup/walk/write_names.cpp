@@ -201,7 +201,8 @@ void listNewlyCovered(const Place& place, Step& step) {
 void listNewMount(const Walk& walk, const Place& place, Step& step) {
   putNote(step, {.reason = Note::kHidden, .place = place, .error = Note::kNewMountErrno});
   // Any other is a blind place.
-  if (walk.crosses_mounts || walk.source.info().trust.opensById() || walk.state.lacks_history) step.count(kNewCoversCounter);
+  if (walk.crosses_mounts || walk.source.info().trust.opensById() || walk.state.lacks_history)
+    step.count(kNewCoversCounter);
 }
 
 void listAgainLater(Node directory, Step& step) {
