@@ -251,7 +251,7 @@ class Storm:
         self.upkeep()
         self.pull()
         for repo in site.places:
-            site.ask("check", "--read-data", repo=repo)
+            site.ask("check", "--read-data", "--skip-offline", repo=repo)
             self.restore_some(4, repo=repo)
         if not site.servers:
             return
