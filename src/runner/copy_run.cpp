@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
@@ -30,6 +31,10 @@ void requireNoOwnBackups(Repository& copy) {
 
 std::string pulledWith(const SnapshotInfo& info) { return info.extract_of.empty() ? info.source : info.extract_of; }
 
+void noteDamaged(const std::vector<DamagedSnapshot>& snapshots, CopyOutcome& outcome) {
+  for (const DamagedSnapshot& each : snapshots) outcome.damaged[each.info.id] = each;
+}
+
 // `due` is what the run was to copy.
 void findWhatIsLeft(Repository& origin, Repository& copy, const std::string& source,
                     const std::vector<SnapshotInfo>& due, CopyOutcome& outcome) {
@@ -48,6 +53,8 @@ void findWhatIsLeft(Repository& origin, Repository& copy, const std::string& sou
          "contents",
          info.id, info.source);
   }
+  noteDamaged(left.unreadable, outcome);
+  outcome.is_behind |= !left.unreadable.empty();
   outcome.refusals.merge(left.refusals);
   outcome.passed_over = snapshotsPassedOver(origin, copy, source);
   if (isSet(copy.store(), kVaultSetting)) outcome.alarms = standingAlarms(copy, copy.listing(source));
@@ -120,7 +127,12 @@ class Pull {
       addCounters(report().run.counters, earlier.run.counters);
       addCosts(report().costs, earlier.costs);
       report().seconds += earlier.seconds;
-      if (report().exit == Exit::kFailed && report().run.live() && request_.guards.vault) {
+      const bool has_failed = report().exit == Exit::kFailed && report().run.live();
+      if (has_failed && decode<CopyParameters>(opened.run.parameters).source != source) {
+        warnUser("an open copy of other sources has failed, and is given up: " + report().failure);
+        if (giveUpFailedRun()) continue;
+      }
+      if (has_failed && request_.guards.vault) {
         // A vault can hold nothing in its origin. A run that needs what has been forgotten there is replaced.
         const std::vector<SnapshotInfo> left = due();
         const auto isLeft = [&](const SnapshotInfo& info) { return std::ranges::count(left, info) > 0; };
@@ -128,7 +140,7 @@ class Pull {
         continue;
       }
       if (report().exit != Exit::kComplete) return std::nullopt;
-      for (const DamagedSnapshot& each : damagedSnapshotsIn(report().run.result)) outcome_.damaged[each.info.id] = each;
+      noteDamaged(damagedSnapshotsIn(report().run.result), outcome_);
       const bool too_much = counter(own, kTooMuchNew) > 0;
       if (!too_much && allowed != UINT64_MAX) allowed -= std::min(allowed, counter(own, kNewBytes));
       if (opened.outdated) continue;
@@ -189,12 +201,15 @@ CopyOutcome reviewJoinedCopy(Repository& copy, const RunReport& report) {
   const auto parameters = decode<CopyParameters>(report.run.parameters);
   const std::unique_ptr<Repository> origin = openOrigin(parameters, copy.access().key);
   CopyOutcome outcome{report};
-  for (const DamagedSnapshot& each : damagedSnapshotsIn(report.run.result)) outcome.damaged[each.info.id] = each;
+  noteDamaged(damagedSnapshotsIn(report.run.result), outcome);
   std::vector<SnapshotInfo> due = admitSnapshots(*origin, copy, parameters.source).snapshots;
   if (counter(report.run.counters, kTooMuchNew) > 0) {
     for (const SnapshotInfo& info : due) outcome.refusals[pulledWith(info)] = "this run has more than --max-new allows";
   }
-  std::erase_if(due, [&](const SnapshotInfo& info) { return info.finished > report.run.started; });
+  const std::vector<SnapshotInfo> planned = plannedSnapshotsIn(report.run.result);
+  std::erase_if(due, [&](const SnapshotInfo& info) {
+    return std::ranges::count(planned, info) == 0 && !outcome.damaged.contains(info.id);
+  });
   findWhatIsLeft(*origin, copy, parameters.source, due, outcome);
   return outcome;
 }

@@ -63,10 +63,11 @@ bool mayBeAnother(Walk& walk, ObjectId id, const ObjectRecord& was, const Object
   if (isStandIn(id) || isLasting(walk.baseSnapshot(), id)) return false;
   const auto looks = [](const ObjectRecord& record) {
     const Attributes& its = record.attributes;
-    return std::tie(its.type, its.size, its.mtime, its.link_target, record.data, record.digest);
+    return std::tie(its.type, its.size, its.mtime, its.link_target, record.data);
   };
   if (looks(was) != looks(now)) return true;
-  if (!was.digest.empty() || (was.content == now.content && was.attempt == now.attempt)) return false;
+  if (!was.digest.empty()) return was.digest != now.digest;
+  if (was.content == now.content && was.attempt == now.attempt) return false;
   // All files of an image may have one time. Others are read again for many reasons.
   const Snapshot& base = walk.baseSnapshot();
   const std::optional<uint32_t> mount = mountOfId(id);

@@ -41,7 +41,7 @@ void Forecast::add(const Place& place, const Capture& capture) {
   addRows(place, capture);
   // Each name brings its share, so that no list of the linked files is needed.
   const uint64_t links = std::max(1U, capture.attributes.links);
-  if (capture.attributes.size >= kLeastBytesWithDigest) digest_bytes_ += kFileDigestBytes / links;
+  if (capture.attributes.size > 0) digest_bytes_ += kFileDigestBytes / links;
   const std::vector<Comb::Piece> pieces = contents_.pass(capture.attributes.size / links);
   for (const Comb::Piece& piece : pieces) sample(capture.handle, piece);
 }

@@ -8,8 +8,6 @@
 
 namespace sheaf {
 
-// Smaller files hold too few of the bytes to be worth a digest in their rows.
-constexpr size_t kLeastBytesWithDigest = 2 * kKiB;
 constexpr size_t kFileDigestBytes = 16;
 
 // Returns the bytes of rows and contents that it cost.

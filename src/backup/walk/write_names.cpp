@@ -10,6 +10,9 @@
 namespace sheaf {
 namespace {
 
+// Smaller files hold too few of the bytes to be worth a search for the one that had their path.
+constexpr size_t kLeastBytesToMatch = 2 * kKiB;
+
 using Name = Decision::Name;
 using Object = Decision::Object;
 
@@ -113,7 +116,7 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
   const bool hinted = parent.policy == kHintedEntry && facts.type == FileType::kDirectory && !decision.below;
   // A second try takes only its attributes.
   if (hinted && (facts.captured->ok() || facts.captured->code == Outcome::kFailed)) listAgainLater(file.node, step);
-  const bool may_match = !facts.capture.contents || facts.capture.contents->bytes.size() >= kLeastBytesWithDigest;
+  const bool may_match = !facts.capture.contents || facts.capture.contents->bytes.size() >= kLeastBytesToMatch;
   if (!facts.previous && may_match && (parent.former || facts.entry->held)) {
     file.node.former = walk.formerAt(parent, facts.entry->listed.name, facts.entry->held, {facts.id, facts.type});
     if (facts.type == FileType::kRegular) facts.previous = walk.matchByPath(file.node);

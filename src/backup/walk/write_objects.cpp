@@ -65,7 +65,7 @@ ObjectRecord recordOf(const FileTask& file, Capture& capture) {
 
 // A file whose version has moved, as with chmod, or that an equal copy has replaced, keeps its stored contents.
 void storeWhole(Walk& walk, ByteView bytes, const std::optional<Previous>& previous, ObjectRecord& record) {
-  if (bytes.size() >= kLeastBytesWithDigest) {
+  if (!bytes.empty()) {
     record.digest = digestOf(walk.sealer, record.spans, bytes);
     record.digest.bytes.resize(kFileDigestBytes);
   }

@@ -27,7 +27,7 @@ struct PackLosses {
   Store::Entry object;  // that was read, if any
 };
 
-// The files and chunks of a pack that have digests, by block.
+// The files and chunks of a pack, by block. One without a digest matches anything.
 using PackDigests = std::map<uint32_t, std::vector<Chunk>>;
 
 // A block is lost only if no copy has it, since a reader tries them all.

@@ -197,7 +197,8 @@ class CheckWorker final : public Worker {
     const auto keepDigest = [&](const Chunk& piece) {
       const PackId& pack = piece.content.pack;
       if (std::exchange(last, pack) != pack) wanted = copy_ || isToBeRead(pack);
-      if (wanted && !piece.digest.empty()) packs[pack][piece.content.block].push_back(piece);
+      // A repair must know of those that it cannot verify.
+      if (wanted && (copy_ || !piece.digest.empty())) packs[pack][piece.content.block].push_back(piece);
     };
     markUses(catalog_cache_, task, step, kPacks, keepDigest, every_row);
     for (const auto& [pack, digests] : packs) {
@@ -236,12 +237,21 @@ class CheckWorker final : public Worker {
     std::erase_if(taken, [&](const auto& block) {
       return !losses.used.contains(block.first) || !losses.used.at(block.first).altered.empty();
     });
+    const bool is_unverified = std::ranges::any_of(taken, [](const auto& block) {
+      return std::ranges::any_of(block.second, [](const Chunk& piece) { return piece.digest.empty(); });
+    });
     if (!matchesDigests(sealer_, use.pack, merged, std::move(taken))) {
       report(step,
              fmt::format("{} is not mended, since in {} its contents do not match their digests", packKey(use.pack),
                          parameters_.copy),
              kUnlisted);
       return std::nullopt;
+    }
+    if (is_unverified) {
+      report(step,
+             fmt::format("{} has files that an older release saved without a digest, so {} is trusted for those",
+                         packKey(use.pack), parameters_.copy),
+             kNoSnapshot);
     }
     JoinedBundle bundle(store_, sealer_, use.shelf);
     bundle.add(use.pack, merged, finder_.nextGeneration(use.pack));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/retry.h"
 #include "base/warnings.h"
 #include "store/listing_lag.h"
 #include "upkeep/erase/copies.h"
@@ -41,6 +42,13 @@ std::vector<Listed> withExtracts(Repository& origin, const std::string& source) 
   return listing;
 }
 
+// A snapshot that has lost its entry is listed without its id.
+bool isGapOf(Repository& origin, const Listed& listed, const std::string& id) {
+  std::vector<SnapshotInfo> manifests;
+  if (listed.lost()) tolerate(Fault::kDamaged, [&] { manifests = origin.manifestsOf(id); });
+  return std::ranges::count(manifests, listed.sequence, &SnapshotInfo::sequence) > 0;
+}
+
 // The origin's snapshots after the copy's heads. It refuses each source whose head the origin does not list.
 // `passed` gets the ids of the others.
 std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source, DueSnapshots& due,
@@ -53,7 +61,7 @@ std::vector<Listed> listAfterHeads(Repository& origin, const std::string& source
     if (head != due.heads.end() && !reached.contains(listed.source)) passed.insert(listed.id);
     if (head == due.heads.end() || reached.contains(listed.source)) {
       if (!listed.forgotten()) wanted.push_back(listed);
-    } else if (listed.id == head->second.id) {
+    } else if (listed.id == head->second.id || isGapOf(origin, listed, head->second.id)) {
       reached.insert(listed.source);
       due.refusals.erase(listed.source);
     } else if (!listed.forgotten()) {
@@ -95,20 +103,19 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
   std::vector<SnapshotInfo> infos = origin.describe(wanted, [](const Error& /*damage*/) {});
   for (const Listed& listed : infos.size() < wanted.size() ? wanted : std::vector<Listed>()) {
     if (std::ranges::count(infos, listed.id, &SnapshotInfo::id) > 0) continue;
-    // What can be read this time could not be then.
-    std::string why = "the entry of one of its snapshots could not be read";
-    bool is_damaged = false;
     const auto damaged = [&](const Error& damage) {
-      is_damaged = true;
-      why = damage.what();
+      due.unreadable.push_back({{.id = listed.id, .source = listed.source}, damage.what()});
     };
-    if (!origin.describe({listed}, damaged).empty() || is_damaged) due.refusals.try_emplace(listed.source, why);
+    // What can be read this time could not be then.
+    if (!origin.describe({listed}, damaged).empty())
+      due.refusals.try_emplace(listed.source, "the entry of one of its snapshots could not be read");
   }
   std::map<std::pair<std::string, std::string>, uint64_t> sequences;
   const auto refuse = [&](const std::string& of, const std::string& why) {
     due.refusals.try_emplace(of, why + ". No backup does that, so this repository has been tampered with");
   };
   for (const Listed& listed : wanted) {
+    if (listed.lost()) continue;
     sequences[{listed.source, listed.id}] = listed.sequence;
     if (!isId(listed.id)) refuse(listed.source, fmt::format("{:?} is listed as a snapshot's id", listed.id));
     if (const auto [first, is_new] = known.emplace(listed.id, listed.source); !is_new)

@@ -16,6 +16,7 @@
 // A vault also takes no holds, writes nothing to its origin, counts each pull as one night, and has an alarm (alarm.h).
 
 #include "repository/repository.h"
+#include "upkeep/copy/copy.h"
 #include "upkeep/pack_uses.h"
 
 namespace sheaf {
@@ -36,6 +37,7 @@ struct DueSnapshots {
   std::vector<SnapshotInfo> snapshots;          // the origin's, oldest first
   std::map<std::string, SnapshotInfo> heads;    // the copy's, by source, which those come after
   std::map<std::string, std::string> refusals;  // by source: why nothing of it is taken
+  std::vector<DamagedSnapshot> unreadable;  // due too, but their entries are damaged, so only their keys tell of them
 };
 
 // Rule 2. An empty `source` means all.

@@ -13,6 +13,7 @@ namespace {
 // Of a task's lookalikes in each snapshot so many are read, if they are more than one in so many of its files.
 constexpr size_t kLookalikesRead = 32;
 constexpr uint64_t kRareLookalikes = 200;
+constexpr uint64_t kMostLookalikeBytes = 2 * kKiB;
 
 constexpr int64_t kWeekSeconds = int64_t{7} * 24 * 3600;
 
@@ -42,7 +43,7 @@ class DropCounter {
       if (record.data == ObjectRecord::kChunked) attempts_[record.attempt].add(snapshots);
       if (record.data != ObjectRecord::kWhole) return;
       addVersion(record.content, snapshots);
-      if (record.digest.empty() && changed_.contains(record.content)) mtimes_[record.content] = record.attributes.mtime;
+      if (record.content.size < kMostLookalikeBytes && changed_.contains(record.content)) mtimes_[record.content] = record.attributes.mtime;
       return;
     }
     // Only the chunks of the record's attempt are restored.
@@ -103,7 +104,7 @@ class DropCounter {
     mtimes_.clear();
   }
 
-  // A file that is too small for a digest is stored anew whenever it is read, as after a chmod.
+  // Releases up to 0.5.0 gave a small file no digest, so it is stored anew when it is next read, as after a chmod.
   void takeLookalikes(const ContentRef& old, SnapshotSet& lacking) {
     for (const auto& [content, mtime] : mtimes_) {
       if (content == old || content.size != old.size || mtime != mtimes_.at(old)) continue;
@@ -139,7 +140,7 @@ class DropCounter {
   uint64_t used_bytes_ = 0;
   std::map<std::pair<FileType, Bytes>, SnapshotSet> shapes_;  // by type, and the target of a link
   std::map<uint64_t, SnapshotSet> attempts_;
-  std::map<ContentRef, Time> mtimes_;          // of its versions without a digest
+  std::map<ContentRef, Time> mtimes_;          // of its small versions
   std::map<ContentRef, SnapshotSet> changed_;  // a new attempt has other keys for the chunks that it keeps
 };
 

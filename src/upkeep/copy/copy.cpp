@@ -217,7 +217,7 @@ class CopyProgram final : public Program {
     takePrecedence(workspace, "");
     DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
     state.bases = std::move(due.heads);
-    state.snapshots = withoutDamaged(origin_, std::move(due.snapshots), state);
+    state.snapshots = withoutDamaged(origin_, due, state);
     plan(stage, state);
   }
 
@@ -228,7 +228,7 @@ class CopyProgram final : public Program {
     // If the run has stopped here, the origin may have been mended since.
     const bool is_fresh = state.blamer == self_;
     if (!is_fresh) state.damaged.clear();
-    std::vector<SnapshotInfo> sound = withoutDamaged(origin_, due.snapshots, state);
+    std::vector<SnapshotInfo> sound = withoutDamaged(origin_, due, state);
     if (is_fresh && sound == state.snapshots) failForDamage(loss);
     state = {.snapshots = std::move(sound), .bases = due.heads, .damaged = std::move(state.damaged)};
     for (const std::string_view name : {kNewBytes, kCatalogsUnread}) stage.counters[std::string(name)] = 0;
@@ -456,6 +456,10 @@ class CopyProgram final : public Program {
 };
 
 }  // namespace
+
+std::vector<SnapshotInfo> plannedSnapshotsIn(ByteView result) {
+  return result.empty() ? std::vector<SnapshotInfo>() : decode<State>(result).snapshots;
+}
 
 std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result) {
   return result.empty() ? std::vector<DamagedSnapshot>() : decode<State>(result).damaged;

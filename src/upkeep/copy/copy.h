@@ -47,7 +47,8 @@ struct DamagedSnapshot {
   SnapshotInfo info;  // the origin's
   std::string why;
 };
-// Those that a finished run has left out.
+// Those that a finished run was to publish, and those that it has left out.
+std::vector<SnapshotInfo> plannedSnapshotsIn(ByteView result);
 std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result);
 
 // Without its ledger.

@@ -136,7 +136,8 @@ std::string endBlame(SegmentCache& scratch, Stage& stage, State& state) {
   return first;
 }
 
-std::vector<SnapshotInfo> withoutDamaged(Repository& origin, std::vector<SnapshotInfo> due, State& state) {
+std::vector<SnapshotInfo> withoutDamaged(Repository& origin, const DueSnapshots& admitted, State& state) {
+  std::vector<SnapshotInfo> due = admitted.snapshots;
   for (const SnapshotInfo& info : due) {
     if (isDamaged(state, info)) continue;
     // One that is not found has been forgotten, or has a later edition.
@@ -145,6 +146,7 @@ std::vector<SnapshotInfo> withoutDamaged(Repository& origin, std::vector<Snapsho
   }
   std::erase_if(state.damaged, [&](const DamagedSnapshot& each) { return std::ranges::count(due, each.info) == 0; });
   std::erase_if(due, [&](const SnapshotInfo& info) { return isDamaged(state, info); });
+  state.damaged.insert(state.damaged.end(), admitted.unreadable.begin(), admitted.unreadable.end());
   return due;
 }
 

@@ -4,6 +4,7 @@
 // stage then finds those snapshots, and the run plans again without them, and without any that the origin has forgotten
 // meanwhile. It keeps the packs that it has fetched.
 
+#include "upkeep/copy/admission.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/pack_merger.h"
 
@@ -23,7 +24,7 @@ std::unique_ptr<Worker> makeBlameWorker(Repository& origin, SegmentCache& scratc
 // Adds to State::damaged, and clears the tables for a new plan. Returns the message of one loss.
 std::string endBlame(SegmentCache& scratch, Stage& stage, State& state);
 
-// Those of `due` that are not known to be damaged. It tries their manifests, and so may add to State::damaged.
-std::vector<SnapshotInfo> withoutDamaged(Repository& origin, std::vector<SnapshotInfo> due, State& state);
+// Those that are not known to be damaged. It tries their manifests, and so may add to State::damaged.
+std::vector<SnapshotInfo> withoutDamaged(Repository& origin, const DueSnapshots& admitted, State& state);
 
 }  // namespace sheaf::copy

@@ -181,3 +181,12 @@ def test_a_copy_into_an_unused_one_has_all_its_twins(sheaf, expected, tmp_path):
     sheaf("-r", tmp_path / "origin", "init")
     sheaf("-r", tmp_path / "origin", "copy", "--to", sheaf.path, "--jobs", 1)
     sheaf("check")
+
+
+@pytest.mark.parametrize("expected", ["release-0.5.0"], indirect=True)
+def test_a_repair_says_that_it_cannot_verify_the_small_files_of_an_older_release(sheaf, expected, tmp_path):
+    sheaf.new_copy(copy := tmp_path / "copy", "--jobs", 1)
+    for bundle in copy.glob("packs/*/*"):
+        bundle.unlink()
+    repair = sheaf("-r", copy, "check", "--repair", "--from", sheaf.path, "--jobs", 1)
+    assert "without a digest" in repair.stdout + repair.stderr

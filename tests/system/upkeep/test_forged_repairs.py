@@ -15,10 +15,6 @@ HEADER_BYTES = 19
 ASSOCIATED_BYTES = HEADER_BYTES + 2 + len(f"contents {0:016}/{0:016}-0 0")
 
 
-class Forged(Exception):
-    pass
-
-
 def forge(repo, contents):
     """Adding 1 to one block of 16 bytes, and GCM's hash key to the next, leaves the tag as it is."""
     secret = bytes.fromhex(re.search(r"secret\W+(\w+)", (repo.path / "config").read_text())[1])
@@ -33,8 +29,7 @@ def forge(repo, contents):
     bundle.write_bytes(data)
 
 
-@pytest.mark.parametrize("size", [3000, pytest.param(100, marks=pytest.mark.xfail(
-    strict=True, raises=Forged, reason="known issue: files under 2 KiB have no digest"))])
+@pytest.mark.parametrize("size", [3000, 100])
 def test_a_repair_takes_no_forged_contents(sheaf, tmp_path, size):
     sheaf.env |= {"SHEAF_NO_ENCRYPTION": "1", "SHEAF_PASSWORD": None}
     vault = ("-r", tmp_path / "vault")
@@ -47,6 +42,5 @@ def test_a_repair_takes_no_forged_contents(sheaf, tmp_path, size):
     for bundle in vault[1].glob("packs/*/*"):
         bundle.unlink()
     repair = sheaf(*vault, "check", "--repair", "--from", sheaf.path, *SMALL, code=None)
-    if sheaf(*vault, "dump", "latest", "file", code=None).out not in (b"", contents):
-        raise Forged
+    assert sheaf(*vault, "dump", "latest", "file", code=None).out in (b"", contents)
     assert "do not match their digests" in repair.stdout + repair.stderr

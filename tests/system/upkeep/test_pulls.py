@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from conftest import require
+from programs import wait_until
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 1)
@@ -16,12 +17,47 @@ def night(repo, folder, text, *options):
     return repo.backup(folder, "--name", folder.name, *SMALL, *options)["snapshot"]
 
 
-def test_a_damaged_entry_stops_only_its_source(repo, tmp_path):
-    damaged, _, sound = (night(repo, tmp_path / name, "text") for name in "aab")
+@pytest.mark.parametrize("spoil", [lambda entry: entry.write_bytes(b"junk"), os.unlink], ids=["junk", "gone"])
+@pytest.mark.parametrize("has_arrived", [False, True])
+def test_a_damaged_entry_costs_only_its_snapshot(repo, tmp_path, spoil, has_arrived):
+    repo("-r", vault := tmp_path / "vault", "init")
+    pull = ("copy", "--to", vault, "--vault", *SMALL)
+    damaged = night(repo, tmp_path / "a", "text")
+    if has_arrived:
+        repo(*pull)
+    sound = {night(repo, tmp_path / name, "text") for name in "ab"}
+    for entry in list(repo.path.glob(f"**/snapshots/a/*{damaged}*")):
+        spoil(entry)
+    assert ("is damaged, and is not copied" in repo(*pull, code=0 if has_arrived else 3).stderr) != has_arrived
+    assert {line["id"] for line in repo.json("-r", vault, "snapshots")} - {damaged} == sound
+
+
+def test_a_damaged_newest_entry_fails_the_pull_until_the_next_night(repo, tmp_path):
+    damaged, other = (night(repo, tmp_path / name, "text") for name in "ab")
     for entry in repo.path.glob(f"**/snapshots/a/*{damaged}*"):
         entry.write_bytes(b"junk")
-    repo.new_copy(tmp_path / "vault", "--vault", *SMALL, code=1)
-    assert [line["id"] for line in repo.json("-r", tmp_path / "vault", "snapshots")] == [sound]
+    repo.new_copy(copy := tmp_path / "copy", *SMALL, code=1)
+    repo("copy", "--to", copy, *SMALL, code=1)
+    later = night(repo, tmp_path / "a", "text")
+    repo("copy", "--to", copy, *SMALL, code=3)
+    assert {line["id"] for line in repo.json("-r", copy, "snapshots")} == {other, later}
+
+
+def test_a_join_expects_only_its_own_snapshots_whatever_the_origins_clock_says(repo, tmp_path):
+    require("faketime", "it is in Debian's faketime")
+    night(repo, tmp_path / "a", "text")
+    write(tmp_path / "a/large", os.urandom(999_999))
+    night(repo, tmp_path / "a", "text")
+    repo("-r", copy := tmp_path / "copy", "init")
+    pull = repo.start("copy", "--to", copy, "--max-rate", "1K", *SMALL)
+    wait_until(lambda: '"contents"' in repo("-r", copy, "status", "--json", code=None).stdout, "the pull's plan")
+    pull.kill()
+    repo.prefix = ["env", "DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", "faketime", "-f", "-1d"]
+    (tmp_path / "b").mkdir()
+    repo.backup(tmp_path / "b", *SMALL)
+    repo.prefix = []
+    repo("-r", copy, "limit", "--max-rate", "0")
+    assert repo("-r", copy, "join", *SMALL, "--json").summary["snapshots"] == 2
 
 
 def test_a_date_in_a_copy_finds_imported_history(repo, tmp_path):

@@ -88,12 +88,11 @@ def test_a_pull_keeps_what_it_has_fetched_when_the_origin_forgets(repo, tmp_path
     assert sound_ids(repo, vault) == {ids[1]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the failed run must be finished first")
 def test_a_failed_copy_of_one_source_does_not_stop_that_of_another(repo, tmp_path):
     rotten, other = (night(repo, tmp_path / name) for name in "ab")
     rot(repo, "packs", rotten)
-    repo.new_copy(copy := tmp_path / "copy", "--source", "a", *SMALL, code=None)
-    repo("copy", "--to", copy, "--source", "b", *SMALL, code=None)
+    repo.new_copy(copy := tmp_path / "copy", "--source", "a", *SMALL, code=1)
+    repo("copy", "--to", copy, "--source", "b", *SMALL)
     assert [line["id"] for line in repo.json("-r", copy, "snapshots")] == [other]
 
 
