@@ -154,6 +154,7 @@ struct Schema<PullDates> {
     visit(optional(2), &PullDates::dated);
     visit(optional(3), &PullDates::counted);
     visit(optional(4), &PullDates::is_first);
+    visit(optional(5), &PullDates::is_sifted);
   }
 };
 

@@ -33,6 +33,7 @@ struct PullDates {
   Time dated;             // its own time, but not after its pull, nor before that of what the copy already had
   Time counted;           // likewise, and not before the pull that came before
   bool is_first = false;  // its pull was the first of its source, so those are its own time
+  bool is_sifted = false;  // its pull may have left contents out, which a later one may bring
 
   bool operator==(const PullDates&) const = default;
 };

@@ -29,10 +29,13 @@ void requireNoOwnBackups(Repository& copy) {
   }
 }
 
-std::string pulledWith(const SnapshotInfo& info) { return info.extract_of.empty() ? info.source : info.extract_of; }
-
 void noteDamaged(const std::vector<DamagedSnapshot>& snapshots, CopyOutcome& outcome) {
   for (const DamagedSnapshot& each : snapshots) outcome.damaged[each.info.id] = each;
+}
+
+void noteResult(ByteView result, CopyOutcome& outcome) {
+  noteDamaged(damagedSnapshotsIn(result), outcome);
+  std::ranges::move(siftedSnapshotsIn(result), std::back_inserter(outcome.sifted));
 }
 
 // `due` is what the run was to copy.
@@ -140,7 +143,7 @@ class Pull {
         continue;
       }
       if (report().exit != Exit::kComplete) return std::nullopt;
-      noteDamaged(damagedSnapshotsIn(report().run.result), outcome_);
+      noteResult(report().run.result, outcome_);
       const bool too_much = counter(own, kTooMuchNew) > 0;
       if (!too_much && allowed != UINT64_MAX) allowed -= std::min(allowed, counter(own, kNewBytes));
       if (opened.outdated) continue;
@@ -201,7 +204,7 @@ CopyOutcome reviewJoinedCopy(Repository& copy, const RunReport& report) {
   const auto parameters = decode<CopyParameters>(report.run.parameters);
   const std::unique_ptr<Repository> origin = openOrigin(parameters, copy.access().key);
   CopyOutcome outcome{report};
-  noteDamaged(damagedSnapshotsIn(report.run.result), outcome);
+  noteResult(report.run.result, outcome);
   std::vector<SnapshotInfo> due = admitSnapshots(*origin, copy, parameters.source).snapshots;
   if (counter(report.run.counters, kTooMuchNew) > 0) {
     for (const SnapshotInfo& info : due) outcome.refusals[pulledWith(info)] = "this run has more than --max-new allows";

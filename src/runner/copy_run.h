@@ -24,6 +24,7 @@ struct CopyOutcome {
   std::vector<Listed> passed_over;                 // the copy never had them, and has a later one
   std::map<std::string, DamagedSnapshot> damaged;  // by id: those that this pull has left out
   bool is_behind = false;                          // it has no later one than some of those
+  std::vector<SiftedSnapshot> sifted;
 };
 
 // `origin` does without its ledger.

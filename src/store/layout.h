@@ -55,6 +55,7 @@ inline constexpr ObjectKind kPlacedHolds{.prefix = "held/"};
 inline constexpr ObjectKind kErasures{.prefix = "erasures/", .twinned = true};
 inline constexpr ObjectKind kUnprunedErasures{.prefix = "unpruned/", .twinned = true};
 inline constexpr ObjectKind kTrails{.prefix = "trails/", .twinned = true};
+inline constexpr ObjectKind kErased{.prefix = "erased/", .twinned = true};
 inline constexpr ObjectKind kCopies{.prefix = "copies/"};
 inline constexpr ObjectKind kInventories{.prefix = "inventories/"};
 inline constexpr ObjectKind kMarkers{.prefix = "markers/"};
@@ -67,7 +68,7 @@ inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSna
                                  kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
                                  kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
                                  kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
-                                 kCopies,     kLargeBundles, kInventories,  kTrails,        kPlacedHolds};
+                                 kCopies,     kLargeBundles, kInventories,  kTrails,        kPlacedHolds, kErased};
 
 }  // namespace stored
 

@@ -20,7 +20,8 @@ struct Options {
 };
 
 bool isComplete(const CopyOutcome& outcome) {
-  return outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty() && outcome.damaged.empty();
+  return outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty() && outcome.damaged.empty() &&
+ std::ranges::none_of(outcome.sifted, [](const SiftedSnapshot& each) { return each.spoilt > 0; });
 }
 
 void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcome& outcome) {
@@ -63,6 +64,17 @@ void tellOfAlarm(Session& session, const RepositoryAccess& vault, const Hold& al
                    held.id, sheaf::quoted(held.source), alarm.reason, sheaf::quoted(vault.location)));
 }
 
+void tellOfSifting(const SiftedSnapshot& sifted) {
+  const std::string without =
+      fmt::format("snapshot {} of {} is copied without", sifted.info.id, sheaf::quoted(sifted.info.source));
+  if (sifted.erased > 0)
+    warn(fmt::format("{} {} entries that the copy has erased, and that this repository keeps", without, sifted.erased));
+  if (sifted.spoilt > 0) {
+    warn(fmt::format("{} the last copies of {} skipped files, which are damaged. Run `sheaf check --read-data`", without,
+                     sifted.spoilt));
+  }
+}
+
 Exit tell(Session& session, const RepositoryAccess& to, const CopyOutcome& outcome) {
   for (const auto& [name, why] : outcome.refusals)
     warn(fmt::format("nothing of {} is copied: {}", sheaf::quoted(name), why));
@@ -77,6 +89,7 @@ Exit tell(Session& session, const RepositoryAccess& to, const CopyOutcome& outco
         "snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
         listed.id, listed.source));
   }
+  std::ranges::for_each(outcome.sifted, tellOfSifting);
   for (const Hold& alarm : outcome.alarms) tellOfAlarm(session, to, alarm);
   printSummary(session, to, outcome);
   if (!outcome.refusals.empty() || outcome.is_behind) return Exit::kFailed;

@@ -11,7 +11,8 @@
 //    earlier pulls have left of it, and than all that a prune makes of those.
 // 4. For retention, a snapshot is dated by the copy's clock.
 // 5. The origin's ledger is never asked, since the origin says where it is, and so who gets the puller's login.
-// 6. What the copy has erased does not come back: that source is refused until the origin has erased the same.
+// 6. What the copy has erased does not come back (sifting.h). If it does not know what that was, the source is refused
+//    until the origin has erased the same.
 //
 // A vault also takes no holds, writes nothing to its origin, counts each pull as one night, and has an alarm (alarm.h).
 

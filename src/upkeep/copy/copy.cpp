@@ -19,6 +19,8 @@
 #include "upkeep/copy/audit.h"
 #include "upkeep/copy/catalogs.h"
 #include "upkeep/copy/losses.h"
+#include "upkeep/copy/offer.h"
+#include "upkeep/copy/sifting.h"
 #include "upkeep/joining.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -100,8 +102,8 @@ class CopyProgram final : public Program {
                    kMostScratchDepth))
       return;
     storePlaces(destination_, services_.cache, stage, kPlaces);
-    if (state.phase != Phase::kBlame && hasRows(stage.tables, kLosses)) {
-      beginBlame(origin_, stage, state);
+    if (state.phase != Phase::kBlame && (hasRows(stage.tables, kLosses) || !state.failed_pass.empty())) {
+      beginBlame(offer_.repository(), stage, state);
       state.blamer = self_;
       stage.state = encode(state);
       return;
@@ -112,7 +114,10 @@ class CopyProgram final : public Program {
         begin(stage, state);
         break;
       case Phase::kMeasure:
-        isTooMuch(stage) ? takeNothing(stage, state) : beginCopying(stage, state);
+        isTooMuch(stage) ? takeNothing(stage, state) : beginSifting(state);
+        break;
+      case Phase::kSift:
+        state.passes.empty() ? beginCopying(stage, state) : sifting_.advance(stage, state);
         break;
       case Phase::kCatalogs:
         planLists(stage, state);
@@ -125,7 +130,7 @@ class CopyProgram final : public Program {
         }
         stage.name = "contents";
         state.phase = Phase::kPacks;
-        for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, info, kPackWeight));
+        for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, state.offered(info), kPackWeight));
         if (!state.catalogs_anew) scanWanted(stage, kPlanPacks);
         break;
       case Phase::kPacks:
@@ -152,7 +157,8 @@ class CopyProgram final : public Program {
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     const Phase phase = decode<State>(stage.state).phase;
     if (phase == Phase::kAudit) return makeAuditWorker(services_.cache, stage);
-    if (phase == Phase::kBlame) return makeBlameWorker(origin_, services_.cache, stage);
+    if (phase == Phase::kBlame) return makeBlameWorker(origin_, destination_, services_, stage);
+    if (phase == Phase::kSift) return sifting_.makeWorker(stage, sink);
     return copy::makeWorker(origin_, destination_, stage, services_, sink);
   }
 
@@ -179,8 +185,9 @@ class CopyProgram final : public Program {
         if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
           holdBaseline(state.baselines.at(original.source), before, alarms.baselines.at(original.source));
         auto snapshot = decode<Snapshot>(*manifest);
-        snapshot.info = arrived(original, state.newestFor(state.bases[original.source]), now, parameters_.guards.vault);
+        snapshot.info = arrived(state.offered(original), state.newestFor(state.bases[original.source]), now, parameters_.guards.vault);
         if (alarms.quiet.contains(original.source)) snapshot.info.quiet_under = parameters_.guards.alarm_percent;
+        snapshot.info.arrival->is_sifted = state.sifted.contains(original.id);
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }
@@ -189,6 +196,10 @@ class CopyProgram final : public Program {
     if (parameters_.guards.vault) return;
     copyHolds(origin_, destination_);
     releaseForRun(origin_, copyHolder(destination_));
+  }
+
+  void tidy(const Stage& last) override {
+    if (!decode<State>(last.state).sifted.empty()) removeSiftedCatalogs(destination_, services_.run);
   }
 
  private:
@@ -223,15 +234,19 @@ class CopyProgram final : public Program {
   }
 
   void planAgain(Stage& stage, State& state) {
-    const std::string loss = endBlame(services_.cache, stage, state);
+    const std::optional<std::string> loss = endBlame(services_.cache, stage, state);
     const DueSnapshots due = admitSnapshots(origin_, destination_, parameters_.source);
     if (hasNewEditions(state, due)) stage.tables.erase(kFetched);
     // If the run has stopped here, the origin may have been mended since.
     const bool is_fresh = state.blamer == self_;
-    if (!is_fresh) state.damaged.clear();
+    if (!is_fresh) {
+      state.damaged.clear();
+      state.spoilt.clear();
+      stage.tables.erase(kAllLosses);
+    }
     std::vector<SnapshotInfo> sound = withoutDamaged(origin_, due, state);
-    if (is_fresh && sound == state.snapshots) failForDamage(loss);
-    state = {.snapshots = std::move(sound), .bases = due.heads, .damaged = std::move(state.damaged)};
+    if (is_fresh && loss && sound == state.snapshots) failForDamage(*loss);
+    state = {.snapshots = std::move(sound), .bases = due.heads, .damaged = std::move(state.damaged), .spoilt = std::move(state.spoilt)};
     for (const std::string_view name : {kNewBytes, kCatalogsUnread}) stage.counters[std::string(name)] = 0;
     plan(stage, state);
   }
@@ -243,7 +258,7 @@ class CopyProgram final : public Program {
       if (head.removed) state.left[source] = destination_.newestFor({head}).front();
     }
     stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
-    parameters_.guards.most_new_bytes == UINT64_MAX ? beginCopying(stage, state) : measureCatalogs(stage, state);
+    parameters_.guards.most_new_bytes == UINT64_MAX ? beginSifting(state) : measureCatalogs(stage, state);
   }
 
   bool isTooMuch(const Stage& stage) const {
@@ -265,6 +280,11 @@ class CopyProgram final : public Program {
         }
       }
     });
+  }
+
+  void beginSifting(State& state) {
+    state.phase = Phase::kSift;
+    sifting_.plan(state);
   }
 
   void beginCopying(Stage& stage, State& state) {
@@ -400,7 +420,7 @@ class CopyProgram final : public Program {
     for (size_t place = 0; place < state.snapshots.size(); ++place) {
       const SnapshotInfo& info = state.snapshots[place];
       if (!heads.contains(info.source)) heads[info.source] = loadBase(state, info.source).value_or(Snapshot{}).tables;
-      Snapshot snapshot = origin_.load(info);
+      Snapshot snapshot = offer_.repository().load(state.offered(info));
       snapshot.info = info;
       visit(place, snapshot, heads[info.source]);
     }
@@ -456,6 +476,8 @@ class CopyProgram final : public Program {
   std::unique_ptr<Repository> own_origin_;
   Repository& origin_;
   Services& services_;
+  Offer offer_{origin_, destination_, services_.run};
+  Sifting sifting_{origin_, destination_, services_};
   uint64_t self_ = randomNumber();
 };
 
@@ -467,6 +489,15 @@ std::vector<SnapshotInfo> plannedSnapshotsIn(ByteView result) {
 
 std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result) {
   return result.empty() ? std::vector<DamagedSnapshot>() : decode<State>(result).damaged;
+}
+
+std::vector<SiftedSnapshot> siftedSnapshotsIn(ByteView result) {
+  std::vector<SiftedSnapshot> sifted;
+  const State state = result.empty() ? State() : decode<State>(result);
+  for (const SnapshotInfo& info : state.snapshots) {
+    if (state.sifted.contains(info.id)) sifted.push_back(state.sifted.at(info.id));
+  }
+  return sifted;
 }
 
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key) {

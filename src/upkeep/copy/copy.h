@@ -51,6 +51,17 @@ struct DamagedSnapshot {
 std::vector<SnapshotInfo> plannedSnapshotsIn(ByteView result);
 std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result);
 
+// One that arrives with less than it has in the origin (sifting.h).
+struct SiftedSnapshot {
+  SnapshotInfo info;    // without that
+  uint64_t erased = 0;  // names
+  uint64_t spoilt = 0;  // likewise, of files that have no contents now
+};
+std::vector<SiftedSnapshot> siftedSnapshotsIn(ByteView result);
+
+// An extract goes with its source.
+inline std::string pulledWith(const SnapshotInfo& info) { return info.extract_of.empty() ? info.source : info.extract_of; }
+
 // Without its ledger.
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key);
 

@@ -5,6 +5,8 @@
 #include "repository/segments.h"
 #include "store/unserved.h"
 #include "upkeep/check/pack_reading.h"
+#include "upkeep/copy/offer.h"
+#include "upkeep/filter/spoilt.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
 
@@ -27,40 +29,42 @@ std::optional<std::string> lossIn(const std::function<void()>& read) {
   }
 }
 
+struct Blame {
+  std::map<SnapshotSet, std::string> damaged;  // each with the message of a loss that they need
+  SnapshotSet spoilt;
+};
+
 class BlameWorker final : public Worker {
  public:
-  BlameWorker(Repository& origin, SegmentCache& scratch, const Stage& stage)
-      : origin_(origin),
-        cache_(origin.store(), origin.sealer(), kCatalogCacheBytes),
-        losses_(scratch, tableOf(stage.tables, kLosses)) {}
+  BlameWorker(Repository& origin, Repository& copy, Services& services, const Stage& stage)
+      : offer_(origin, copy, services.run),
+        cache_(origin_.store(), origin_.sealer(), kCatalogCacheBytes),
+        losses_(services.cache, tableOf(stage.tables, kLosses)) {}
 
   size_t width() const override { return kUpkeepWidth; }
 
   void run(const Task& task, Step& step) override {
-    std::map<SnapshotSet, std::string> blamed;
+    Blame blame;
     const auto trySegment = [&](const Segment& segment, const SnapshotSet& snapshots) {
       if (const auto loss = lossIn([&] { verifySegment(origin_.store(), origin_.sealer(), segment); }))
-        blamed.try_emplace(snapshots, *loss);
+        blame.damaged.try_emplace(snapshots, *loss);
     };
-    Bytes block;
-    std::optional<Loss> loss;
-    const auto tryPiece = [&](ByteView /*key*/, const Chunk& piece, const SnapshotSet& snapshots) {
-      if (const Bytes next = blockKey(piece.content.pack, piece.content.block); std::exchange(block, next) != next) {
-        const std::optional<Bytes> found = losses_.get(block);
-        loss = found ? std::optional(decode<Loss>(*found)) : std::nullopt;
-      }
-      if (loss && loss->takes(piece)) blamed.try_emplace(snapshots, loss->message);
+    const auto blameRow = [&](const filter::LostRow& row) {
+      blame.damaged.try_emplace(row.as_saved, row.why);
+      blame.spoilt.add(row.as_last_copy);
+      blame.spoilt.add(row.as_unfinished);
     };
     // The next plan meets whatever cannot be read here, if it needs that.
     lossIn([&] {
       task.kind == kBlameSegments ? visitSharedObjects(cache_, task, step, trySegment)
-                                  : scanVersions(cache_, task, step, tryPiece);
+                                  : filter::scanLostRows(cache_, losses_, task, step, blameRow);
     });
-    for (const auto& each : blamed) step.put(kBlamed, randomName(), encode(each));
+    if (!blame.damaged.empty()) step.put(kBlamed, randomName(), encode(blame));
   }
 
  private:
-  Repository& origin_;
+  Offer offer_;
+  Repository& origin_ = offer_.repository();
   SegmentCache cache_;
   TableReader losses_;
 };
@@ -106,6 +110,7 @@ void beginBlame(Repository& origin, Stage& stage, State& state) {
       Snapshot snapshot = origin.load(state.snapshots[place]);
       snapshot.info = state.snapshots[place];
       for (const auto& [id, table] : snapshot.tables) segments.add(place, snapshot, id);
+      if (state.sifted.contains(snapshot.info.id)) snapshot.tables = origin.load(state.offered(snapshot.info)).tables;
       pieces.add(place, snapshot);
     });
   }
@@ -114,26 +119,33 @@ void beginBlame(Repository& origin, Stage& stage, State& state) {
   for (const VersionRange& range : pieces.finish()) stage.tasks.push_back(makeTask(kBlamePieces, range, kScanWeight));
 }
 
-std::unique_ptr<Worker> makeBlameWorker(Repository& origin, SegmentCache& scratch, const Stage& stage) {
-  return std::make_unique<BlameWorker>(origin, scratch, stage);
+std::unique_ptr<Worker> makeBlameWorker(Repository& origin, Repository& copy, Services& services, const Stage& stage) {
+  return std::make_unique<BlameWorker>(origin, copy, services, stage);
 }
 
-std::string endBlame(SegmentCache& scratch, Stage& stage, State& state) {
+std::optional<std::string> endBlame(SegmentCache& scratch, Stage& stage, State& state) {
   TableReader blamed(scratch, tableOf(stage.tables, kBlamed));
+  SnapshotSet spoilt;
   for (Cursor rows = blamed.scan({}); rows.row() != nullptr; rows.next(), yieldIfBusy()) {
-    const auto [snapshots, why] = decode<std::pair<SnapshotSet, std::string>>(rows.row()->value);
-    for (const size_t place : snapshots.places()) {
-      if (!isDamaged(state, state.snapshots.at(place))) state.damaged.push_back({state.snapshots[place], why});
+    const auto blame = decode<Blame>(rows.row()->value);
+    spoilt.add(blame.spoilt);
+    for (const auto& [snapshots, why] : blame.damaged) {
+      for (const size_t place : snapshots.places()) {
+        if (!isDamaged(state, state.snapshots.at(place))) state.damaged.push_back({state.snapshots[place], why});
+      }
     }
   }
+  for (const size_t place : spoilt.places()) state.spoilt.insert(pulledWith(state.snapshots.at(place)));
   TableReader losses(scratch, tableOf(stage.tables, kLosses));
-  const std::string first = decode<Loss>(losses.scan({}).row()->value).message;
+  const std::string first =
+      state.failed_pass.empty() ? decode<Loss>(losses.scan({}).row()->value).message : state.failed_pass;
   if (state.has_fetched) {
     stage.tables[kFetched] = tableOf(stage.tables, kWanted);
     stage.tables[kUnfetched] = tableOf(stage.tables, kLosses);
   }
-  std::erase_if(stage.tables, [](const auto& table) { return table.first != kFetched && table.first != kUnfetched; });
-  return first;
+  append(stage.tables[kAllLosses], tableOf(stage.tables, kLosses));
+  dropTablesOfPlan(stage);
+  return spoilt.empty() ? std::optional(first) : std::nullopt;
 }
 
 std::vector<SnapshotInfo> withoutDamaged(Repository& origin, const DueSnapshots& admitted, State& state) {

@@ -18,11 +18,12 @@ void noteCatalogLoss(Step& step, const std::function<void()>& read);
 // As readCompacted(), but nothing if it has noted losses.
 std::optional<Bytes> readOrNoteLosses(Repository& origin, PackFinder& finder, const PackUse& use, Step& step);
 
-// Once a stage has left rows in kLosses.
+// Once a stage has left rows in kLosses, or a pass has failed. `origin` is an Offer's.
 void beginBlame(Repository& origin, Stage& stage, State& state);
-std::unique_ptr<Worker> makeBlameWorker(Repository& origin, SegmentCache& scratch, const Stage& stage);
-// Adds to State::damaged, and clears the tables for a new plan. Returns the message of one loss.
-std::string endBlame(SegmentCache& scratch, Stage& stage, State& state);
+std::unique_ptr<Worker> makeBlameWorker(Repository& origin, Repository& copy, Services& services, const Stage& stage);
+// Adds to State::damaged and State::spoilt, and clears the tables for a new plan. Returns the message of one loss,
+// unless it has found spoilt copies, which that plan does without.
+std::optional<std::string> endBlame(SegmentCache& scratch, Stage& stage, State& state);
 
 // Those that are not known to be damaged. It tries their manifests, and so may add to State::damaged.
 std::vector<SnapshotInfo> withoutDamaged(Repository& origin, const DueSnapshots& admitted, State& state);

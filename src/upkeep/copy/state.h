@@ -4,6 +4,7 @@
 
 #include "format/catalog.h"
 #include "upkeep/copy/copy.h"
+#include "upkeep/filter/state.h"
 
 namespace sheaf::copy {
 
@@ -17,10 +18,16 @@ enum : TableId {
   kDrops,                        // a Comparison's key(), a random name -> Drops
   kPresentAside,                 // during the audit
   kLosses,                       // blockKey() -> check::Loss, in the origin (losses.h)
-  kBlamed,                       // a random name -> a SnapshotSet that needs one of those, and its message
+  kBlamed,                       // a random name -> Blame
   kFetched,                      // kWanted of the run's last plan that has fetched packs
   kUnfetched,                    // kLosses of that
+  kAllLosses,  // and of all plans
 };
+static_assert(kAllLosses == filter::kLostBlocks);
+
+inline void dropTablesOfPlan(Stage& stage) {
+  std::erase_if(stage.tables, [](const auto& table) { return table.first < kFetched || table.first > kAllLosses; });
+}
 
 enum TaskKind : uint8_t {
   kMarkWanted,
@@ -47,7 +54,18 @@ constexpr std::string_view kPacksMended = "packs_mended";
 // Counts the parts of the destination's catalogs that are damaged, and so are missing from kPresent.
 constexpr std::string_view kCatalogsUnread = "catalogs_unread";
 
-enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal, kMeasure, kAudit, kBlame };
+enum class Phase : uint8_t { kStart, kCatalogs, kLists, kPacks, kListing, kSeal, kMeasure, kAudit, kBlame, kSift };
+
+// See sifting.h.
+struct Pass {
+  std::string source;
+  filter::Mode mode = filter::Mode::kSelect;
+  std::vector<uint32_t> places;  // in State::snapshots
+  std::string erasure;           // for kSelect: the id of the one to repeat
+  filter::Selection selection;
+  bool always_writes = false;
+  Bytes state;  // the filter's
+};
 
 struct State {
   Phase phase = Phase::kStart;
@@ -64,7 +82,15 @@ struct State {
   bool has_fetched = false;                       // the packs of the plan before that
   std::map<std::string, SnapshotInfo> baselines;  // by source (alarm.h)
   std::map<std::string, SnapshotInfo> left;       // Repository::newestFor() those `bases` that are removed
+  std::set<std::string> spoilt;  // the sources with last copies among kAllLosses
+  std::vector<Pass> passes;  // that are left
+  std::string failed_pass;  // the damage that has stopped one
+  std::map<std::string, SiftedSnapshot> sifted;  // by id
 
+  // One of `snapshots`, as an Offer has it.
+  SnapshotInfo offered(const SnapshotInfo& info) const {
+    return sifted.contains(info.id) ? sifted.at(info.id).info : info;
+  }
   SnapshotInfo newestFor(const SnapshotInfo& base) const {
     return left.contains(base.source) ? left.at(base.source) : base;
   }

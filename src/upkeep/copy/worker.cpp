@@ -4,13 +4,13 @@
 #include "engine/partition.h"
 #include "repository/joined_bundle.h"
 #include "repository/pack_finder.h"
-#include "store/paced.h"
 #include "store/unserved.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/alarm.h"
 #include "upkeep/copy/catalogs.h"
 #include "upkeep/copy/losses.h"
+#include "upkeep/copy/offer.h"
 #include "upkeep/copy/widening.h"
 #include "upkeep/erase/records.h"
 #include "upkeep/joining.h"
@@ -37,8 +37,7 @@ class CopyWorker final : public Worker {
   CopyWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services, ObjectSink& sink)
       : destination_(destination),
         origin_location_(origin.access().location),
-        paced_(origin.store()),
-        origin_(paced_, *no_ledger_, origin.access().key),
+        offer_(origin, destination, services.run),
         services_(services),
         sink_(sink),
         origin_cache_(origin_.store(), origin_.sealer(), kCatalogCacheBytes),
@@ -56,9 +55,10 @@ class CopyWorker final : public Worker {
         is_cold_(stage.is_cold) {
     const auto state = decode<State>(stage.state);
     for (const SnapshotInfo& info : state.snapshots) {
-      sources_.insert(info.extract_of.empty() ? info.source : info.extract_of);
+      sources_.insert(pulledWith(info));
       has_extracts_ |= !info.extract_of.empty();
       const auto base = state.bases.find(info.source);
+      follows_sifted_ |= base != state.bases.end() && base->second.arrival.value_or(PullDates()).is_sifted;
       has_gap_ |=
           base != state.bases.end() && (base->second.removed || base->second.stepped_back_at != info.stepped_back_at);
     }
@@ -70,7 +70,7 @@ class CopyWorker final : public Worker {
 
   size_t width() const override { return kUpkeepWidth; }
 
-  Throttle* throttle() override { return &paced_.throttle(); }
+  Throttle* throttle() override { return &offer_.throttle(); }
 
   void run(const Task& task, Step& step) override {
     try {
@@ -165,12 +165,14 @@ class CopyWorker final : public Worker {
            unfetched_.scan(prefixRange(packRowKey(use.pack))).row() == nullptr;
   }
 
-  // Only a pull that has published some of its snapshots leaves a need for that. What was erased must not come back.
+  // Only a copy that lacks some of what its origin has built on needs that. What was erased must not come back.
   bool mayWiden(const PackUse& use) {
-    const auto isPulled = [&](const Erasure& erasure) { return sources_.contains(erasure.source); };
-    const std::vector<Erasure> erasures = listErasures(destination_);
-    if (has_extracts_ || has_gap_) return std::ranges::none_of(erasures, isPulled);
-    return erasures.empty() && !damageIn([&] { readCompacted(destination_, copies_, use); });
+    if (follows_sifted_) return true;
+    const auto mayBeUndone = [&](const auto& source) { return !unrememberedErasures(destination_, source).empty(); };
+    const auto hasErased = [&](const auto& source) { return !listErasures(destination_, source).empty(); };
+    if (std::ranges::any_of(sources_, mayBeUndone)) return false;
+    return has_extracts_ || has_gap_ || std::ranges::any_of(sources_, hasErased) ||
+           !damageIn([&] { readCompacted(destination_, copies_, use); });
   }
 
   bool isLacking(const PackUse& use) {
@@ -264,9 +266,8 @@ class CopyWorker final : public Worker {
 
   Repository& destination_;
   std::string origin_location_;
-  PacedStore paced_;
-  std::unique_ptr<Ledger> no_ledger_ = makeMemoryLedger();
-  Repository origin_;
+  Offer offer_;
+  Repository& origin_ = offer_.repository();
   Services& services_;
   ObjectSink& sink_;
   SegmentCache origin_cache_;
@@ -285,6 +286,7 @@ class CopyWorker final : public Worker {
   std::set<std::string> sources_;  // that it pulls
   bool has_extracts_ = false;      // of those
   bool has_gap_ = false;           // one of those was not built on the copy's newest
+  bool follows_sifted_ = false;  // or on more than the copy has of that
   std::set<PackId> suspects_;
 };
 

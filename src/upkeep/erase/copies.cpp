@@ -93,7 +93,7 @@ std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& 
   // The origin has built on it, even if the copy has given it up.
   const std::vector<SnapshotInfo> heads = copy.headsOf(source);
   const SnapshotInfo head = heads.empty() ? SnapshotInfo() : heads[0];
-  std::vector<Erasure> erasures = listErasures(copy, source);
+  std::vector<Erasure> erasures = unrememberedErasures(copy, source);
   std::erase_if(erasures, [&](const Erasure& own) {
     return own.last_sequence > 0 ? head.sequence > own.last_sequence : head.arrival && head.arrival->pulled > own.time;
   });

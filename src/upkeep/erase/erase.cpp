@@ -65,7 +65,9 @@ class Erase final : public filter::Filter {
       const auto head = std::ranges::find(heads, listed.id, &SnapshotInfo::id);
       if (head != heads.end()) info->edition = std::max(info->edition, head->edition);
       state.snapshots.push_back({.info = *info, .stays = !listed.holds.empty()});
+      if (info->arrival) state.own_erased = erasedPrefix(parameters_.source, services.run);
     }
+    state.names_cold_bundles = true;
     if (selection.elsewhere == Elsewhere::kLeave) return;
     const std::optional<SnapshotInfo> newest = repository.newest(parameters_.source);
     if (newest && hasUnknownMounts(repository.load(*newest))) {

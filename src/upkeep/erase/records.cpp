@@ -4,6 +4,7 @@
 #include "base/warnings.h"
 #include "format/tagged.h"
 #include "repository/sealed_object.h"
+#include "upkeep/filter/erased.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -45,6 +46,11 @@ void forEachRecord(Repository& repository, const std::vector<std::string>& keys,
     const auto read = [&] { visit(getSealed<Record>(repository.store(), repository.sealer(), key)); };
     if (const auto damage = damageIn([&] { tolerate(Fault::kNotFound, read); })) warnUser(*damage);
   }
+}
+
+std::vector<std::string> startingWith(std::vector<std::string> keys, const std::string& prefix) {
+  std::erase_if(keys, [&](const std::string& key) { return !key.starts_with(prefix); });
+  return keys;
 }
 
 }  // namespace
@@ -105,6 +111,38 @@ std::vector<std::string> openTrails(Repository& repository, const std::string& s
   std::vector<std::string> keys = listKeys(repository.store(), stored::kTrails.folder(source) + subject + '/');
   std::erase_if(keys, [&](const std::string& key) { return ended.contains(runOfTrail(key)); });
   return keys;
+}
+
+std::vector<std::string> trailOf(Repository& repository, const Erasure& erasure) {
+  return startingWith(listKeys(repository.store(), stored::kTrails.folder(erasure.source)),
+                      trailPrefix(erasure.source, erasure.subject, erasure.id));
+}
+
+std::string erasedPrefix(const std::string& source, const std::string& run) {
+  return stored::kErased.folder(source) + run + '-';
+}
+
+std::vector<RememberedErasure> rememberedErasures(Repository& copy, const std::string& source) {
+  std::vector<RememberedErasure> remembered;
+  const std::vector<Erasure> receipts = listErasures(copy, source);
+  if (receipts.empty()) return remembered;
+  const std::vector<std::string> keys = listKeys(copy.store(), stored::kErased.folder(source));
+  for (const Erasure& receipt : receipts) {
+    const auto named = [&](std::string_view name) {
+      return startingWith(keys, erasedPrefix(source, receipt.id).append(name));
+    };
+    if (const std::vector<std::string> selections = named(filter::kErasedSelectionName); !selections.empty())
+      remembered.push_back({receipt, selections.front(), named(filter::kErasedPartName)});
+  }
+  return remembered;
+}
+
+std::vector<Erasure> unrememberedErasures(Repository& copy, const std::string& source) {
+  std::vector<Erasure> receipts = listErasures(copy, source);
+  if (receipts.empty()) return receipts;
+  for (const RememberedErasure& each : rememberedErasures(copy, source))
+    std::erase_if(receipts, [&](const Erasure& receipt) { return receipt.id == each.receipt.id; });
+  return receipts;
 }
 
 void noteCopy(Repository& origin, const RepositoryAccess& copy) try {

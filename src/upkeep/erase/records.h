@@ -64,6 +64,18 @@ std::string trailPrefix(const std::string& source, const std::string& subject, c
 std::string runOfTrail(std::string_view key);
 // The keys of those that no erasure here has followed to its end.
 std::vector<std::string> openTrails(Repository& repository, const std::string& source, const std::string& subject);
+std::vector<std::string> trailOf(Repository& repository, const Erasure& erasure);
+
+// One that a pull can repeat (upkeep/filter/erased.h), with the keys of what it has stored for that.
+struct RememberedErasure {
+  Erasure receipt;
+  std::string selection;
+  std::vector<std::string> parts;
+};
+std::string erasedPrefix(const std::string& source, const std::string& run);
+std::vector<RememberedErasure> rememberedErasures(Repository& copy, const std::string& source);
+// The others: those of release 0.5.0, and those from before the source's first pull.
+std::vector<Erasure> unrememberedErasures(Repository& copy, const std::string& source);
 
 // Tells the origin where it has a copy, if it can be written to.
 void noteCopy(Repository& origin, const RepositoryAccess& copy);

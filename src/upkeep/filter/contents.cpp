@@ -136,6 +136,18 @@ SnapshotSet sharesChosenContents(Tools& tools, ObjectId id, ObjectMarks marks, c
   return shares;
 }
 
+std::vector<Bytes> someChosenContents(Tools& tools, const Task& task, Step& step) {
+  TableReader& contents = tools.table(kContents);
+  const auto range = decode<KeyRange>(task.state);
+  std::vector<Bytes> keys;
+  if (spawnPartitions(contents, range, {.kind = task.kind, .rows = kRowsInTask, .weight = task.weight}, step))
+    return keys;
+  for (Cursor rows = contents.scan(range); rows.row(); rows.next(), yieldIfBusy()) keys.emplace_back(rows.row()->key);
+  return keys;
+}
+
+void tieToItsId(Bytes& content) { content.replace(content.size() - kTraitBytes, kTraitBytes, kTraitBytes, '\0'); }
+
 void addContents(TaskKinds& kinds, Tools& tools) {
   kinds.add(kNoteChunks, tools, noteChunks);
   kinds.add(kNoteContents, std::bind_front(noteContents, std::ref(tools)));

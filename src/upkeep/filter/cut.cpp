@@ -115,8 +115,24 @@ void cut(Tools& tools, const Task& task, Step& step) {
   counting.write(step);
 }
 
+void countSpoilt(Tools& tools, const Task& task, Step& step) {
+  SumsByDirectory sums;
+  Counting counting;
+  tools.visitObjects(kSpoilt, task, step, [&](ObjectId id, MarkCursor& marks, VersionCursor& objects) {
+    const SnapshotSet spoilt = marks.takeObject()[idKey(id)];
+    ObjectVersions object(objects, id);
+    for (auto& [record, snapshots] : object.records) snapshots.keep(spoilt);
+    sums.post(object.records, object.backlinks, /*adds=*/false);
+  });
+  sums.write(tools.history(), counting, step);
+  counting.write(step);
+}
+
 }  // namespace
 
-void addCutting(TaskKinds& kinds, Tools& tools) { kinds.add(kCut, std::bind_front(cut, std::ref(tools))); }
+void addCutting(TaskKinds& kinds, Tools& tools) {
+  kinds.add(kCut, std::bind_front(cut, std::ref(tools)));
+  kinds.add(kCountSpoilt, std::bind_front(countSpoilt, std::ref(tools)));
+}
 
 }  // namespace sheaf::filter

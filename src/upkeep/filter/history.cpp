@@ -11,11 +11,15 @@ constexpr size_t kMostRemembered = 100'000;
 
 }  // namespace
 
-ObjectVersions::ObjectVersions(VersionCursor& objects, ObjectId id) {
+ObjectVersions::ObjectVersions(VersionCursor& objects, ObjectId id, const std::function<void(const Row&)>& visit) {
+  const auto pass = [&] {
+    if (visit) visit(*objects.row());
+    objects.next();
+  };
   const Bytes record = recordKey(id);
-  for (objects.seek(record); objects.isAt(record); objects.next())
+  for (objects.seek(record); objects.isAt(record); pass())
     records.emplace_back(decodeRecord(objects.row()->value), objects.won());
-  for (const Bytes prefix = partRange(id, ObjectPart::kBacklink).from; objects.isAt(prefix); objects.next())
+  for (const Bytes prefix = partRange(id, ObjectPart::kBacklink).from; objects.isAt(prefix); pass())
     backlinks.emplace_back(objects.row()->key, objects.won());
 }
 

@@ -11,8 +11,8 @@ template <typename T>
 using Versions = std::vector<std::pair<T, SnapshotSet>>;
 
 struct ObjectVersions {
-  // Moves the cursor past them.
-  ObjectVersions(VersionCursor& objects, ObjectId id);
+  // Moves the cursor past them, and shows `visit` each row.
+  ObjectVersions(VersionCursor& objects, ObjectId id, const std::function<void(const Row&)>& visit = {});
   SnapshotSet asDirectory() const;
 
   Versions<ObjectRecord> records;

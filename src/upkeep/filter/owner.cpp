@@ -9,9 +9,16 @@ namespace {
 Bytes staysKey(ObjectId directory) { return idKey(directory) + '\1'; }
 
 void findOwned(Tools& tools, const Task& task, Step& step) {
+  std::map<uint32_t, bool> known;
+  const auto isOwner = [&](uint32_t user) {
+    if (tools.selection.owner) return user == tools.selection.owner;
+    const auto [answer, is_new] = known.try_emplace(user);
+    if (is_new) answer->second = digestOfOwner(tools.repository.sealer(), user) == tools.selection.owner_digest;
+    return answer->second;
+  };
   scanVersionRows(tools.cache, task, 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
     if (parseObjectKey(row.key).part == ObjectPart::kRecord &&
-        decodeRecord(row.value).attributes.uid == tools.selection.owner)
+        isOwner(decodeRecord(row.value).attributes.uid))
       mark(step, kOwned, row.key, snapshots);
   });
 }
@@ -53,10 +60,12 @@ void findOthers(Tools& tools, const Task& task, Step& step) {
     const SnapshotSet& own = directories.at(recordKey(keyId(row.key)));
     if (!own.meets(snapshots)) return;
     const NameRow entry = decodeName(row.value);
-    const SnapshotSet others = (own & snapshots) - marksAt(owned, recordKey(entry.id));
+    const Bytes backlink = backlinkKey(entry.id, keyId(row.key), row.key.substr(kIdBytes));
+    SnapshotSet others = (own & snapshots) - marksAt(owned, recordKey(entry.id));
+    if (!others.empty()) others.remove(marksAt(tools.table(kMet), backlink));
     if (entry.excluded || others.empty()) return;
     const SnapshotSet bare = others & asBareName(tools.history(), entry.id);
-    mark(step, kMet, backlinkKey(entry.id, keyId(row.key), row.key.substr(kIdBytes)), bare);
+    mark(step, kMet, backlink, bare);
     shared[keyId(row.key)].add(others - bare);
     step.noteProgress();
   });

@@ -21,7 +21,9 @@ class Sieve {
       : extracts_(tools.selection.extracts()),
         has_names_(has_names),
         objects_(tools.table(kChosenObjects), {from}),
-        names_(tools.table(has_names ? kChosenNames : kMet), {from}) {}
+        names_(tools.table(has_names ? kChosenNames : kMet), {from}),
+        spoilt_(tools.table(kSpoilt), {from}),
+        spoilt_chunks_(tools.table(kSpoilt), {from}) {}
 
   // Leaves those in which the row stays.
   void apply(const Row& row, SnapshotSet& snapshots) {
@@ -29,7 +31,15 @@ class Sieve {
     const bool is_name = has_names_ || parseObjectKey(row.key).part == ObjectPart::kBacklink;
     if (extracts_) return snapshots.keep(is_name ? names_.at(row.key) : object);
     snapshots.remove(object);
-    if (is_name) snapshots.remove(names_.at(row.key));
+    if (is_name) return snapshots.remove(names_.at(row.key));
+    snapshots.remove(spoilt_.at(row.key.substr(0, kIdBytes)));
+    snapshots.remove(spoilt_chunks_.at(row.key));
+  }
+
+  // Of those that have lost it: the ones that keep it as the record of a file which was never read.
+  SnapshotSet whereUnread(const Row& row, const SnapshotSet& snapshots) {
+    if (has_names_ || parseObjectKey(row.key).part != ObjectPart::kRecord) return {};
+    return snapshots & spoilt_.at(row.key.substr(0, kIdBytes));
   }
 
  private:
@@ -37,6 +47,8 @@ class Sieve {
   bool has_names_;
   MarkCursor objects_;
   MarkCursor names_;
+  MarkCursor spoilt_;
+  MarkCursor spoilt_chunks_;
 };
 
 // One piece of one table. The rows that the same snapshots are to hold become one layer.
@@ -61,14 +73,17 @@ class Layers {
       if (version.wins == rows.won()) continue;
       is_cut = true;
       ++counting_.in(rows.won() - version.wins).dropped;
+      if (const SnapshotSet unread = sieve_.whereUnread(*rows.row(), rows.won()); !unread.empty()) {
+        const ObjectRecord record{.attributes = decodeRecord(version.value).attributes, .data = ObjectRecord::kMissing};
+        writerFor(unread).add({key_, encodeRecord(record), version.stamp});
+      }
     }
     for (std::span left(versions_.data(), count); !left.empty(); left = left.subspan(1)) {
       const Version& version = left.front();
       const auto isHidden = [&](const Version& lower) { return !lower.deleted && lower.holders.meets(version.wins); };
       if (version.deleted ? is_cut || std::ranges::none_of(left, isHidden) : version.wins.empty()) continue;
       // A snapshot that loses a row must not see the one below it.
-      writers_.try_emplace(is_cut ? version.wins : version.holders, tools_.repository.sealer(), sink_)
-          .first->second.add({key_, version.value, version.stamp, version.deleted});
+      writerFor(is_cut ? version.wins : version.holders).add({key_, version.value, version.stamp, version.deleted});
     }
   }
 
@@ -90,6 +105,10 @@ class Layers {
     SnapshotSet holders;
     SnapshotSet wins;
   };
+
+  SegmentWriter& writerFor(const SnapshotSet& snapshots) {
+    return writers_.try_emplace(snapshots, tools_.repository.sealer(), sink_).first->second;
+  }
 
   Tools& tools_;
   Sieve& sieve_;

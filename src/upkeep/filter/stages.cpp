@@ -124,7 +124,9 @@ void planManifests(Lead& run) {
   });
 }
 
-bool byOwner(Lead& run) { return run.filter.selection.owner.has_value(); }
+bool byOwner(Lead& run) { return run.filter.selection.owner || !run.filter.selection.owner_digest.empty(); }
+bool erasesAgain(Lead& run) { return run.state.mode == Mode::kEraseAgain; }
+bool selects(Lead& run) { return run.state.mode == Mode::kSelect; }
 bool erases(Lead& run) { return !run.filter.selection.extracts(); }
 
 void planFollowingTrails(Lead& run) {
@@ -136,7 +138,25 @@ void planOwnTrail(Lead& run) {
   run.scan(kContents, kStoreContents);
 }
 
-bool mayLeaveOnTape(Lead& run) { return erases(run) && hasLargeBundles(run.filter.repository.store()); }
+void planRecalling(Lead& run) {
+  for (const std::string& key : run.state.erased) run.stage.tasks.push_back(makeTask(kRecall, key));
+}
+
+void planFindingTraces(Lead& run) {
+  run.scanTrees(kObjectsTable, kFindSharers);
+  run.scanTrees(kObjectsTable, kFindDeletedBacklinks);
+  run.scanTrees(kNamesTable, kFindDeletedNames);
+}
+
+bool remembers(Lead& run) { return !run.state.own_erased.empty(); }
+
+void planRemembering(Lead& run) {
+  run.stage.tasks.push_back(makeTask(kRememberSelection, Bytes()));
+  run.scan(kMet, kRememberRows);
+  run.scan(kContents, kRememberContents);
+}
+
+bool mayLeaveOnTape(Lead& run) { return run.state.names_cold_bundles && hasLargeBundles(run.filter.repository.store()); }
 
 void planPackUses(Lead& run) {
   // A large file that shares some contents may have more.
@@ -151,7 +171,12 @@ bool hasWidened(Lead& run) {
 
 std::span<const StageRow<Lead>> stages() {
   static const std::vector<StageRow<Lead>> kRows{
-      {.id = "begin", .shown = "find", .plan = begin},
+      {.id = "begin", .shown = "find", .plan = begin, .jumps = {{selects, "descend"}, {erasesAgain, "recall"}}},
+      {.id = "spoilt", .shown = "find", .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSpoilt); }},
+      {.id = "recount", .shown = "find", .plan = [](Lead& run) { run.scan(kSpoilt, kCountSpoilt); }, .jumps = {{nullptr, "cut"}}},
+      {.id = "recall", .shown = "find", .plan = planRecalling},
+      {.id = "traces", .shown = "find", .plan = planFindingTraces},
+      {.id = "carried", .shown = "find", .plan = [](Lead& run) { run.scan(kShared, kFindCarried); }, .jumps = {{nullptr, "others"}}},
       {.id = "descend", .shown = "find", .due = [](Lead& run) { return !byOwner(run); }, .plan = planDescent},
       {.id = "owned",
        .shown = "find",
@@ -159,12 +184,13 @@ std::span<const StageRow<Lead>> stages() {
        .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindOwned); }},
       {.id = "others",
        .shown = "find",
-       .due = byOwner,
+       .due = [](Lead& run) { return hasRows(run.stage.tables, kOwned); },
        .plan = [](Lead& run) { run.scanTrees(kNamesTable, kFindOthers); }},
       {.id = "choose",
        .shown = "find",
        .plan = planChoosingOwned,
-       .finish = [](Lead& run) { run.stage.tables.erase(kOwned); }},
+       .finish = [](Lead& run) { run.stage.tables.erase(kOwned); },
+       .jumps = {{erasesAgain, "lost"}}},
       {.id = "trails", .shown = "find", .plan = planFollowingTrails},
       {.id = "originals",
        .shown = "find",
@@ -208,6 +234,9 @@ std::span<const StageRow<Lead>> stages() {
        .shown = "seal",
        .due = [](Lead& run) { return !run.state.own_trail.empty(); },
        .plan = planOwnTrail},
+      // A file that shares some contents may have more.
+      {.id = "all contents", .shown = "seal", .due = remembers, .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
+      {.id = "remember", .shown = "seal", .due = remembers, .plan = planRemembering},
       {.id = "manifests", .shown = "seal", .plan = planManifests},
       {.id = "end", .shown = "publish", .plan = [](Lead& run) { run.stage.last = true; }},
   };

@@ -24,12 +24,24 @@ struct Selection {
   // begins, and the root of each location.
   std::vector<Bytes> start;
   std::map<std::string, std::vector<Bytes>> roots;
+  Bytes owner_digest;  // digestOfOwner(), in place of `owner` where it is stored for good
 
   // Then what is chosen stays, and all else goes.
   bool extracts() const { return !projects.empty(); }
 };
 
 inline Bytes digestOfName(Sealer& sealer, ByteView name) { return sealer.digest(Bytes("name ").append(name)); }
+inline Bytes digestOfOwner(Sealer& sealer, uint32_t owner) { return sealer.digest("owner " + encode(owner)); }
+
+// The last two are for pulls, and have an empty Selection.
+enum class Mode : uint8_t {
+  kSelect,
+  kEraseAgain,    // erased.h
+  kGiveUpSpoilt,  // spoilt.h
+};
+
+// For that: blockKey() -> check::Loss. The run has it before the filter begins.
+constexpr TableId kLostBlocks = 28;
 
 // The audit of the new catalogs has those of check and of catalog/reach.h. "Marks" are as in marks.h.
 enum : TableId {
@@ -48,6 +60,10 @@ enum : TableId {
   kShared,         // marks of the objects that have any of kContents (contents.cpp)
   kPackUses,       // upkeep/pack_uses.h
   kColdShares,     // a bundle, a pack -> what is in use of it
+  kErasedRows,     // an id, a mark (erased.cpp) -> the time of the first snapshot that has lost that name
+  kErasedNames,    // a directory's id, a short digest of a name -> (empty)
+  kTraces,         // has rows if the catalogs hold deletions of those
+  kSpoilt,         // marks: idKey() of the files that lose their contents, and the keys of unfinished chunks that go
   kTableEnd
 };
 using check::kProblems;
@@ -79,6 +95,15 @@ enum TaskKind : uint8_t {
   kStoreIds,
   kStoreContents,
   kFollowTrail,
+  kRememberSelection,
+  kRememberRows,
+  kRememberContents,
+  kRecall,
+  kFindCarried,
+  kFindDeletedNames,
+  kFindDeletedBacklinks,
+  kFindSpoilt,
+  kCountSpoilt,
   kRewrite = 128,  // plus the table
 };
 
@@ -145,6 +170,10 @@ struct State {
   std::set<uint32_t> lasting_mounts;  // the crossed ones for whose ids a snapshot vouches
   std::vector<std::string> trails;    // the keys of those to start from (trail.h)
   std::string own_trail;              // how the keys of its own begin, if it stores one
+  bool names_cold_bundles = false;
+  Mode mode = Mode::kSelect;
+  std::vector<std::string> erased;  // for kEraseAgain: the keys of the parts
+  std::string own_erased;           // how the keys of its own begin, if it remembers what it erases
 
   // For the audit, which reads such a tree as one more snapshot.
   uint32_t placeWithLost(uint32_t place) const { return place + snapshots.size(); }

@@ -39,6 +39,7 @@ class Tools {
 
   History& history();
   TableReader& table(TableId id);
+  const SnapshotSet& all() const { return all_; }
   // The snapshots whose filesystem vouches for that id.
   SnapshotSet whereLasting(ObjectId id) const;
   // Those, and all in which the id means the same.
@@ -90,6 +91,8 @@ void addChoosing(TaskKinds& kinds, Tools& tools);
 void addChoosingByOwner(TaskKinds& kinds, Tools& tools);
 void addContents(TaskKinds& kinds, Tools& tools);
 void addTrails(TaskKinds& kinds, Tools& tools);
+void addErased(TaskKinds& kinds, Tools& tools);
+void addSpoilt(TaskKinds& kinds, Tools& tools);
 void addCutting(TaskKinds& kinds, Tools& tools);
 void addRewriting(TaskKinds& kinds, Tools& tools);
 void addSideTables(TaskKinds& kinds, Tools& tools);
@@ -97,6 +100,11 @@ void addSideTables(TaskKinds& kinds, Tools& tools);
 // By its marks in kShared: the snapshots in which it is a chosen file that has only got another id, or lies on another
 // filesystem. With another id and another owner it is somebody's own copy.
 SnapshotSet sharesChosenContents(Tools& tools, ObjectId id, ObjectMarks marks, const ObjectVersions& object);
+
+// Runs a task whose state is a KeyRange of kContents: spawns its pieces, or returns its keys.
+std::vector<Bytes> someChosenContents(Tools& tools, const Task& task, Step& step);
+// Changes such a key, so that no file with another id shares it.
+void tieToItsId(Bytes& content);
 
 // With its new tables and sums. It stores the rows of its projects.
 Snapshot filtered(Tools& tools, size_t place, const std::string& new_id);

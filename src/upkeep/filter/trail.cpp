@@ -18,8 +18,6 @@ struct tagged::Schema<filter::Trail> {
 namespace filter {
 namespace {
 
-constexpr size_t kContentsInTrail = 16384;
-
 void store(Tools& tools, const Trail& trail) {
   putSealed(tools.repository.store(), tools.repository.sealer(), tools.state.own_trail + randomName(), trail);
 }
@@ -41,13 +39,7 @@ void storeIds(Tools& tools, const Task& task, Step& step) {
 }
 
 void storeContents(Tools& tools, const Task& task, Step& step) {
-  TableReader& contents = tools.table(kContents);
-  const auto range = decode<KeyRange>(task.state);
-  if (spawnPartitions(contents, range, {.kind = task.kind, .rows = kContentsInTrail, .weight = task.weight}, step))
-    return;
-  Trail trail;
-  for (Cursor rows = contents.scan(range); rows.row(); rows.next(), yieldIfBusy())
-    trail.contents.emplace_back(rows.row()->key);
+  const Trail trail{.contents = someChosenContents(tools, task, step)};
   if (!trail.contents.empty()) store(tools, trail);
 }
 

@@ -1,0 +1,151 @@
+#include "upkeep/copy/sifting.h"
+
+#include "backup/run/handover.h"
+#include "repository/sealed_object.h"
+#include "store/listing_lag.h"
+#include "upkeep/copy/offer.h"
+#include "upkeep/erase/records.h"
+#include "upkeep/filter/filter.h"
+
+namespace sheaf::copy {
+namespace {
+
+using filter::Mode;
+
+class PassFilter final : public filter::Filter {
+ public:
+  PassFilter(Offer& offer, Repository& copy, Services& services, const State& pull)
+      : Filter(offer.repository(), services, pull.passes.front().selection), copy_(copy), pull_(pull) {}
+
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
+
+  void begin(filter::State& state) override {
+    state.mode = pass_.mode;
+    for (const uint32_t place : pass_.places) state.snapshots.push_back({pull_.offered(pull_.snapshots[place])});
+    if (pass_.mode == Mode::kGiveUpSpoilt) return;
+    for (const RememberedErasure& each : rememberedErasures(copy_, pass_.source)) {
+      if (pass_.mode == Mode::kEraseAgain) state.erased.insert(state.erased.end(), each.parts.begin(), each.parts.end());
+      if (each.receipt.id != pass_.erasure) continue;
+      state.trails = trailOf(copy_, each.receipt);
+      state.own_erased = erasedPrefix(pass_.source, pass_.erasure);
+    }
+  }
+
+  bool approve(const Stage& stage, filter::State& state) override {
+    const auto hasAny = [&](TableId table) { return hasRows(stage.tables, table); };
+    const auto isCut = [](const filter::Counts& each) { return each.sums != Sums{} || each.lost > 0; };
+    return pass_.always_writes || hasAny(filter::kChosenObjects) || hasAny(filter::kTraces) ||
+           hasAny(filter::kSpoilt) || std::ranges::any_of(counts(stage, state), isCut);
+  }
+
+  std::string idFor(const SnapshotInfo& original) override { return original.id; }
+
+  Bytes prepare(Snapshot snapshot, const SnapshotInfo& /*original*/, const filter::Counts& counts) override {
+    if (counts.dropped > 0) ++snapshot.info.edition;
+    addToSavedBytes(snapshot, counts.sums.bytes);
+    const std::string key = stored::kSegments.folder(services.run) + randomName();
+    putSealed(repository.store(), repository.sealer(), key, snapshot);
+    SiftedSnapshot sifted = pull_.sifted.contains(snapshot.info.id) ? pull_.sifted.at(snapshot.info.id) : SiftedSnapshot();
+    sifted.info = snapshot.info;
+    sifted.info.manifest = key;
+    const Sums gone = Sums{} - counts.sums;
+    (pass_.mode == Mode::kGiveUpSpoilt ? sifted.spoilt : sifted.erased) += gone.files + gone.directories + counts.lost;
+    return encode(sifted);
+  }
+
+  Bytes result(const Stage& /*stage*/, const filter::State& state) override { return state.refusal; }
+
+ private:
+  Repository& copy_;
+  const State& pull_;
+  const Pass& pass_ = pull_.passes.front();
+};
+
+class PassWorker final : public Worker {
+ public:
+  PassWorker(Repository& origin, Repository& copy, Services& services, Stage stage, ObjectSink& sink)
+      : offer_(origin, copy, services.run),
+        state_(decode<State>(stage.state)),
+        filter_(offer_, copy, services, state_),
+        stage_(std::move(stage)) {
+    stage_.state = state_.passes.front().state;
+    worker_ = filter_.makeWorker(stage_, sink);
+  }
+
+  size_t width() const override { return worker_->width(); }
+  void run(const Task& task, Step& step) override { worker_->run(task, step); }
+  Throttle* throttle() override { return &offer_.throttle(); }
+
+ private:
+  Offer offer_;
+  State state_;
+  PassFilter filter_;
+  Stage stage_;
+  std::unique_ptr<Worker> worker_;
+};
+
+std::vector<uint32_t> placesOf(const State& state, const std::string& source) {
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; place < state.snapshots.size(); ++place) {
+    if (pulledWith(state.snapshots[place]) == source) places.push_back(place);
+  }
+  return places;
+}
+
+}  // namespace
+
+void Sifting::plan(State& state) {
+  std::set<std::string> sources;
+  for (const SnapshotInfo& info : state.snapshots) sources.insert(pulledWith(info));
+  for (const std::string& source : sources) {
+    planErasures(source, state);
+    if (state.spoilt.contains(source)) state.passes.push_back({source, Mode::kGiveUpSpoilt, placesOf(state, source)});
+  }
+}
+
+void Sifting::planErasures(const std::string& source, State& state) {
+  const std::vector<RememberedErasure> erasures = rememberedErasures(copy_, source);
+  if (erasures.empty()) return;
+  Pass again{source, Mode::kEraseAgain, placesOf(state, source)};
+  const uint64_t head = state.bases.contains(source) ? state.bases.at(source).sequence : 0;
+  for (const auto& [receipt, selection, parts] : erasures) {
+    // It was for what forgotten snapshots had left, which nothing can recognise.
+    again.always_writes |=
+        parts.empty() && std::ranges::count(listErasures(origin_, source), receipt.subject, &Erasure::subject) == 0;
+    // The erasure would have searched these, had they been here. A slow clock there misleads only one pull.
+    Pass late{.source = source, .places = again.places, .erasure = receipt.id};
+    std::erase_if(late.places, [&](uint32_t place) {
+      const SnapshotInfo& info = state.snapshots[place];
+      return info.started > receipt.time || (info.extract_of.empty() && head > receipt.last_sequence);
+    });
+    if (late.places.empty()) continue;
+    late.selection = getSealed<filter::Selection>(copy_.store(), copy_.sealer(), selection);
+    state.passes.push_back(std::move(late));
+  }
+  state.passes.push_back(std::move(again));
+}
+
+void Sifting::advance(Stage& stage, State& state) {
+  Offer offer(origin_, copy_, services_.run);
+  PassFilter filter(offer, copy_, services_, state);
+  Pass& pass = state.passes.front();
+  stage.state = pass.state;
+  filter.advance(stage);
+  pass.state = stage.state;
+  if (!std::exchange(stage.last, false)) return;
+  state.failed_pass = stage.state;
+  filter.forEachPrepared(stage, [&](ByteView prepared) {
+    const auto sifted = decode<SiftedSnapshot>(prepared);
+    state.sifted[sifted.info.id] = sifted;
+  });
+  if (pass.mode == Mode::kSelect && hasRows(stage.tables, filter::kStaged))
+    outwaitListingLag(copy_.store(), "so that nothing erased is overlooked");
+  dropTablesOfPlan(stage);
+  state.passes.erase(state.passes.begin());
+}
+
+std::unique_ptr<Worker> Sifting::makeWorker(const Stage& stage, ObjectSink& sink) {
+  return std::make_unique<PassWorker>(origin_, copy_, services_, stage, sink);
+}
+
+}  // namespace sheaf::copy
