@@ -58,6 +58,7 @@ void findWhatIsLeft(Repository& origin, Repository& copy, const std::string& sou
   }
   noteDamaged(left.unreadable, outcome);
   outcome.is_behind |= !left.unreadable.empty();
+  outcome.declined = std::move(left.declined);
   outcome.refusals.merge(left.refusals);
   outcome.passed_over = snapshotsPassedOver(origin, copy, source);
   if (isSet(copy.store(), kVaultSetting)) outcome.alarms = standingAlarms(copy, copy.listing(source));

@@ -90,7 +90,7 @@ void Archive::checkSnapshots() {
 }
 
 std::vector<SnapshotInfo> Archive::holdForCopy() {
-  const auto [due, heads, refusals, unreadable] = admitSnapshots(cluster_.truth, cluster_.mirror.truth, "");
+  const auto [due, heads, refusals, unreadable, declined] = admitSnapshots(cluster_.truth, cluster_.mirror.truth, "");
   if (!refusals.empty()) fail(Fault::kFailed, "an honest origin is refused: {}", refusals.begin()->second);
   for (const SnapshotInfo& info : due) holdForRun(cluster_.truth, info, copyHolder(cluster_.mirror.truth), "");
   return due;

@@ -20,7 +20,7 @@ struct Options {
 };
 
 bool isComplete(const CopyOutcome& outcome) {
-  return outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty() && outcome.damaged.empty() &&
+  return outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty() && outcome.damaged.empty() && outcome.declined.empty() &&
  std::ranges::none_of(outcome.sifted, [](const SiftedSnapshot& each) { return each.spoilt > 0; });
 }
 
@@ -88,6 +88,10 @@ Exit tell(Session& session, const RepositoryAccess& to, const CopyOutcome& outco
     warn(fmt::format(
         "snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
         listed.id, listed.source));
+  }
+  for (const SnapshotInfo& info : outcome.declined) {
+    warn(fmt::format("the extract {} of {} is not copied, since it could bring back what an older release has erased there",
+                     info.id, info.source));
   }
   std::ranges::for_each(outcome.sifted, tellOfSifting);
   for (const Hold& alarm : outcome.alarms) tellOfAlarm(session, to, alarm);

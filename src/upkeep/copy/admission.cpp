@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/retry.h"
-#include "base/warnings.h"
 #include "store/listing_lag.h"
 #include "upkeep/erase/copies.h"
+#include "upkeep/erase/records.h"
 
 namespace sheaf {
 namespace {
@@ -138,10 +138,11 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
   std::erase_if(infos, [&](const SnapshotInfo& info) {
     if (info.extract_of.empty()) return false;
     if (due.refusals.contains(info.extract_of)) return true;
-    // Rule 1: it would add to packs that the copy has thinned.
-    if (!passed.contains(info.extracted_from) || kept.contains(info.extracted_from)) return false;
-    warnUser(fmt::format("the extract {} of {} is not copied, since the copy no longer has snapshot {}", info.id,
-                         info.source, info.extracted_from));
+    // It would add to packs that the copy has thinned.
+    if (!passed.contains(info.extracted_from) || kept.contains(info.extracted_from) ||
+        unrememberedErasures(copy, info.extract_of).empty())
+      return false;
+    due.declined.push_back(info);
     return true;
   });
   std::ranges::copy_if(infos, std::back_inserter(due.snapshots),

@@ -69,19 +69,21 @@ def test_the_last_of_each_month_outlives_its_snapshot(repo, night, tmp_path):
     assert repo.paths(next(line["id"] for line in repo.json("snapshots", "--source", "site.long"))) == [b"p", b"p/kept"]
 
 
-def test_a_new_class_reaches_back_and_a_copy_takes_the_extracts_that_it_can(repo, night, tmp_path):
+def test_a_new_class_reaches_back_and_a_copy_takes_the_extracts_of_what_it_has_pruned(repo, night, tmp_path):
     saved = [night(day) for day in ("2026-01-31", "2026-02-27", "2026-03-30")]
     copy = tmp_path / "copy"
     repo.new_copy(copy, *SMALL)
     repo("-r", copy, "forget", repo.json("snapshots")[0]["id"])
+    repo("-r", copy, "prune", "--max-unused", 0, *SMALL)
     assert repo("forget", "--dry-run").stdout.count("Would extract") == 2 and extracts(repo) == []
     repo("forget", "--stop-at", "0s", *SMALL, code=4)
     assert len(repo.json("snapshots")) == 3
     repo("forget", "--prune", *SMALL)
     assert extracts(repo) == saved[:2]
-    assert "no longer has" in repo("copy", "--to", copy, "--source", "site", *SMALL).stderr
+    repo("copy", "--to", copy, "--source", "site", *SMALL)
     repo("-r", copy, "forget", "--prune")
-    assert extracts(repo, "-r", copy) == saved[1:2]
+    assert extracts(repo, "-r", copy) == saved[:2]
+    repo("-r", copy, "check", "--read-data", *SMALL)
 
 
 @pytest.mark.parametrize("patterns, told", [('"/p/kept", "/p/k2"', "selects no"), ('"/p/k*"', "has become")])

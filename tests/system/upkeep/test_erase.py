@@ -167,9 +167,6 @@ def test_a_copy_that_has_erased_more_than_its_origin_takes_none_of_that_back(pla
     plain(*ERASE, "--path", LEAVER, "--keep-elsewhere")
     plain("-r", copy, *ERASE, "--path", LEAVER, "--everywhere")
     back_up(plain, home)
-    assert "could bring back" in plain("copy", "--to", copy, *SMALL, code=1).stderr
-    plain(*ERASE, "--path", "linked")
-    plain(*ERASE, "--path", LEAVER, "--everywhere", "--even-if-absent")
     assert plain("copy", "--to", copy, *SMALL, "--json").summary["snapshots"] == 1
     plain("-r", copy, "prune")
     assert holders(copy) == []

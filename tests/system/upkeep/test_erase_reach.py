@@ -132,9 +132,9 @@ def test_an_earlier_erasure_of_the_origin_does_not_stand_for_a_later_one_of_the_
     plain("-r", copy, *LEAVER)
     back_up(plain, home)
     plain("forget", saved_again)
-    assert "could bring back" in plain("copy", "--to", copy, *SMALL, code=1).stderr
-    plain(*LEAVER)
-    plain("copy", "--to", copy, *SMALL)
+    assert plain("copy", "--to", copy, *SMALL, "--json").summary["snapshots"] == 1
+    plain("-r", copy, "prune")
+    assert holders(copy) == []
 
 
 def test_a_vault_that_has_erased_pulls_despite_a_hold_and_from_a_repository_made_of_it(plain, home, tmp_path):
@@ -233,16 +233,11 @@ def wider_copy(plain, home, tmp_path):
     return copy
 
 
-def test_no_pull_brings_back_a_name_that_only_the_copy_could_tie(plain, wider_copy):
-    assert "could bring back" in plain("copy", "--to", wider_copy, *SMALL, code=1).stderr
-    plain(*ERASE, "--path", "other/moved")
-    plain("copy", "--to", wider_copy, *SMALL)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a pull cannot leave erased files out")
 @pytest.mark.parametrize("forgets_head", [False, True])
 def test_pulls_go_on_without_what_only_the_copy_has_erased(plain, wider_copy, forgets_head):
     if forgets_head:
         plain("forget", plain.head)
     assert plain("copy", "--to", wider_copy, *SMALL, code=None).code == 0
     assert "moved" not in plain("-r", wider_copy, "ls", "-R", "latest").stdout
+    plain("-r", wider_copy, "prune")
+    assert holders(wider_copy) == []

@@ -164,7 +164,6 @@ def test_the_damaged_newest_snapshot_of_a_retired_source_can_be_given_up(repo, t
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: each night inherits the damaged last copy")
 def test_a_damaged_copy_of_an_unreadable_file_keeps_no_later_night_out_of_a_copy(repo, tree, tmp_path):
     repo.prefix = PLAIN_USER
     write(tree / "files/0", os.urandom(99_999))

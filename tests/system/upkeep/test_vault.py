@@ -63,7 +63,7 @@ def test_tiny_files_that_are_stored_again_raise_the_alarm_only_if_their_bytes_di
     for seed, code in [(0, 0), (0, 0), (1, 3)]:
         for path in fill(tmp_path / "home", files=50, size=100, seed=seed).iterdir():
             os.utime(path, (1, 1))
-        origin.backup(tmp_path / "home")
+        origin.backup(tmp_path / "home", "--full")
         assert pull(origin, vault, "--vault", code=code).summary["packs"] > 0
 
 
@@ -124,7 +124,7 @@ def test_one_refused_source_stops_no_other_and_leaves_no_run_open(origin, vault,
     vault("check", "--read-data")
 
 
-def test_a_pull_undoes_no_erasure_and_goes_on_once_the_origin_has_erased_too(origin, vault, tmp_path):
+def test_a_pull_undoes_no_erasure(origin, vault, tmp_path):
     home = fill(tmp_path / "home/leaver").parent
     origin.backup(home, "--name", "home")
     origin.backup(fill(home), "--name", "home")
@@ -132,8 +132,6 @@ def test_a_pull_undoes_no_erasure_and_goes_on_once_the_origin_has_erased_too(ori
     origin.backup(home, "--name", "home")
     erase = ("erase", "--source", "home", "--path", "/leaver", "--reason", "gone", "--jobs", 1, "--walkers", 1)
     vault(*erase)
-    assert "could bring back" in pull(origin, vault, code=1).stderr
-    origin(*erase)
     assert pull(origin, vault).summary["snapshots"] == 1
     assert len(vault.paths()) == 20
     vault("prune")
@@ -147,7 +145,7 @@ def test_a_later_night_undoes_no_erasure_either(origin, vault, tmp_path):
     pull(origin, vault, "--vault")
     vault("erase", "--source", "home", "--path", "/leaver", "--reason", "gone", "--jobs", 1, "--walkers", 1)
     origin.backup(home, "--name", "home")
-    assert "could bring back" in pull(origin, vault, code=1).stderr
+    assert pull(origin, vault).summary["snapshots"] == 1
     assert len(vault.paths()) == 20
 
 

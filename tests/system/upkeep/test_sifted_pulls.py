@@ -1,0 +1,153 @@
+"""A pull goes on without what the copy has erased, and without a last copy that its origin has lost."""
+
+import os
+import shutil
+
+import pytest
+
+from mounts import NOBODY, needs_root
+from trees import flip, write
+from upkeep import test_erase
+from upkeep.test_erase import holders, text
+from upkeep.test_last_copies import PLAIN_USER, SMALL
+
+plain = test_erase.plain
+
+
+class Site:
+    def __init__(self, repo, folder):
+        self.repo, self.home, self.copy = repo, folder / "home", folder / "copy"
+        write(self.home / "other/notes", b"public")
+        repo("-r", self.copy, "init")
+
+    def night(self, *options, **more):
+        return self.repo.backup(self.home, "--name", "home", *SMALL, *options, **more)["snapshot"]
+
+    def pull(self, code=0):
+        return self.repo("copy", "--to", self.copy, "--vault", "--alarm-over", 100, "--json", *SMALL, code=code)
+
+    def next_day(self, *options):
+        self.night(*options)
+        return self.pull()
+
+    def erase(self, *what, where=None):
+        there = ("-r", where or self.copy)
+        self.repo(*there, "erase", "--source", "home", "--reason", "left", *what, *SMALL)
+        self.repo(*there, "prune", *SMALL)
+
+    def there(self, *command, **more):
+        return self.repo("-r", self.copy, *command, **more)
+
+    def paths(self, snapshot="latest"):
+        return {line["path"].strip("/") for line in self.repo.json("-r", self.copy, "ls", "-R", snapshot)}
+
+    def is_sound_and_clean(self):
+        self.there("check", "--read-data", *SMALL)
+        return holders(self.copy) == []
+
+
+@pytest.fixture
+def site(plain, tmp_path):
+    return Site(plain, tmp_path)
+
+
+@pytest.fixture
+def leaver(site):
+    folder = site.home / "leaver"
+    for size in (0, 90, 9000, 5 << 20):
+        write(folder / f"in-SECRET/{size}-SECRET", text(b"SECRET", size) if size else b"")
+    (folder / "link").symlink_to("to-SECRET")
+    return folder
+
+
+def test_what_the_origin_carries_on_stays_out_and_new_work_arrives(site, leaver):
+    site.next_day()
+    site.erase("--path", "leaver")
+    assert "without 7 entries" in site.next_day().stderr
+    (leaver / "in-SECRET/90-SECRET").rename(site.home / "other/moved-SECRET").chmod(0o600)
+    write(leaver / "successor", b"new work")
+    site.next_day()
+    assert site.paths() == {"other", "other/notes", "leaver", "leaver/successor"}
+    assert site.is_sound_and_clean()
+
+
+def test_no_name_comes_back_in_the_rows_that_the_origin_has_deleted(site, leaver):
+    for _ in range(400):
+        write(site.home / os.urandom(40).hex())
+    site.night()
+    shutil.rmtree(leaver)
+    site.next_day()
+    site.erase("--path", "leaver")
+    rewritten = site.next_day().summary["bytes_stored"]
+    assert site.is_sound_and_clean()
+    site.erase("--path", "leaver", where=site.repo.path)
+    site.next_day()
+    assert site.next_day().summary["bytes_stored"] < rewritten / 4
+
+
+@pytest.mark.parametrize("what", [("--path", "leaver"), pytest.param(("--owner", NOBODY), marks=needs_root)])
+def test_nights_that_had_not_yet_arrived_are_erased_too(site, leaver, what):
+    for arrives in (True, False):
+        write(leaver / f"{arrives}-SECRET", text(b"SECRET", 900))
+        for path in [leaver, *leaver.rglob("*")] if "--owner" in what else []:
+            os.lchown(path, NOBODY, 0)
+        site.next_day() if arrives else site.night()
+    site.erase(*what)
+    for _ in range(2):
+        site.next_day()
+    assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
+
+
+def test_a_name_that_was_kept_elsewhere_goes_on_arriving(site):
+    os.link(write(site.home / "leaver/name-SECRET", b"shared"), site.home / "other/link")
+    write(site.home / "leaver/handed/over", b"public")
+    site.night()
+    (site.home / "leaver/handed").rename(site.home / "handed")
+    site.next_day()
+    site.erase("--path", "leaver", "--keep-elsewhere")
+    before = site.paths()
+    write(site.home / "other/link", b"edited")
+    site.next_day()
+    assert site.paths() == before and site.is_sound_and_clean()
+    assert site.there("dump", "latest", "other/link").out == b"edited"
+
+
+def test_what_both_have_erased_arrives_once_it_is_saved_again(site, leaver):
+    site.next_day()
+    whole = site.paths()
+    for where in (site.repo.path, site.copy):
+        site.erase("--path", "leaver", where=where)
+    site.next_day()
+    assert site.paths() == whole
+
+
+def test_a_copy_that_does_not_know_what_it_has_erased_waits_for_its_origin(site, leaver):
+    """As after an erasure by release 0.5.0."""
+    site.next_day()
+    site.erase("--path", "leaver")
+    for folder in ("erased", "twin/erased"):
+        shutil.rmtree(site.copy / folder)
+    site.night()
+    assert "could bring back" in site.pull(code=1).stderr
+    site.erase("--path", "leaver", where=site.repo.path)
+    assert site.pull().summary["snapshots"] == 1 and site.is_sound_and_clean()
+
+
+@needs_root
+@pytest.mark.parametrize("size", [99_999, 9 << 20])
+def test_a_damaged_last_copy_is_left_out_until_it_is_mended(site, size):
+    site.repo.prefix = PLAIN_USER
+    site.next_day()
+    file = write(site.home / "file", contents := os.urandom(size), 0o600)
+    flip(bundle := max((site.repo.path / "packs" / site.night()).iterdir(), key=os.path.getsize))
+    os.chown(file, NOBODY, 0)
+    for day in (b"monday", b"tuesday"):
+        write(site.home / "other/notes", day)
+        site.night(code=3)
+        assert "the last copies of 1 skipped files" in site.pull(code=3).stderr
+        assert site.there("dump", "latest", "other/notes").out == day
+    assert "file" in site.there("skipped", "latest", code=None).stdout and site.is_sound_and_clean()
+    flip(bundle)
+    site.night(code=3)
+    assert "last copies" not in site.pull(code=3).stderr
+    assert site.there("dump", "latest", "file", code=None).out == contents
