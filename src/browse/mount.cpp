@@ -11,13 +11,11 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
-#include "browse/access.h"
 #include "browse/erasure_watch.h"
 #include "browse/file_reader.h"
 #include "browse/pax.h"
 #include "browse/tree_walk.h"
 #include "fuse/session.h"
-#include "repository/contents.h"
 #include "table/loading_cache.h"
 
 namespace sheaf {
@@ -135,15 +133,15 @@ void countData(Node& node) {
   const uint64_t size = node.record.attributes.size;
   uint64_t bytes = 0;
   size_t pieces = 0;
-  // Reading it will tell of the damage.
-  tolerate(Fault::kDamaged, [&] {
+  const bool is_counted = tolerate(Fault::kDamaged, [&] {
     forEachPiece(*node.snapshot, node.id, node.record, {0, size}, [&](const FilePiece& piece) {
       const bool goes_on = ++pieces <= kMostPiecesCounted;
       bytes += goes_on ? piece.chunk.content.size : size - piece.offset - piece.chunk.size;
       return goes_on;
     });
   });
-  node.data_bytes = bytes;
+  // Only a read tells of the damage, and tar reads nothing of a file without blocks.
+  node.data_bytes = is_counted ? bytes : size;
 }
 
 // cp links only the names of a file that has several, and a version that was kept may have gained some.
@@ -180,7 +178,9 @@ class SnapshotTree {
         index_(repository, options.format_time, options.source),
         catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
         contents_(repository.store(), repository.sealer()),
-        root_(std::make_shared<Node>(indexNode({}, {}))) {}
+        root_(std::make_shared<Node>(indexNode({}, {}))) {
+    contents_.on_damage = options.on_damage;
+  }
 
   void lookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
     const NodePointer directory = node(parent);

@@ -1,5 +1,6 @@
 #include "repository/places.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
@@ -44,9 +45,12 @@ Record openRecord(Repository& repository, const std::string& key, const Ledger::
   return record;
 }
 
-// A birth that is unknown on either side says nothing.
+// A birth that is unknown on either side says nothing. Of a filesystem's disks, any one may have been replaced.
 bool isAnother(const Births& births, const std::string& place, const std::string& birth) {
-  return !birth.empty() && births.contains(place) && births.at(place) != birth;
+  if (birth.empty() || !births.contains(place)) return false;
+  const std::set<std::string> known = absl::StrSplit(births.at(place), '\n');
+  const std::set<std::string> seen = absl::StrSplit(birth, '\n');
+  return std::ranges::none_of(seen, [&](const std::string& line) { return known.contains(line); });
 }
 
 // Objects would be scattered over servers that are not one store. One that does not answer says nothing, and a member

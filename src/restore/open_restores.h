@@ -7,6 +7,8 @@
 
 namespace sheaf {
 
+constexpr Duration kSmallRestoreLasts = 24h;
+
 // A restore that has neither ended nor been given up. The fields are those of its RestoreParameters.
 struct OpenRestore {
   static OpenRestore of(const RestoreParameters& parameters);
@@ -24,6 +26,8 @@ struct OpenRestore {
   std::string host;
   bool is_small = false;
   Bytes top;
+  // Not stored. If a bind mount hides that the asking restore's target lies in this one: its path by way of this one.
+  std::string own_target;
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
@@ -41,5 +45,6 @@ void holdForRestore(Repository& repository, const RestoreParameters& parameters,
 void releaseForRestore(Repository& repository, const std::string& holder, const std::string& source, bool is_small);
 // Those of release 0.4.0 and older are not among them.
 std::vector<OpenRestore> restoresWithHolds(Repository& repository);
+bool isHeld(Repository& repository, const RestoreParameters& parameters);
 
 }  // namespace sheaf

@@ -18,6 +18,16 @@ ProgramFactory factoryOf(const MakeProgram& make, Repository& repository) {
   };
 }
 
+// The one that any command would get now.
+bool isRefusalOfOldLedger(Repository& truth, const Error& error) {
+  try {
+    truth.heads();
+    return false;
+  } catch (const Error& refusal) {
+    return std::string_view(refusal.what()) == error.what();
+  }
+}
+
 class Walker final : public Process {
  public:
   Walker(World& world, Servers& servers, const MakeProgram& make, std::string name)
@@ -82,7 +92,9 @@ class Cluster::JobHost final : public Host {
         ++world.seen["two shards at once"];
       shards.push_back(notice.shard);
     }
-    drive_.files_acknowledged = std::max(drive_.files_acknowledged, counter(notice.counters, "files_read"));
+    if (counter(notice.counters, "files_read") <= drive_.files_acknowledged) return;
+    drive_.files_acknowledged = counter(notice.counters, "files_read");
+    world.trace("{} files are acknowledged", drive_.files_acknowledged);
   }
 
  private:
@@ -134,8 +146,9 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   const auto drive = std::make_shared<Drive>(servers, std::move(make));
   Run& run = drive->run;
   commandIn(servers, [&](Repository& repository, Workspace& workspace) {
-    const OpenedRun opened =
-        openOrResume(workspace, {kind, kind.substr(0, kind.find('-')), parameters}, factoryOf(drive->make, repository));
+    RunRequest request{kind, kind.substr(0, kind.find('-')), parameters};
+    request.outlives_ledger = outlives_ledger || request.kind == "backup";
+    const OpenedRun opened = openOrResume(workspace, request, factoryOf(drive->make, repository));
     if (opened.resumed) ++world.seen["resumed by a command"];
     run = opened.run;
   });
@@ -146,8 +159,7 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   drive->ended.await([&] { return !run.live(); });
   world.trace("the {} run {} has ended", kind, run.id);
   const uint64_t files = counter(run.counters, "files_read");
-  // A backup that has gone back may find fewer files to read.
-  if (run.state == Run::kClosed && !repeat_command && files < drive->files_acknowledged) {
+  if (run.state == Run::kClosed && files + files_withdrawn < drive->files_acknowledged) {
     fail(Fault::kFailed, "{} files were acknowledged, and the run ended with {}", drive->files_acknowledged, files);
   }
   return run;
@@ -158,19 +170,17 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   if (repeat_command) repeat_command(repository);
   struct NewRunWanted {};
   try {
-    const RunRequest request{run.name, run.kind, run.parameters, [](NewRun&) { throw NewRunWanted(); }};
+    RunRequest request{run.name, run.kind, run.parameters, [](NewRun&) { throw NewRunWanted(); }};
+    request.outlives_ledger = outlives_ledger || request.kind == "backup";
     if (openOrResume(workspace, request, factoryOf(drive.make, repository)).run.id == run.id) return;
   } catch (const NewRunWanted&) {  // NOLINT(bugprone-empty-catch): judged below
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
-  if (may_begin_anew) {
-    run = openOrResume(workspace, {run.name, run.kind, run.parameters}, factoryOf(drive.make, repository)).run;
-    return;
-  }
   if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
     return world.complain("the run has begun anew");
   run.state = Run::kClosed;
+  run.counters = decided_with[run.id];
   drive.ended.notifyAll();
 }
 
@@ -188,7 +198,7 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         }
         // What a run has left may be cleaned up under a job that has yet to hear of its end.
         if (const Run latest = findRun(drive.servers.records, drive.run.name).value_or(Run{});
-            latest.id == drive.run.id && latest.live())
+            latest.id == drive.run.id && latest.live() && !isRefusalOfOldLedger(drive.servers.truth, error))
           throw;
         world.trace("fails after the end of its run: {}", error.what());
       }

@@ -70,6 +70,10 @@ TEST(Simulator, ABackupOutlivesAnyEarlierLedgerAndAnyCommand) {
                  {"lost while open", "lost while publishing", "rebuilt ledger", "prune"});
 }
 
+TEST(Simulator, NoSnapshotChangesAfterItsLeadWasPaused) {
+  sweepUntilSeen(latePublisherWorkload, "late-publisher", 40, {"lost while publishing", "rebuilt ledger", "prune"});
+}
+
 TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {
   EXPECT_TRUE(sweep(stuckUnderCapWorkload, "stuck", 30).contains("stuck task"));
 }

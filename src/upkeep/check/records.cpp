@@ -42,10 +42,10 @@ class RecordCheck {
     checkPairs();
     checkLedgerNotes();
     checkPackTables();
+    runs_ = check::checkLedger(repository_, [this](const Problem& found) { tell(found); });
     checkOtherPairs();
     store_.readFromDisk(false);
     checkKeys();
-    runs_ = check::checkLedger(repository_, [this](const Problem& found) { tell(found); });
     checkLostTwins();
     checkListing();
     checkLostHolds();
@@ -203,13 +203,35 @@ class RecordCheck {
       const auto entry = only_entries.find(sealed[i]);
       if (lackedTwin(pair) && entry != only_entries.end() && made_with_twins.contains(entry->second))
         return entries_without_twin_.push_back({entry->first, entry->second, pair});
-      noteUnlessLeftover(sealed[i], {pair});
+      noteWithEvidence(sealed[i], pair, [&] {
+        return isOnlyTrace(sealed[i], listing) && isOnlyTrace(sealed[i], parseListing(store_, ownerOf(sealed[i])));
+      });
       if (isDamaged(pair) && of_held.contains(sealed[i]))
         problem(pair.message, "put it back from a copy, or the snapshot is lost once its hold is released");
       if (pair.kind == check::PairState::kWithoutTwin && twinned.contains(sealed[i]) &&
           !Superseded(repository_).contains(twinned.at(sealed[i])))
         tell({pair.message});
     });
+  }
+
+  // Whether it is a tombstone, and all that is left of its snapshot. `forget` writes its twin before the entries go.
+  bool isOnlyTrace(const std::string& key, const std::vector<Listed>& listing) {
+    const auto hasOnlyThat = [&](const Listed& listed) {
+      return listed.tombstones == std::vector{key} && listed.entries.empty() && listed.graveyard.empty() &&
+             hasProvenTombstone(repository_, listed);
+    };
+    return std::ranges::any_of(listing, hasOnlyThat);
+  }
+
+  // An erasure ends only after it has written the twins of its records. Of two leads, each may have begun one.
+  bool isOfEndedErasure(const std::string& key, const std::vector<std::string>& keys) const {
+    if (!stored::kErasures.has(key) || !runs_.are_known) return false;
+    const std::string stem = key.substr(0, key.rfind('-'));
+    const size_t name = key.rfind('/') + 1;
+    const std::string run = key.substr(name, key.find('-', name) - name);
+    Workspace workspace = workspaceOf(repository_);
+    return std::ranges::count_if(keys, [&](const std::string& other) { return other.starts_with(stem); }) == 1 &&
+           std::ranges::none_of(listRuns(workspace), [&](const Run& each) { return each.id == run && each.live(); });
   }
 
   void checkHold(const Listed& listed, const std::string& key) {
@@ -293,7 +315,7 @@ class RecordCheck {
           if (!bytes.empty() || stored::kErasures.has(keys[i])) repository_.sealer().open(keys[i], bytes);
         };
         const check::PairState pair = checkPair(keys[i], open);
-        note(pair);
+        noteWithEvidence(keys[i], pair, [&] { return isOfEndedErasure(keys[i], keys); });
         if (isDamaged(pair)) problem(pair.message, "so is its twin: put one back from a copy, or delete both");
       });
     }

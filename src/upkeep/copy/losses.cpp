@@ -4,6 +4,7 @@
 #include "engine/stage_table.h"
 #include "repository/segments.h"
 #include "store/unserved.h"
+#include "upkeep/check/damage_met.h"
 #include "upkeep/check/pack_reading.h"
 #include "upkeep/copy/offer.h"
 #include "upkeep/filter/spoilt.h"
@@ -121,6 +122,11 @@ void beginBlame(Repository& origin, Stage& stage, State& state) {
 
 std::unique_ptr<Worker> makeBlameWorker(Repository& origin, Repository& copy, Services& services, const Stage& stage) {
   return std::make_unique<BlameWorker>(origin, copy, services, stage);
+}
+
+void tellOriginOfLosses(Repository& origin, SegmentCache& scratch, const Stage& stage) {
+  TableReader losses(scratch, tableOf(stage.tables, kLosses));
+  noteSuspectsIn(origin, losses, [](ByteView key) { return key.starts_with(kCatalogKey) ? ByteView() : key; });
 }
 
 std::optional<std::string> endBlame(SegmentCache& scratch, Stage& stage, State& state) {

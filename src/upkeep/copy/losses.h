@@ -21,6 +21,8 @@ std::optional<Bytes> readOrNoteLosses(Repository& origin, PackFinder& finder, co
 // Once a stage has left rows in kLosses, or a pass has failed. `origin` is an Offer's.
 void beginBlame(Repository& origin, Stage& stage, State& state);
 std::unique_ptr<Worker> makeBlameWorker(Repository& origin, Repository& copy, Services& services, const Stage& stage);
+// Before endBlame(). Not for a vault, which writes nothing to its origin.
+void tellOriginOfLosses(Repository& origin, SegmentCache& scratch, const Stage& stage);
 // Adds to State::damaged and State::spoilt, and clears the tables for a new plan. Returns the message of one loss,
 // unless it has found spoilt copies, which that plan does without.
 std::optional<std::string> endBlame(SegmentCache& scratch, Stage& stage, State& state);

@@ -139,10 +139,32 @@ def test_rot_stays_known_while_its_manifest_is_away(repo, tree):
     assert repo("check", "--json", code=1).summary["damaged_files"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a killed forget leaves the same")
-def test_a_tombstone_that_has_lost_its_twin(repo, tree):
-    for _ in range(2):
-        repo.backup(tree, *ONE)
+def test_a_tombstone_may_lack_its_twin_only_after_a_killed_forget(repo, tree):
+    first = repo.backup(tree, *ONE)["snapshot"]
+    repo.backup(tree, *ONE)
+    entries = {path: path.read_bytes() for path in repo.path.glob(f"**/snapshots/*/*{first}*")}
     repo("forget", "--keep-last", 1)
-    next(repo.path.glob("twin/snapshots/*/*.forgotten")).unlink()
-    repo("check", code=1)
+    [twin] = repo.path.glob("twin/snapshots/*/*.forgotten")
+    twin.unlink()
+    assert twin.name in repo("check", code=1).stdout
+    for path, content in entries.items():
+        path.write_bytes(content)
+    repo("check")
+    repo("forget", "--keep-last", 1)
+    repo("check")
+    twin.unlink()
+    repo("check", "--repair")
+    repo("check")
+
+
+@pytest.mark.parametrize("record", ["begun", "finished"])
+def test_a_record_of_an_erasure_that_has_lost_its_twin(repo, tree, record):
+    repo.backup(tree, *ONE)
+    (tree / "secret").unlink()
+    repo.backup(tree, *ONE)
+    repo("erase", "--source", tree, "--path", "secret", "--reason", "asked", *ONE)
+    [twin] = repo.path.glob(f"twin/erasures/*/*{record}*")
+    twin.unlink()
+    assert twin.name in repo("check", code=1).stdout
+    repo("check", "--repair")
+    repo("check")
