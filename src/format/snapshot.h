@@ -30,9 +30,9 @@ inline const char* proofName(Proof proof) {
 // How a copy dates a snapshot that it has pulled. Its origin cannot set these times at will.
 struct PullDates {
   Time pulled;
-  Time dated;             // its own time, but not after its pull, nor before that of what the copy already had
-  Time counted;           // likewise, and not before the pull that came before
-  bool is_first = false;  // its pull was the first of its source, so those are its own time
+  Time dated;              // its own time, but not after its pull, nor before that of what the copy already had
+  Time counted;            // likewise, and not before the pull that came before
+  bool is_first = false;   // its pull was the first of its source, so those are its own time
   bool is_sifted = false;  // its pull may have left contents out, which a later one may bring
 
   bool operator==(const PullDates&) const = default;

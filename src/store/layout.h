@@ -63,13 +63,14 @@ inline constexpr ObjectKind kMarkers{.prefix = "markers/"};
 inline constexpr ObjectKind kReserve{.prefix = "reserve"};
 inline constexpr ObjectKind kReserveFiles{.prefix = "reserve-files/"};
 
-inline constexpr std::array kAll{
-    kConfig,     kKeys,          kLedgerNotes,   kSnapshots,    kPacks,       kMovedPacks,
-    kPackTables, kSegments,      kManifests,     kRunStates,    kLogCopies,   kHistories,
-    kParameters, kAbandonedRuns, kDamageReports, kDamageRows,   kCheckPlaces, kFindings,
-    kDrills,     kAcceptedFalls, kReceipts,      kMarkers,      kReserve,     kReserveFiles,
-    kPackLayers, kPackRows,      kOpenRestores,  kResumePoints, kErasures,    kUnprunedErasures,
-    kCopies,     kLargeBundles,  kInventories,   kTrails,       kPlacedHolds, kBallots, kErased};
+inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSnapshots,     kPacks,
+                                 kMovedPacks, kPackTables,   kSegments,     kManifests,     kRunStates,
+                                 kLogCopies,  kHistories,    kParameters,   kAbandonedRuns, kDamageReports,
+                                 kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
+                                 kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
+                                 kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
+                                 kCopies,     kLargeBundles, kInventories,  kTrails,        kPlacedHolds,
+                                 kBallots,    kErased};
 
 }  // namespace stored
 

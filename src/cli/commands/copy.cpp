@@ -20,8 +20,9 @@ struct Options {
 };
 
 bool isComplete(const CopyOutcome& outcome) {
-  return outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty() && outcome.damaged.empty() && outcome.declined.empty() &&
- std::ranges::none_of(outcome.sifted, [](const SiftedSnapshot& each) { return each.spoilt > 0; });
+  return outcome.passed_over.empty() && outcome.refusals.empty() && outcome.alarms.empty() && outcome.damaged.empty() &&
+         outcome.declined.empty() &&
+         std::ranges::none_of(outcome.sifted, [](const SiftedSnapshot& each) { return each.spoilt > 0; });
 }
 
 void printSummary(Session& session, const RepositoryAccess& to, const CopyOutcome& outcome) {
@@ -70,8 +71,8 @@ void tellOfSifting(const SiftedSnapshot& sifted) {
   if (sifted.erased > 0)
     warn(fmt::format("{} {} entries that the copy has erased, and that this repository keeps", without, sifted.erased));
   if (sifted.spoilt > 0) {
-    warn(fmt::format("{} the last copies of {} skipped files, which are damaged. Run `sheaf check --read-data`", without,
-                     sifted.spoilt));
+    warn(fmt::format("{} the last copies of {} skipped files, which are damaged. Run `sheaf check --read-data`",
+                     without, sifted.spoilt));
   }
 }
 
@@ -90,8 +91,9 @@ Exit tell(Session& session, const RepositoryAccess& to, const CopyOutcome& outco
         listed.id, listed.source));
   }
   for (const SnapshotInfo& info : outcome.declined) {
-    warn(fmt::format("the extract {} of {} is not copied, since it could bring back what an older release has erased there",
-                     info.id, info.source));
+    warn(fmt::format(
+        "the extract {} of {} is not copied, since it could bring back what an older release has erased there", info.id,
+        info.source));
   }
   std::ranges::for_each(outcome.sifted, tellOfSifting);
   for (const Hold& alarm : outcome.alarms) tellOfAlarm(session, to, alarm);

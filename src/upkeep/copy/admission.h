@@ -39,7 +39,7 @@ struct DueSnapshots {
   std::map<std::string, SnapshotInfo> heads;    // the copy's, by source, which those come after
   std::map<std::string, std::string> refusals;  // by source: why nothing of it is taken
   std::vector<DamagedSnapshot> unreadable;  // due too, but their entries are damaged, so only their keys tell of them
-  std::vector<SnapshotInfo> declined;  // extracts, by rule 6
+  std::vector<SnapshotInfo> declined;       // extracts, by rule 6
 };
 
 // Rule 2. An empty `source` means all.

@@ -43,7 +43,8 @@ class DropCounter {
       if (record.data == ObjectRecord::kChunked) attempts_[record.attempt].add(snapshots);
       if (record.data != ObjectRecord::kWhole) return;
       addVersion(record.content, snapshots);
-      if (record.content.size < kMostLookalikeBytes && changed_.contains(record.content)) mtimes_[record.content] = record.attributes.mtime;
+      if (record.content.size < kMostLookalikeBytes && changed_.contains(record.content))
+        mtimes_[record.content] = record.attributes.mtime;
       return;
     }
     // Only the chunks of the record's attempt are restored.

@@ -130,7 +130,8 @@ class CopyProgram final : public Program {
         }
         stage.name = "contents";
         state.phase = Phase::kPacks;
-        for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, state.offered(info), kPackWeight));
+        for (const SnapshotInfo& info : state.snapshots)
+          stage.tasks.push_back(makeTask(kTranslate, state.offered(info), kPackWeight));
         if (!state.catalogs_anew) scanWanted(stage, kPlanPacks);
         break;
       case Phase::kPacks:
@@ -186,7 +187,8 @@ class CopyProgram final : public Program {
         if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
           holdBaseline(state.baselines.at(original.source), before, alarms.baselines.at(original.source));
         auto snapshot = decode<Snapshot>(*manifest);
-        snapshot.info = arrived(state.offered(original), state.newestFor(state.bases[original.source]), now, parameters_.guards.vault);
+        snapshot.info = arrived(state.offered(original), state.newestFor(state.bases[original.source]), now,
+                                parameters_.guards.vault);
         if (alarms.quiet.contains(original.source)) snapshot.info.quiet_under = parameters_.guards.alarm_percent;
         snapshot.info.arrival->is_sifted = state.sifted.contains(original.id);
         snapshot.info.sequence = head.sequence + 1;
@@ -248,7 +250,10 @@ class CopyProgram final : public Program {
     }
     std::vector<SnapshotInfo> sound = withoutDamaged(origin_, due, state);
     if (is_fresh && loss && sound == state.snapshots) failForDamage(*loss);
-    state = {.snapshots = std::move(sound), .bases = due.heads, .damaged = std::move(state.damaged), .spoilt = std::move(state.spoilt)};
+    state = {.snapshots = std::move(sound),
+             .bases = due.heads,
+             .damaged = std::move(state.damaged),
+             .spoilt = std::move(state.spoilt)};
     for (const std::string_view name : {kNewBytes, kCatalogsUnread}) stage.counters[std::string(name)] = 0;
     plan(stage, state);
   }

@@ -60,7 +60,9 @@ struct SiftedSnapshot {
 std::vector<SiftedSnapshot> siftedSnapshotsIn(ByteView result);
 
 // An extract goes with its source.
-inline std::string pulledWith(const SnapshotInfo& info) { return info.extract_of.empty() ? info.source : info.extract_of; }
+inline std::string pulledWith(const SnapshotInfo& info) {
+  return info.extract_of.empty() ? info.source : info.extract_of;
+}
 
 // Without its ledger.
 std::unique_ptr<Repository> openOrigin(const CopyParameters& parameters, const MasterKey& key);

@@ -1,7 +1,7 @@
 #pragma once
 
-// The origin as a pull reads it: at the run's pace, and with the catalogs that the run has sifted (sifting.h). Those lie
-// in the copy until the run ends, and are copied like any other. Nothing is written to the origin.
+// The origin as a pull reads it: at the run's pace, and with the catalogs that the run has sifted (sifting.h). Those
+// lie in the copy until the run ends, and are copied like any other. Nothing is written to the origin.
 
 #include "repository/repository.h"
 #include "store/paced.h"

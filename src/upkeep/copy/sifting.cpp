@@ -24,7 +24,8 @@ class PassFilter final : public filter::Filter {
     for (const uint32_t place : pass_.places) state.snapshots.push_back({pull_.offered(pull_.snapshots[place])});
     if (pass_.mode == Mode::kGiveUpSpoilt) return;
     for (const RememberedErasure& each : rememberedErasures(copy_, pass_.source)) {
-      if (pass_.mode == Mode::kEraseAgain) state.erased.insert(state.erased.end(), each.parts.begin(), each.parts.end());
+      if (pass_.mode == Mode::kEraseAgain)
+        state.erased.insert(state.erased.end(), each.parts.begin(), each.parts.end());
       if (each.receipt.id != pass_.erasure) continue;
       state.trails = trailOf(copy_, each.receipt);
       state.own_erased = erasedPrefix(pass_.source, pass_.erasure);
@@ -45,7 +46,8 @@ class PassFilter final : public filter::Filter {
     addToSavedBytes(snapshot, counts.sums.bytes);
     const std::string key = stored::kSegments.folder(services.run) + randomName();
     putSealed(repository.store(), repository.sealer(), key, snapshot);
-    SiftedSnapshot sifted = pull_.sifted.contains(snapshot.info.id) ? pull_.sifted.at(snapshot.info.id) : SiftedSnapshot();
+    SiftedSnapshot sifted =
+        pull_.sifted.contains(snapshot.info.id) ? pull_.sifted.at(snapshot.info.id) : SiftedSnapshot();
     sifted.info = snapshot.info;
     sifted.info.manifest = key;
     const Sums gone = Sums{} - counts.sums;

@@ -21,7 +21,7 @@ enum : TableId {
   kBlamed,                       // a random name -> Blame
   kFetched,                      // kWanted of the run's last plan that has fetched packs
   kUnfetched,                    // kLosses of that
-  kAllLosses,  // and of all plans
+  kAllLosses,                    // and of all plans
 };
 static_assert(kAllLosses == filter::kLostBlocks);
 
@@ -82,10 +82,10 @@ struct State {
   bool has_fetched = false;                       // the packs of the plan before that
   std::map<std::string, SnapshotInfo> baselines;  // by source (alarm.h)
   std::map<std::string, SnapshotInfo> left;       // Repository::newestFor() those `bases` that are removed
-  std::set<std::string> spoilt;  // the sources with last copies among kAllLosses
-  std::vector<Pass> passes;  // that are left
-  std::string failed_pass;  // the damage that has stopped one
-  std::map<std::string, SiftedSnapshot> sifted;  // by id
+  std::set<std::string> spoilt;                   // the sources with last copies among kAllLosses
+  std::vector<Pass> passes;                       // that are left
+  std::string failed_pass;                        // the damage that has stopped one
+  std::map<std::string, SiftedSnapshot> sifted;   // by id
 
   // One of `snapshots`, as an Offer has it.
   SnapshotInfo offered(const SnapshotInfo& info) const {

@@ -286,7 +286,7 @@ class CopyWorker final : public Worker {
   std::set<std::string> sources_;  // that it pulls
   bool has_extracts_ = false;      // of those
   bool has_gap_ = false;           // one of those was not built on the copy's newest
-  bool follows_sifted_ = false;  // or on more than the copy has of that
+  bool follows_sifted_ = false;    // or on more than the copy has of that
   std::set<PackId> suspects_;
 };
 

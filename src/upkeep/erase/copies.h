@@ -7,7 +7,8 @@
 namespace sheaf {
 
 // Why the snapshots that are `due` of that source could bring back what the copy has erased and does not remember
-// (records.h), if they could. Each such erasure is judged until a pull has passed it: what comes later was saved from the source again.
+// (records.h), if they could. Each such erasure is judged until a pull has passed it: what comes later was saved from
+// the source again.
 std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& copy, const std::string& source,
                                                 const std::vector<SnapshotInfo>& due);
 

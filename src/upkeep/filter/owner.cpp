@@ -17,8 +17,7 @@ void findOwned(Tools& tools, const Task& task, Step& step) {
     return answer->second;
   };
   scanVersionRows(tools.cache, task, 0, step, [&](const Row& row, const SnapshotSet& snapshots) {
-    if (parseObjectKey(row.key).part == ObjectPart::kRecord &&
-        isOwner(decodeRecord(row.value).attributes.uid))
+    if (parseObjectKey(row.key).part == ObjectPart::kRecord && isOwner(decodeRecord(row.value).attributes.uid))
       mark(step, kOwned, row.key, snapshots);
   });
 }

@@ -156,7 +156,9 @@ void planRemembering(Lead& run) {
   run.scan(kContents, kRememberContents);
 }
 
-bool mayLeaveOnTape(Lead& run) { return run.state.names_cold_bundles && hasLargeBundles(run.filter.repository.store()); }
+bool mayLeaveOnTape(Lead& run) {
+  return run.state.names_cold_bundles && hasLargeBundles(run.filter.repository.store());
+}
 
 void planPackUses(Lead& run) {
   // A large file that shares some contents may have more.
@@ -173,10 +175,16 @@ std::span<const StageRow<Lead>> stages() {
   static const std::vector<StageRow<Lead>> kRows{
       {.id = "begin", .shown = "find", .plan = begin, .jumps = {{selects, "descend"}, {erasesAgain, "recall"}}},
       {.id = "spoilt", .shown = "find", .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSpoilt); }},
-      {.id = "recount", .shown = "find", .plan = [](Lead& run) { run.scan(kSpoilt, kCountSpoilt); }, .jumps = {{nullptr, "cut"}}},
+      {.id = "recount",
+       .shown = "find",
+       .plan = [](Lead& run) { run.scan(kSpoilt, kCountSpoilt); },
+       .jumps = {{nullptr, "cut"}}},
       {.id = "recall", .shown = "find", .plan = planRecalling},
       {.id = "traces", .shown = "find", .plan = planFindingTraces},
-      {.id = "carried", .shown = "find", .plan = [](Lead& run) { run.scan(kShared, kFindCarried); }, .jumps = {{nullptr, "others"}}},
+      {.id = "carried",
+       .shown = "find",
+       .plan = [](Lead& run) { run.scan(kShared, kFindCarried); },
+       .jumps = {{nullptr, "others"}}},
       {.id = "descend", .shown = "find", .due = [](Lead& run) { return !byOwner(run); }, .plan = planDescent},
       {.id = "owned",
        .shown = "find",
@@ -235,7 +243,10 @@ std::span<const StageRow<Lead>> stages() {
        .due = [](Lead& run) { return !run.state.own_trail.empty(); },
        .plan = planOwnTrail},
       // A file that shares some contents may have more.
-      {.id = "all contents", .shown = "seal", .due = remembers, .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
+      {.id = "all contents",
+       .shown = "seal",
+       .due = remembers,
+       .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
       {.id = "remember", .shown = "seal", .due = remembers, .plan = planRemembering},
       {.id = "manifests", .shown = "seal", .plan = planManifests},
       {.id = "end", .shown = "publish", .plan = [](Lead& run) { run.stage.last = true; }},

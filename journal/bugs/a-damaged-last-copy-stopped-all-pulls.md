@@ -1,0 +1,15 @@
+# A damaged last copy kept every later night out of the vault
+
+**Found by** a tester of the fixes for known damage.
+
+**How it showed.** A file's stored contents rotted, and the backup could no longer read the file, or the one that had replaced it. Each night listed it, and carried the damaged copy on. So `copy` called each night damaged, and took none.
+
+**Cause.** A pull gave up a snapshot for any lost piece. For a replaced file this was new: an earlier fix had let it inherit a damaged copy, which it used to drop.
+
+**Fix.** A lost piece costs a snapshot only if that has it as saved. If it is the last copy of a listed file, [the pull](../sifted-pulls.md) records the file as never read, warns, and exits with 3. A lost chunk of an unfinished file is left out too. Once the origin is mended, the next night brings the contents.
+
+**Not chosen.** The backup could drop such a copy. But it may be mended, and one bad chunk would cost all others of a file that nobody can read.
+
+**What it costs.** While the damage lasts, each pull plans twice, and writes that source's catalog whole. The copy's new snapshots lack the file's sound chunks too.
+
+**Tests.** `test_a_damaged_copy_of_an_unreadable_file_keeps_no_later_night_out_of_a_copy`, `test_a_damaged_last_copy_is_left_out_until_it_is_mended`.
