@@ -26,6 +26,4 @@ The night after an erasure cannot follow the log, if the head has lost rows: a f
 - A killed writer leaves a draft or an open upload, which is no object, and which stays for ten minutes or a day. An erasure drops them all, and a living writer starts that object again.
 - The extract of a snapshot that a copy has pruned would add to a thinned pack, which a pull refuses as tampering. Such an extract is passed over.
 
-## Not built
-
-A copy that has erased more than its origin refuses the pulls that need those contents, since no pull may add to a pack that is in use. A pull could instead join the copy's own bytes with the origin's others. That changes the rule which keeps a hostile origin from altering history, so it needs a design of its own.
+A copy that has erased more than its origin at first refused all pulls. It now [sifts them](sifted-pulls.md).

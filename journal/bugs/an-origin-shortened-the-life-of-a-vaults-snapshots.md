@@ -20,6 +20,6 @@
 
 Slower scrambling cannot be told from use: it gives the same catalogs as users who rewrite as many files. The threshold is reckoned, and was not tried on a real site. Tests: `Vault.StepsThatAddUpWithinAWeekRaiseOneAlarm`, `test_files_that_are_scrambled_a_few_each_night_raise_the_alarm`.
 
-**Still open.** A repair believes its origin about lost files under 2 KiB, which have no digest (`test_a_repair_takes_no_forged_contents`). One for every file would close that for what is saved from then on, at 17 bytes a file in each catalog. It was not tried.
+A repair also [believed its origin about small files](a-repair-took-forged-small-files.md).
 
 **Test.** `Vault.WhatComesAfterItsDayTakesThatFromNoEarlierArrivalEvenInACopy`.

@@ -4,7 +4,10 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| One damaged entry in the origin stopped every source | Reading the entries threw | It refuses its own source |
+| One damaged entry in the origin stopped every source | Reading the entries threw | It costs only its snapshot, as other damage does. The first fix refused its source. |
+| The origin had lost the entry of the copy's newest snapshot, which was then "not from this repository" | A gap is listed without its id | The manifest tells which gap it is |
+| After a failed `copy --source a`, `--source b` failed with a's damage | The open run had to be finished first | If it fails again, it is given up, with what it had fetched |
+| A `join` said that a snapshot "was not published" which had come after its run began (from reading) | It compared the origin's clock with the copy's | It goes by the run's own list |
 | A first pull was given up while it published, and all later ones were "tampered with" | The extracts had come first, and used only parts of the packs that the rest needed | If the copy's own pack has all that a new snapshot needs, and nothing has been erased there, it is stored again and serves |
 | A first pull that was killed while it took the master key was refused, or went on as a plain copy | Its key counted as a further password, and for a moment there was no config | Such a key does not count, and the config's twin stays until it is replaced |
 | A vault's pull failed whenever its origin pruned a snapshot | Nothing planned again | The same command does |
@@ -18,6 +21,6 @@ Another order of publishing would not help: an old extract and a new snapshot ea
 
 **A wrong step.** A manifest that was not found counted as damage. A sweep of erasures beside a paused pull showed that a snapshot with a new edition was then passed over for good.
 
-**Still open.** A pull starts anew if the origin forgets all that it had planned while it is stopped. An entry that is damaged in both twins stops its whole source.
+**Still open.** A pull starts anew if the origin forgets all that it had planned while it is stopped.
 
-**Tests.** `test_pulls_past_damage.py`, `test_a_first_pull_that_has_published_only_its_extracts_goes_on_after_a_prune`, `HostileOrigin.ChangesNoByteWhereItMayAddToAPack`, `test_a_damaged_entry_stops_only_its_source`, `Vault.AFirstPullThatIsGivenUpAfterItsFirstSnapshotLetsTheRestFollow`.
+**Tests.** `test_pulls_past_damage.py`, `test_a_first_pull_that_has_published_only_its_extracts_goes_on_after_a_prune`, `HostileOrigin.ChangesNoByteWhereItMayAddToAPack`, `test_a_damaged_entry_costs_only_its_snapshot`, `test_a_join_expects_only_its_own_snapshots_whatever_the_origins_clock_says`, `Vault.AFirstPullThatIsGivenUpAfterItsFirstSnapshotLetsTheRestFollow`.
