@@ -15,9 +15,9 @@ constexpr uint64_t kErased = 7;
 
 class ErasingSite : public Site {
  public:
-  ErasingSite() {
+  explicit ErasingSite(int nights = 3) {
     bundled = true;
-    for (int night = 0; night < 3; ++night) {
+    for (int night = 0; night < nights; ++night) {
       for (uint64_t file = 0; file < 40; file += night == 0 ? 1 : kErased) write(file, 500);
       publish();
     }
@@ -185,6 +185,22 @@ TEST(Erase, CostsAPullThatWasPausedAtAnyCallOnlyARepetition) {
       EXPECT_TRUE(copy.read(info) == expected);
     }
     return paused;
+  });
+}
+
+TEST(Erase, InACopyIsNotUndoneByAPullThatIsKilledAtAnyCall) {
+  sweep([](ErasingSite& site, uint64_t call) {
+    ErasingSite copy(/*nights=*/0);
+    copy.pull(site);
+    copy.erase();
+    site.write(1, 500);
+    site.publish();
+    copy.saved = site.saved;
+    const bool killed = copy.interrupt(call, [] { fail(Fault::kExpired, "killed"); }, [&] { copy.pull(site); });
+    copy.pull(site);
+    EXPECT_EQ(copy.repository.snapshots().size(), 4);
+    copy.expectErasedAndPruned();
+    return killed;
   });
 }
 
