@@ -10,6 +10,8 @@
 
 **Traps.** A filer mounts its snapshots in a folder that no listing shows, and no view has that. Such mounts do not count. And a note on the root did not end the projects' proofs, as I had assumed: the night's claim answers for the root.
 
+**A tester of the fix** swapped two folders that each had a subvolume. I had let an empty directory serve as the place, since nothing is lost then. But each was saved with the other's files, and private ones came out in the open. Another parent now always means no place.
+
 **Cost.** A mount that is newer than the view also makes one night `partial`.
 
 **Test.** `test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over`, and the one after it.

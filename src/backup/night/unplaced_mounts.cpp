@@ -5,6 +5,7 @@ namespace {
 
 void markUnplaced(Walk& walk, const RootTask& /*task*/, Step& step) {
   putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root, .error = EXDEV});
+  step.count(kUnplacedMountsCounter);
 }
 
 }  // namespace

@@ -9,6 +9,8 @@
 
 namespace sheaf {
 
+constexpr std::string_view kUnplacedMountsCounter = "unplaced_mounts";
+
 // A row in the table of stages.
 bool hasUnplacedMounts(Planner& run);
 void planMarkingUnplaced(Planner& run);

@@ -1,5 +1,6 @@
 #include "cli/output/backup_output.h"
 
+#include "backup/night/unplaced_mounts.h"
 #include "backup/result.h"
 #include "backup/rolling/rolling.h"
 #include "backup/walk/dry_run.h"
@@ -64,6 +65,8 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report, const Bac
         "changes that left no record may be missing (unproved), since the rolling rescan has not checked some files "
         "for "
         "twice its period\nfor a complete snapshot, give the run more time, or raise --rescan-every\n");
+  } else if (counter(report.run.counters, kUnplacedMountsCounter) > 0) {
+    fmt::print("a mount or subvolume may be missing (unproved), since it has moved or come after the view was made\n");
   } else if (info.unproved > 0) {
     fmt::print(
         "files that moved during the run may be missing (unproved), since {} directories kept changing: see "

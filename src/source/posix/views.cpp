@@ -150,7 +150,7 @@ bool lacksPlace(const Node& live, const Node& root, ByteView path) {
   const auto inode = [](const Node& node) { return std::pair(node.status(AT_STATX_DONT_SYNC).stx_ino, node.birth()); };
   // A view that is a copy has inodes of its own.
   if (place.mountId() != root.mountId() || inode(root) != inode(live)) return false;
-  return inode(parent) != inode(checked(live.openBeneath(above, O_PATH))) && !isEmpty(place);
+  return inode(parent) != inode(checked(live.openBeneath(above, O_PATH)));
 }
 
 // One that lies in another is reached through that.

@@ -133,17 +133,20 @@ def test_a_mount_that_the_view_lacks_is_listed_or_crossed(repo, owned, home):
 
 @pytest.mark.parametrize("kind, options", [("mount", ["--cross-mounts"]), ("subvolume", ["--cross-mounts"]),
                                            ("subvolume", [])])
-@pytest.mark.parametrize("onto_another", [False, True])
-def test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over(repo, owned, home, kind, options, onto_another):
+@pytest.mark.parametrize("onto", ["nothing", "files", "an empty directory"])
+def test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over(repo, owned, home, kind, options, onto):
     if kind == "mount":
         owned(Local, "tmpfs", home / "a/data")
     else:
         run("btrfs", "subvolume", "create", home / "a/data")
     fill(home / "a/data/inner")
-    write(home / "z" / ("data" if onto_another else "other") / "file", b"text")
+    write(home / "z" / ("data" if onto == "files" else "other") / "file", b"text")
+    if onto == "an empty directory":
+        (home / "z/data").mkdir()
     swap = f"cd {home} && mv a t && mv z a && mv t z"
     try:
-        assert repo.backup(home, *made_by_command(home, after=swap), *options, *FEW, code=None)["verdict"] == "partial"
+        said = repo("backup", home, *made_by_command(home, after=swap), *options, *FEW, code=3).stdout
+        assert "is partial" in said and "after the view was made" in said
     finally:
         run("sh", "-c", swap)
     assert "since the view was made" in repo("skipped", "latest").stdout
