@@ -151,10 +151,14 @@ void addToSavedBytes(Snapshot& snapshot, ByteSum more) {
     auto resume = decode<BackupResume>(snapshot.resume);
     if (resume.bytes) resume.bytes = *resume.bytes + more;
     snapshot.resume = encode(resume);
-    return;
   }
+  editHandover(snapshot, [&](Handover& handover) { handover.bytes = handover.bytes + more; });
+}
+
+void editHandover(Snapshot& snapshot, const std::function<void(Handover&)>& edit) {
+  if (snapshot.handover.empty()) return;
   Handover handover = storedHandover(snapshot);
-  handover.bytes = handover.bytes + more;
+  edit(handover);
   snapshot.handover.clear();
   Encoder out(snapshot.handover);
   tagged::put(out, handover);

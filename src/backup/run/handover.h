@@ -87,6 +87,8 @@ Handover readHandover(const Snapshot& snapshot);
 Bytes savedIdentity(const Snapshot& snapshot);
 Bytes savedRules(const Snapshot& snapshot);
 void replaceSavedExcludes(Snapshot& snapshot, const std::vector<Bytes>& excludes);
+// Changes nothing in a snapshot of release 0.4.0 or older.
+void editHandover(Snapshot& snapshot, const std::function<void(Handover&)>& edit);
 // Changes `bytes` alone, in whichever form it is stored.
 void addToSavedBytes(Snapshot& snapshot, ByteSum more);
 

@@ -31,8 +31,9 @@ Mention ofPattern(Bytes& pattern) {
   return mention;
 }
 
-std::vector<Mention> mentionsIn(Snapshot& snapshot, std::vector<Bytes>& excludes) {
+std::vector<Mention> mentionsIn(Snapshot& snapshot, std::vector<Bytes>& excludes, std::vector<Bytes>& projects) {
   std::vector<Mention> mentions;
+  std::ranges::transform(projects, std::back_inserter(mentions), ofPattern);
   for (Bytes& pattern : excludes) mentions.emplace_back(ofPattern(pattern)).blank = kErasedPattern;
   for (auto& [option, values] : snapshot.facts.configuration) {
     for (Bytes& value : values) {
@@ -92,7 +93,9 @@ void OptionEraser::apply(Snapshot& snapshot, Step& step) {
   if (tools_.selection.extracts()) return;
   const std::vector<Bytes> saved = snapshot.resume.empty() ? std::vector<Bytes>() : rulesOf(snapshot).excludes;
   std::vector<Bytes> excludes = saved;
-  const std::vector<Mention> mentions = mentionsIn(snapshot, excludes);
+  std::vector<Bytes> projects;
+  editHandover(snapshot, [&](const Handover& handover) { projects = handover.projects; });
+  const std::vector<Mention> mentions = mentionsIn(snapshot, excludes, projects);
   const Budget::Lease turn = turn_.take();
   std::set<Bytes, std::less<>> new_names;
   for (const Mention& mention : mentions) {
@@ -110,6 +113,7 @@ void OptionEraser::apply(Snapshot& snapshot, Step& step) {
       *mention.value = mention.blank;
   }
   if (excludes != saved) replaceSavedExcludes(snapshot, excludes);
+  editHandover(snapshot, [&](Handover& handover) { handover.projects = projects; });
 }
 
 }  // namespace sheaf::filter
