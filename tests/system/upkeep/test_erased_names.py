@@ -43,7 +43,7 @@ def test_no_pattern_keeps_an_erased_name_and_the_others_stay(plain, home, what):
         assert plain.json("explain", path, code=None)[0]["pattern"] == pattern
 
     # The blank does not pass for no pattern, or a change log would be trusted to show all that is missing.
-    assert "exclude" in back_up(plain, home, *excluding(*others))["rescan_reason"]
+    assert "left out" in back_up(plain, home, *excluding(*others))["rescan_reason"]
     assert plain("dump", "latest", f"{LEAVER}/1-SECRET/1-SECRET").out == text(b"SECRET", 300)
 
 
