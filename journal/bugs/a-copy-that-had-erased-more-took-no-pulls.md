@@ -8,6 +8,8 @@
 
 **Fix.** An erasure in a copy stores what it took under `erased/`, and [pulls are sifted](../sifted-pulls.md) by that. That page has the options and the cost.
 
+Any erasure in the copy also forbade adding to its packs, which a night that steps back needs. A tester of that fix found it. Now only one of release 0.5.0 does, if the origin may keep what it took.
+
 **A wrong step.** The first fix only made the refusal's advice right. To follow it, one had to erase a live file's history in the origin.
 
 **Tests.** `test_pulls_go_on_without_what_only_the_copy_has_erased` and `test_sifted_pulls.py`. Four tests that required the refusal now require that the pull succeeds without the files. A fifth had the scene of the first, and is gone.

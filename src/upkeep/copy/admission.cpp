@@ -5,7 +5,6 @@
 #include "base/retry.h"
 #include "store/listing_lag.h"
 #include "upkeep/erase/copies.h"
-#include "upkeep/erase/records.h"
 
 namespace sheaf {
 namespace {
@@ -140,7 +139,7 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
     if (due.refusals.contains(info.extract_of)) return true;
     // It would add to packs that the copy has thinned.
     if (!passed.contains(info.extracted_from) || kept.contains(info.extracted_from) ||
-        unrememberedErasures(copy, info.extract_of).empty())
+        !mayKeepWhatCopyErased(origin, copy, info.extract_of))
       return false;
     due.declined.push_back(info);
     return true;

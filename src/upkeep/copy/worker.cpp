@@ -12,6 +12,7 @@
 #include "upkeep/copy/losses.h"
 #include "upkeep/copy/offer.h"
 #include "upkeep/copy/widening.h"
+#include "upkeep/erase/copies.h"
 #include "upkeep/erase/records.h"
 #include "upkeep/joining.h"
 #include "upkeep/prune/compact.h"
@@ -168,7 +169,7 @@ class CopyWorker final : public Worker {
   // Only a copy that lacks some of what its origin has built on needs that. What was erased must not come back.
   bool mayWiden(const PackUse& use) {
     if (follows_sifted_) return true;
-    const auto mayBeUndone = [&](const auto& source) { return !unrememberedErasures(destination_, source).empty(); };
+    const auto mayBeUndone = [&](const auto& source) { return mayKeepWhatCopyErased(origin_, destination_, source); };
     const auto hasErased = [&](const auto& source) { return !listErasures(destination_, source).empty(); };
     if (std::ranges::any_of(sources_, mayBeUndone)) return false;
     return has_extracts_ || has_gap_ || std::ranges::any_of(sources_, hasErased) ||

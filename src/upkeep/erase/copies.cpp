@@ -108,6 +108,13 @@ std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& 
   return std::nullopt;
 }
 
+bool mayKeepWhatCopyErased(Repository& origin, Repository& copy, const std::string& source) {
+  return std::ranges::any_of(unrememberedErasures(copy, source), [&](const Erasure& own) {
+    const auto isSame = [&](const Erasure& other) { return other.subject == own.subject && other.leavesNothing(); };
+    return tookOtherNames(own) || std::ranges::none_of(listErasures(origin, source), isSame);
+  });
+}
+
 std::vector<std::string> copyTrails(Repository& origin, Repository& copy, const std::string& source, uint64_t& room) {
   std::map<std::string, std::map<std::string, uint64_t>> sizes;
   origin.store().listThoroughly(stored::kTrails.folder(), [&](const Store::Entry& entry) {

@@ -12,6 +12,9 @@ namespace sheaf {
 std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& copy, const std::string& source,
                                                 const std::vector<SnapshotInfo>& due);
 
+// Whether a pull that adds to the copy's packs could undo such an erasure.
+bool mayKeepWhatCopyErased(Repository& origin, Repository& copy, const std::string& source);
+
 // Brings the trails of the origin's erasures (upkeep/filter/trail.h), for the sources that the copy has. The snapshots
 // that tie a file's names together may reach it only without that file. An empty `source` means all. It takes what it
 // stores from `room`, and returns the sources for which that was too little.

@@ -8,6 +8,7 @@ import pytest
 from mounts import NOBODY, needs_root
 from trees import flip, write
 from upkeep import test_erase
+from upkeep.test_classes import CLASS, SOURCE
 from upkeep.test_erase import holders, text
 from upkeep.test_last_copies import PLAIN_USER, SMALL
 
@@ -34,6 +35,11 @@ class Site:
         there = ("-r", where or self.copy)
         self.repo(*there, "erase", "--source", "home", "--reason", "left", *what, *SMALL)
         self.repo(*there, "prune", *SMALL)
+
+    def erase_as_release_5(self, *what):
+        self.erase(*what)
+        for folder in ("erased", "twin/erased"):
+            shutil.rmtree(self.copy / folder)
 
     def there(self, *command, **more):
         return self.repo("-r", self.copy, *command, **more)
@@ -122,15 +128,31 @@ def test_what_both_have_erased_arrives_once_it_is_saved_again(site, leaver):
 
 
 def test_a_copy_that_does_not_know_what_it_has_erased_waits_for_its_origin(site, leaver):
-    """As after an erasure by release 0.5.0."""
     site.next_day()
-    site.erase("--path", "leaver")
-    for folder in ("erased", "twin/erased"):
-        shutil.rmtree(site.copy / folder)
+    site.erase_as_release_5("--path", "leaver")
     site.night()
     assert "could bring back" in site.pull(code=1).stderr
     site.erase("--path", "leaver", where=site.repo.path)
     assert site.pull().summary["snapshots"] == 1 and site.is_sound_and_clean()
+
+
+@pytest.mark.parametrize("way", ["remembered", "in both"])
+def test_an_erasure_does_not_keep_out_the_extract_of_a_pruned_night(site, leaver, tmp_path, way):
+    toml = SOURCE.format(site.home).replace("/p/*", "/*") + CLASS.replace('"/p/kept"', '"/other", "/leaver"')
+    classes = ("-c", write(tmp_path / "classes.toml", toml.replace('"site"', '"home"').encode()))
+    (leaver / "link").unlink()
+    write(site.home / "other/january", b"kept for years")
+    for day in ("2026-01-31", "2026-02-27", "2026-03-30"):
+        site.repo(*classes, "backup", "--time", day, *SMALL)
+        (site.home / "other/january").unlink(missing_ok=True)
+    site.pull()
+    site.there("forget", site.repo.json("snapshots")[0]["id"])
+    (site.erase if way == "remembered" else site.erase_as_release_5)("--path", "leaver/in-SECRET")
+    site.repo(*classes, "forget", *SMALL)
+    if way == "in both":
+        site.erase("--path", "leaver/in-SECRET", where=site.repo.path)
+    assert site.pull().summary["snapshots"] == 2
+    assert site.is_sound_and_clean()
 
 
 @needs_root
