@@ -17,6 +17,7 @@ class StageScheduler {
   void run();
   // After a member's message, or with null after one has left.
   void hear(const Member* member);
+  void learn(const ShardState& state, bool fresh);
   const ShardTracker& shards() const { return shards_; }
   // Adds the stage's name and counters.
   void announce(Notice notice);
@@ -25,7 +26,6 @@ class StageScheduler {
 
  private:
   void schedule();
-  void learn(const ShardState& state, bool fresh);
   void noteFence(const Fencer::Outcome& outcome);
   // Also tells the slots that have lost their shards to drop them.
   Holders findHolders();

@@ -74,6 +74,8 @@ TEST(Simulator, NoSnapshotChangesAfterItsLeadWasPaused) {
   sweepUntilSeen(latePublisherWorkload, "late-publisher", 40, {"lost while publishing", "rebuilt ledger", "prune"});
 }
 
+TEST(Simulator, ANewLeadHearsOfACommitThatTheLedgerHasLost) { sweep(oldLedgerWorkload, "old-ledger", 1, 91019071); }
+
 TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {
   EXPECT_TRUE(sweep(stuckUnderCapWorkload, "stuck", 30).contains("stuck task"));
 }
