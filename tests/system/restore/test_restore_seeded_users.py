@@ -141,6 +141,26 @@ def versions_read(home, login):
     return {path.read_bytes() for path in readable(paths, *login)}
 
 
+FIRST_CALLS = ["mkdirat", "fchownat", "fchmod", "utimensat", "linkat", "syncfs"]
+OTHER_CALLS = ["renameat,renameat2", "unlinkat", "fsetxattr,setxattr", "fremovexattr,removexattr", "pwrite64,pwritev"]
+
+
+def stopped_restores(repo, words, turn, chance):
+    """Yields None after each stop, and at last the result. The last two turns have checkpoints."""
+    if turn >= 10:
+        words = [*words, *ONE, "--max-rate", "1G"]
+        for _ in range(2):
+            print(turn, words, stop_at_random(repo, ("restore", *words), {}, chance))
+            yield None
+        yield repo.start("restore", *words).wait(code=None)
+        return
+    for call in (*chance.sample(FIRST_CALLS if turn < 8 else OTHER_CALLS, 2), None):
+        kill = killed_at(call, chance.randint(1, 9))
+        result = repo.start("restore", *words, prefix=kill if call else ()).wait(code=None)
+        print(turn, words, kill[-1], result.code, result.lines("remark"), result.stderr)
+        yield None if call else result
+
+
 @needs_strace
 @pytest.mark.parametrize("seed", SEEDS)
 def test_nobody_ever_reads_a_version_that_the_source_kept_from_them(repo, owned, open_folder, seed):
@@ -156,7 +176,7 @@ def test_nobody_ever_reads_a_version_that_the_source_kept_from_them(repo, owned,
         repo.backup(home, *ONE)
         allowed = {login: versions_read(home, login) | {b"other"} for login in LOGINS}
         home.rename(original)
-        for turn in range(8):
+        for turn in range(12):
             words = ["latest", home]
             if turn > 0:
                 run("cp", "-a", original, home)
@@ -165,14 +185,14 @@ def test_nobody_ever_reads_a_version_that_the_source_kept_from_them(repo, owned,
                 path = chance.choice(DIRECTORIES + FILES[::2])
                 words = chance.choice([words, words, [*words, "--path", path], [f"latest:{path}", home / path]])
                 words += chance.choice([[], ["--overwrite", "if-changed"]])
-            for call in (*chance.sample(["mkdirat", "fchownat", "fchmod", "utimensat", "linkat", "syncfs"], 2), None):
-                kill = killed_at(call, chance.randint(1, 9))
-                result = repo.start("restore", *words, prefix=kill if call else ()).wait(code=None)
-                print(turn, words, kill[-1], result.code, result.lines("remark"), result.stderr)
+            if turn == 11:
+                words = ["latest", home, "--overwrite", "if-changed", "--in-order",
+                         write(top.path / "order", path.encode())]
+            for result in stopped_restores(repo, words, turn, chance):
                 for login in LOGINS:
                     assert versions_read(home, login) <= allowed[login], login
             if turn == 0 or words[2:3] == ["--overwrite"] and words[0] == "latest":
-                assert result.code == 0 and survey(home)[0] == survey(original)[0]
+                assert result.code == 0 and survey(home)[0] == survey(original)[0], result.lines("remark")
             shutil.rmtree(home, ignore_errors=True)
     finally:
         top.stop()
