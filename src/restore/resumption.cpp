@@ -34,12 +34,8 @@ class Decider {
           resumed_.takes_up_run
               ? fmt::format("resuming the restore of snapshot {}, which was the latest when it began", id)
               : fmt::format("going on with snapshot {}, which this restore began with", id));
-    } else if (const std::string& recorded = resumed_.record.snapshot;
-               history_.run.state == EarlierRun::kNone && !recorded.empty() && recorded != id) {
-      resumed_.notices.push_back(fmt::format(
-          "this command once began to restore snapshot {}, and did not finish. That {}, so this is a restore of {}",
-          recorded, history_.snapshots.contains(recorded) ? "is no longer open" : "snapshot is gone", id));
     }
+    resumed_.doubt = doubtOnSnapshot();
     return std::move(resumed_);
   }
 
@@ -65,12 +61,25 @@ class Decider {
       return;
     }
     if (history_.run.state != EarlierRun::kNone && !asked_.lacks_paths) return;
-    const std::string& recorded = resumed_.record.snapshot;
-    const auto holds_it = [&](const OpenRestore& held) { return held.name == own_.name && held.snapshot == recorded; };
-    const bool is_open = !history_.record_is_old || std::ranges::any_of(history_.held, holds_it);
-    if ((is_open || asked_.lacks_paths) && goOnWith(recorded)) return;
+    if (goOnWith(resumed_.record.snapshot) || !asked_.lacks_paths) return;
     const auto held = std::ranges::find(history_.held, own_.name, &OpenRestore::name);
-    if (asked_.lacks_paths && held != history_.held.end()) goOnWith(held->snapshot);
+    if (held != history_.held.end()) goOnWith(held->snapshot);
+  }
+
+  // The same words may be a repeat after a weekend, when `latest` is a backup of the half-restored target, or be meant
+  // for a new mishap.
+  std::string doubtOnSnapshot() const {
+    const std::string& recorded = resumed_.record.snapshot;
+    const std::string& today = parameters_.snapshot.id;
+    if (history_.run.state != EarlierRun::kNone || recorded.empty() || recorded == today) return {};
+    if (!history_.snapshots.contains(recorded) && parameters_.wishes.order.empty())
+      return fmt::format("this command once began to restore snapshot {}, which is gone, so it has restored {}",
+                         recorded, resumed_.snapshot.id);
+    const bool is_open =
+        !history_.record_is_old || std::ranges::count(history_.held, own_.name, &OpenRestore::name) > 0;
+    if (is_open || resumed_.snapshot.id != recorded) return {};
+    return fmt::format("this has only finished an old restore of snapshot {}. The same command again restores {}",
+                       recorded, today);
   }
 
   // The receipts of the last series, if they still count.

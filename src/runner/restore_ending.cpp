@@ -63,8 +63,12 @@ void showRemarksOfRun(const RestoreParameters& parameters, SegmentCache& scratch
 }
 
 RestoreOutcome concludeRestore(Repository& repository, Target& target, const RestoreParameters& parameters,
-                               const RunReport& report, const ShowRemarks& show) {
-  return conclude(repository, parameters, report, show, [&] { return pathsGoneSince(repository, target, parameters); });
+                               const RunReport& report, const ShowRemarks& show, const std::string& doubt) {
+  return conclude(repository, parameters, report, show, [&] {
+    std::vector<RestoreRemark> failures = pathsGoneSince(repository, target, parameters);
+    if (!doubt.empty()) failures.push_back({RestoreRemark::kFailed, {{}, "."}, doubt});
+    return failures;
+  });
 }
 
 RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch, const RunReport& report,

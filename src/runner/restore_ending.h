@@ -26,9 +26,9 @@ bool hadEndedBefore(const RunReport& report);
 // For a run that has ended. `scratch` is its workspace's.
 void showRemarksOfRun(const RestoreParameters& parameters, SegmentCache& scratch, const Run& run,
                       const ShowRemarks& show);
-// The verdict on a run that has ended or stopped.
+// The verdict on a run that has ended or stopped. `doubt` is as in Resumed.
 RestoreOutcome concludeRestore(Repository& repository, Target& target, const RestoreParameters& parameters,
-                               const RunReport& report, const ShowRemarks& show);
+                               const RunReport& report, const ShowRemarks& show, const std::string& doubt = {});
 // Both of those, for a run that has ended under another command than its own.
 RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch, const RunReport& report,
                                   const ShowRemarks& show);

@@ -111,7 +111,7 @@ class RestoreRun {
     } else {
       askToResume(report.failure);
     }
-    return concludeRestore(repository_, *target_, parameters_, report, display.remarks);
+    return concludeRestore(repository_, *target_, parameters_, report, display.remarks, doubt_);
   }
 
  private:
@@ -186,6 +186,7 @@ class RestoreRun {
     handed_over_ = resumed.handed_over;
     parameters_.shared = resumed.shared;
     parameters_.open_targets = resumed.open_targets;
+    if (!resumed.doubt.empty()) doubt_ = resumed.doubt;
     earlier_holds_ = resumed.earlier_holds;
     if (earlier_.parameters) parameters_.clocks = earlier_.parameters->clocks;
     if (std::exchange(parameters_.snapshot, resumed.snapshot).id != resumed.snapshot.id) locate();
@@ -293,6 +294,7 @@ class RestoreRun {
   std::optional<Error> lack_of_paths_;  // in the snapshot that the command means today
   bool small_ = false;
   Counters handed_over_;
+  std::string doubt_;
   std::vector<OpenRestore> earlier_holds_;
   std::unique_ptr<Target> target_;
 };

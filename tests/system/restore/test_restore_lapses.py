@@ -37,7 +37,8 @@ def test_a_restore_that_a_quota_has_stopped_holds_its_snapshot(repo, owned, tmp_
 @needs_strace
 @needs_faketime
 @pytest.mark.parametrize("options", [(), OVER], ids=["plain", "overwriting"])
-def test_weeks_after_a_small_restore_was_stopped_latest_is_the_latest(repo, tmp_path, options):
+@pytest.mark.parametrize("forgotten", [False, True])
+def test_weeks_after_a_small_restore_was_stopped_no_guess_is_complete(repo, tmp_path, options, forgotten):
     file, out = write(tmp_path / "source/ann/thesis", b"old"), tree(tmp_path / "out", b"other", "bob/notes")
     snapshot = repo.backup(tmp_path / "source", *ONE)["snapshot"]
     command = ("restore", "latest", out, "--path", "ann", *options)
@@ -45,7 +46,12 @@ def test_weeks_after_a_small_restore_was_stopped_latest_is_the_latest(repo, tmp_
     assert list(out.glob(".sheaf-*/*-record-*"))
     repo.backup(write(file, b"new").parents[1], *ONE)
     repo.prefix = WEEKS_LATER
-    assert snapshot in repo(*command).stderr
+    if forgotten:
+        repo("forget", snapshot, "--force")
+    assert snapshot in repo(*command, code=3).stderr
+    assert (out / "ann/thesis").read_bytes() == (b"new" if forgotten else b"old")
+    shutil.rmtree(out / "ann")
+    repo(*command)
     assert (out / "ann/thesis").read_bytes() == b"new"
 
 
