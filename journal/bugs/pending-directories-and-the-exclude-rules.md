@@ -10,7 +10,7 @@
 
 The same search found that the survey of a night from a list began with no anchored rules at all, and gave those states to the passes.
 
-**Too much was saved in silence** where a directory moved or got its tag during the run, or its tag failed to be read once. With lists, the last lasted until the directory changed. Dropping those entries at the end was rejected: a file may have left for a place that is backed up, and this may be its only copy. So each such doubt is noted, the seal judges those directories by the snapshot's own paths and tags, and lists the ones that hold too much as `not_excluded`. The note also makes the next list's night look there. In 4,000 seeds of `UnsureRules` none was missed, and one was listed needlessly, for a cause that was not traced. A night that closes does not look below a moved directory.
+**Too much was saved in silence** where a directory moved or got its tag during the run, or its tag failed to be read once. With lists, the last lasted until the directory changed. Dropping those entries at the end was rejected: a file may have left for a place that is backed up, and this may be its only copy. So each such doubt is noted, the seal judges those directories by the snapshot's own paths and tags, and lists the ones that hold too much as `not_excluded`. The note also makes the next list's night look there. In 4,000 seeds of `UnsureRules` none was missed, and one was listed needlessly: seed 4873 moves a directory to an excluded path inside another moved one, and both were listed. Now only the upper one is. The saving itself is still open, with the expected failure `AMarkerThatComesAfterTheListingLeavesTheFilesOut`. A night that closes does not look below a moved directory.
 
 **A sweep of new seeds** found one more, in about one of 1,600. A rescan set a pending file aside before it had applied new rules to it, and a later night saved it by its id. The rules now come first.
 

@@ -12,6 +12,6 @@ That did not make the scene pass. By then more files were compared with the view
 
 **Fresh views gained half as much.** Comparing the files of the last ten minutes with the origin read each twice, so a capped first backup took 14 nights and not 8. btrfs never writes into an extent that a snapshot shares. So two files with equal maps of extents, after the dirty pages are written out, are now equal unread. That scene takes 7 nights.
 
-**What remains.** A view is known again only by a time with nanoseconds, so one of unknown age is not, but its files are young for only a day. With `--cross-mounts`, only the files of the view itself are spared. A listing that takes longer than a night still begins anew, and so does an image after each mount. A large file on tmpfs must be compared within one night, and that cannot be helped: its bytes change with no sign, so last night's comparison says nothing of tonight.
+**What remains.** A view is known again only by a time with nanoseconds, so one of unknown age is not, but its files are young for only a day. With `--cross-mounts`, only the files of the view itself are spared. An image begins anew after each mount, and so do [some long listings](a-listing-longer-than-a-night.md). A large file on tmpfs must be compared within one night, and that cannot be helped: its bytes change with no sign, so last night's comparison says nothing of tonight.
 
 **Tests.** `NightsThatGain`, `test_same_view.py` and `test_slow_views.py`.

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "backup/night.h"
+#include "backup/run/table_ids.h"
 
 namespace sheaf {
 namespace {
@@ -32,19 +33,69 @@ TEST(NightsThatGain, EndCompleteThoughTheirPassesNeverFit) {
   }
 }
 
-// A known issue, so this is expected to fail: each night begins the listing anew.
+// Until one is complete. Returns the last.
+SnapshotInfo shortNights(MemorySite& site, int most, const std::function<void(int)>& by_day) {
+  SnapshotInfo info;
+  for (int night = 0; night < most; ++night) {
+    by_day(night);
+    sleepFor(24h);
+    info = Night(site, {60, 60}).run([] { sleepFor(1s); });
+    site.parameters.rescan = false;
+    if (info.verdict == Verdict::kComplete) break;
+  }
+  return info;
+}
+
 TEST(NightsThatGain, EndCompleteThoughOneListingTakesLongerThanANight) {
-  Verdict verdict = Verdict::kIncomplete;
-  onSite(1, {.logged = false, .cookies = Cookies::kSaved, .page_entries = 1, .width = 1},
+  for (int scene = 0; scene < 24; ++scene) {
+    const Cookies::Kind cookies = scene % 2 == 0 ? Cookies::kSaved : Cookies::kComputed;
+    onSite(scene, {.logged = scene % 4 >= 2, .cookies = cookies, .page_entries = 1, .width = 1},
+           [&](MemorySite& site, MemoryFilesystem& filesystem) {
+             const ObjectId wide = makeFiles(filesystem, {kRoot, "wide"}, 100);
+             for (const char* name : {"a", "b", "c"}) filesystem.make({wide, name}, FileType::kRegular);
+             backUp(site);
+             site.parameters.rescan = true;
+             const SnapshotInfo info = shortNights(site, 20, [&](int night) {
+               if (night != scene / 4) return;
+               for (const Bytes name : {"a", "b", "c"}) filesystem.rename({wide, name}, {wide, "new " + name});
+             });
+             EXPECT_EQ(info.verdict, Verdict::kComplete);
+             EXPECT_EQ(SnapshotRows(site.repository, info).names, SnapshotRows(site.repository, site.backUp().info).names);
+             EXPECT_EQ(info.files, 103);
+             EXPECT_FALSE(hasRows(site.repository.load(info).tables, kKeptPagesTable));
+             backUp(site);
+           });
+  }
+}
+
+TEST(NightsThatGain, MissNoNameIfAListingGetsAnotherOrderBetweenThem) {
+  for (int scene = 0; scene < 8; ++scene) {
+    const Cookies::Kind cookies = scene % 2 == 0 ? Cookies::kSaved : Cookies::kComputed;
+    onSite(scene, {.cookies = cookies, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      makeFiles(filesystem, {kRoot, "wide"}, 100);
+      backUp(site);
+      site.parameters.rescan = true;
+      const SnapshotInfo info = shortNights(site, 20, [&](int night) {
+        if (night == 1 + scene / 2) filesystem.options.cookie_salt = "repaired";
+      });
+      EXPECT_EQ(info.verdict, Verdict::kComplete);
+      EXPECT_EQ(info.files, 100);
+    });
+  }
+}
+
+// A known issue, so this is expected to fail: each change makes the listing begin anew.
+TEST(NightsThatGain, EndThoughSuchADirectoryChangesEveryDay) {
+  uint64_t pending = 1;
+  onSite(1, {.cookies = Cookies::kSaved, .page_entries = 1, .width = 1},
          [&](MemorySite& site, MemoryFilesystem& filesystem) {
-           makeFiles(filesystem, {kRoot, "wide"}, 100);
+           const ObjectId wide = makeFiles(filesystem, {kRoot, "wide"}, 100);
            backUp(site);
-           for (int nights = 0; nights < 20 && verdict != Verdict::kComplete; ++nights) {
-             sleepFor(24h);
-             verdict = Night(site, {60, 60}).run([] { sleepFor(1s); }).verdict;
-           }
+           site.parameters.rescan = true;
+           const auto add = [&](int night) { filesystem.make({wide, "new " + std::to_string(night)}, FileType::kRegular); };
+           pending = shortNights(site, 20, add).pending;
          });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, Verdict::kComplete), "kComplete");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending, 0), "pending");
 }
 
 TEST(NightsThatGain, CallNoDirectoryHiddenThatHasMovedBeforeTheRescanCameToIt) {

@@ -1,5 +1,7 @@
 // A directory in which a run has saved what the rules leave out is listed, and the next run mends it.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/lister.h"
 #include "exclude/exclude.h"
 #include "format/lack.h"
@@ -39,7 +41,9 @@ std::set<ObjectId> holdersOfExcluded(const SnapshotRows& rows, const ExcludeRule
 
 TEST(UnsureRules, UnderMovesExactlyTheDirectoriesWithExcludedEntriesAreListed) {
   size_t listed = 0;
-  for (const uint64_t seed : seeds(150)) {
+  std::vector<uint64_t> drawn{4873};  // one moved directory lies in another, and is excluded itself
+  std::ranges::copy(seeds(150), std::back_inserter(drawn));
+  for (const uint64_t seed : drawn) {
     const MemoryFilesystem::Options options{.logged = seed % 3 == 0};
     onSite(seed, options, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       if (!options.logged) mount(site, seed % 3 == 1 ? Trust::Ids::kOpenable : Trust::Ids::kStable);
@@ -70,6 +74,17 @@ TEST(UnsureRules, AMarkerThatComesAfterTheListingIsReported) {
     EXPECT_THAT(unexcluded(site, site.backUp().info), ElementsAre(cache));
     EXPECT_THAT(unexcluded(site, site.backUp().info), IsEmpty());
   });
+}
+
+// A known issue, so this is expected to fail.
+TEST(UnsureRules, AMarkerThatComesAfterTheListingLeavesTheFilesOut) {
+  uint64_t files = 0;
+  onSite(1, {.logged = false, .tag_share = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId cache = makeFiles(filesystem, {kRoot, "cache"}, 3);
+    beforeRow(site, "relist", [&] { filesystem.make({cache, Bytes(kCacheTagName)}, FileType::kRegular); });
+    files = site.backUp().info.files;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files, 1), "Which is: 4");
 }
 
 TEST(UnsureRules, ATagThatFailedOnceIsReportedAndCountsOnTheNextNightFromAList) {

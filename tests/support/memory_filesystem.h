@@ -61,6 +61,7 @@ class MemoryFilesystem {
     bool tells_open_files = false;   // when a reader asks, as simfs does
     uint32_t owners = 1;             // the users who make its objects, by turns
     bool opening_is_a_call = false;  // of a directory, so that it can fail
+    const char* cookie_salt = "";    // another gives all listings a new order, as a repair may
   };
 
   struct Object {

@@ -211,7 +211,7 @@ class MemoryDirectory : public Directory {
     if (const Outcome outcome = source_.reach("list", id_, directory); !outcome.ok()) return outcome;
     std::map<uint64_t, DirectoryEntry> rest;
     for (const auto& [name, id] : directory->children) {
-      const uint64_t own = cookieOf(id_, name);
+      const uint64_t own = cookieOf(id_, name + source_.filesystem.options.cookie_salt);
       if (own >= cookie)
         rest[own] = {name, source_.filesystem.find(id)->attributes.type, source_.filesystem.currentId(id), kCookieEnd};
     }

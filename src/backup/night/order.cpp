@@ -98,6 +98,7 @@ void beginOrder(Planner& run) {
   run.stage.tables[kLastUnlookedTable] = closing.goes_on ? run.handover().tables.unlooked : Table{};
   if (closing.goes_on) run.stage.tables[kFailedListingsTable] = run.handover().tables.failed;
   run.stage.tables[kUnconfirmedTable] = closing.goes_on ? run.handover().tables.unconfirmed : Table{};
+  run.stage.tables[kKeptPagesTable] = run.context.parameters.has_deadline ? run.handover().tables.pages : Table{};
   closing.first = run.context.parameters.first;
   closing.first_taken = closing.first.empty();
   closing.turns = 0;

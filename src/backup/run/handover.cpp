@@ -76,6 +76,7 @@ constexpr CarriedTable kCarriedTables[] = {
     {kSumsTable, &Handover::Carried::sums, CarriedTable::kAll},
     {kFailedListingsTable, &Handover::Carried::failed, CarriedTable::kLook},
     {kUnconfirmedTable, &Handover::Carried::unconfirmed, CarriedTable::kLook},
+    {kKeptPagesTable, &Handover::Carried::pages, CarriedTable::kAll},
 };
 
 // Any id may have had the oldest look. Release 0.2.0 kept none.
@@ -130,6 +131,7 @@ Handover readHandover(const Snapshot& snapshot) {
     // It may have claimed rights that only a part of the snapshot was read with.
     handover.saw_all_xattrs = false;
   }
+  if (snapshot.facts.revision < kDebtsRevision) handover.tables.pages = {};
   if (snapshot.facts.revision < kHolesRevision) handover.holes_until = snapshot.stamp;
   return handover;
 }

@@ -68,6 +68,7 @@ struct Handover {
     Table sums;
     Table failed;
     Table unconfirmed;
+    Table pages;
   };
   Carried tables;
 

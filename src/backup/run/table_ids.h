@@ -34,13 +34,14 @@ enum : TableId {
   // id -> encode(errno): directories whose entries an error has hidden from the run, or from its look (walk/debts.h).
   kFailedListingsTable,
   // id, or wayToKey() -> (empty): what a look must ask again (night/unconfirmed.h). The zero id has the seconds that a
-  // cache lasts. Up to release 0.4.0, this one and kRetiredTable14 told what was kept at its old name.
+  // cache lasts. Up to release 0.4.0, this one and kKeptPagesTable told what was kept at its old name.
   kUnconfirmedTable,
   // What a look without a lasting log has left (night/look.h): the id of a directory, for all below it, or the
   // nameKey() of any other
   // entry. The values are empty.
   kUnlookedTable,
-  kRetiredTable14,
+  // id -> (empty): listings that were cut. And id, stamp, cookie -> encode(DirectoryPage) (walk/kept_pages.h).
+  kKeptPagesTable,
   // An object's key -> encode(its size): where the snapshot's packs were found (seal/needed_objects.h).
   kNeededTable,
 

@@ -131,6 +131,7 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
   handOnView(run, next);
   next.lost = nightsInLost(run);
   carryTables(run.stage.tables, parameters.changes.has_value(), next);
+  if (info.pending == 0) next.tables.pages = {};
   handOnWriters(run, next);
   return next;
 }

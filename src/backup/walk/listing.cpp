@@ -6,6 +6,7 @@
 #include "backup/walk/debts.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/deferred.h"
+#include "backup/walk/kept_pages.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
@@ -53,7 +54,11 @@ class Listing {
     if (task_.part == ListTask::kNothing) return deliver();
     const Time began = wallClock();
     Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
-    if (outcome.ok()) outcome = read();
+    if (outcome.ok()) {
+      KeptPages pages(walk_, task_, *directory_, step_);
+      outcome = read(pages);
+      if (outcome.ok()) outcome = pages.confirm();
+    }
     if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, began, step_);
     if (left_alone_ || isCutReview(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
@@ -75,6 +80,7 @@ class Listing {
     } else if (!outcome.ok()) {
       failure_ = outcome;
     }
+    if (failure_ && isPostponed(*failure_)) keepPagesFromNowOn(task_, cookie_, step_);
     if (failure_ && isPostponed(*failure_) && policy() == kRescan) entries_.clear();
     deliver();
   }
@@ -85,7 +91,7 @@ class Listing {
   // Only a directory's whole listing shows which names it has lost.
   bool wantsWhole() const { return policy().remove_missing && !task_.spill; }
 
-  Outcome read() {
+  Outcome read(KeptPages& pages) {
     if (isWhole()) {
       const std::optional<bool> cache = walk_.filter.isCache(walk_.source, task_.directory.handle, *directory_);
       if (!cache) oweLookup(step_, walk_.state, {id_, walk_.filter.tags().names().front()});
@@ -98,7 +104,7 @@ class Listing {
     size_t most = task_.part == ListTask::kRange ? pageFor(task_.expected) : isWhole() ? kFirstPage : kPage;
     for (int restarts = 0;; most = kPage) {
       DirectoryPage page;
-      const Outcome outcome = readPage(most, page);
+      const Outcome outcome = readPage(pages, most, page);
       if (outcome.code == Outcome::kStaleCookie && task_.part == ListTask::kStream && ++restarts <= kRestarts) {
         cookie_ = 0;
         continue;
@@ -127,10 +133,10 @@ class Listing {
     return std::min<size_t>(kPage, expected + 2 * static_cast<size_t>(std::sqrt(expected)) + 8);
   }
 
-  Outcome readPage(size_t most, DirectoryPage& page) {
+  Outcome readPage(KeptPages& pages, size_t most, DirectoryPage& page) {
     for (int tries = 1;; ++tries) {
       page = {};
-      const Outcome outcome = directory_->list(cookie_, most, page);
+      const Outcome outcome = pages.list(cookie_, most, page);
       const bool lasting = outcome.error == EACCES || outcome.error == EPERM || outcome.error == kSilent.error ||
                            isPostponed(outcome) || failure_;
       if (outcome.code != Outcome::kFailed || lasting || tries == kPageTries) return outcome;

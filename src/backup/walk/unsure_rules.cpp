@@ -59,6 +59,8 @@ void findUnsure(Walk& walk, const KeyRange& range, Step& step) {
   forEachId(walk, unsure, BackupTask::kFindUnsure, range, step, [&](ObjectId id, auto rows) {
     const std::optional<Bytes> path = walk.catalog.path(id);
     if (!path) return;
+    // Then one above it is listed, unless the night has no time to look below a moved directory.
+    if (walk.filter.rules().excludesDirectory(*path) && walk.source.allows(ClosingSource::Calls::kAll)) return;
     const Node directory{.handle = {id}, .rules = walk.filter.stateAt(*path), .cache = hasStoredCacheTag(walk, id)};
     const NamesToJudge names{directory, prefixRange(idKey(id)), rows.back().key == doubtedPathKey(id)};
     step.spawn(makeTask(BackupTask::kJudgeNames, names));

@@ -88,6 +88,8 @@ class Chosen {
 
 bool isFiltered(TableId table, const Selection& selection) {
   if (selection.extracts()) return table == kNotesTable || table == kLostOriginalsTable;
+  // Its names are in its values, so it goes as a whole.
+  if (table == kKeptPagesTable) return false;
   return std::ranges::count(kTreeTables, table, &TreeTable::id) == 0 && table != kProjectsTable &&
          table != kSumsTable && table != kNeededTable;
 }
