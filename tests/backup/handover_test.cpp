@@ -68,9 +68,9 @@ TEST(Handover, CarriesOnlyTheTablesThatTheNextNightCanUse) {
     }
     return ids;
   };
-  EXPECT_EQ(carried({}, false), (std::vector{6, 7, 13, 15}));
-  EXPECT_EQ(carried({}, true), (std::vector{3, 4, 5, 6, 7, 13, 15}));
-  EXPECT_EQ(carried(kHandover, false), (std::vector{3, 4, 5, 6, 7, 8, 9, 11, 12, 13, 15}));
+  EXPECT_EQ(carried({}, false), (std::vector{6, 7, 13, 14, 15}));
+  EXPECT_EQ(carried({}, true), (std::vector{3, 4, 5, 6, 7, 13, 14, 15}));
+  EXPECT_EQ(carried(kHandover, false), (std::vector{3, 4, 5, 6, 7, 8, 9, 11, 12, 13, 14, 15}));
 }
 
 }  // namespace

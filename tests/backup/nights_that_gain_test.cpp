@@ -60,7 +60,8 @@ TEST(NightsThatGain, EndCompleteThoughOneListingTakesLongerThanANight) {
                for (const Bytes name : {"a", "b", "c"}) filesystem.rename({wide, name}, {wide, "new " + name});
              });
              EXPECT_EQ(info.verdict, Verdict::kComplete);
-             EXPECT_EQ(SnapshotRows(site.repository, info).names, SnapshotRows(site.repository, site.backUp().info).names);
+             EXPECT_EQ(SnapshotRows(site.repository, info).names,
+                       SnapshotRows(site.repository, site.backUp().info).names);
              EXPECT_EQ(info.files, 103);
              EXPECT_FALSE(hasRows(site.repository.load(info).tables, kKeptPagesTable));
              backUp(site);
@@ -92,7 +93,9 @@ TEST(NightsThatGain, EndThoughSuchADirectoryChangesEveryDay) {
            const ObjectId wide = makeFiles(filesystem, {kRoot, "wide"}, 100);
            backUp(site);
            site.parameters.rescan = true;
-           const auto add = [&](int night) { filesystem.make({wide, "new " + std::to_string(night)}, FileType::kRegular); };
+           const auto add = [&](int night) {
+             filesystem.make({wide, "new " + std::to_string(night)}, FileType::kRegular);
+           };
            pending = shortNights(site, 20, add).pending;
          });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending, 0), "pending");

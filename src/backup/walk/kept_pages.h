@@ -30,7 +30,7 @@ class KeptPages {
   Step& step_;
   Bytes prefix_;  // of the pages that hold; empty if none can
   bool keeps_more_ = false;
-  std::vector<Bytes> unconfirmed_;  // keys
+  std::vector<Bytes> unconfirmed_;      // keys
   std::optional<DirectoryEntry> last_;  // of those pages
   uint64_t last_cookie_ = 0;
 };
