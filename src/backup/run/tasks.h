@@ -70,6 +70,7 @@ struct ListTask {
   bool spill = false;              // the entries go to kSeenTable
   bool apart = false;              // it has killed walkers: list, and leave the entries to batches
   std::optional<int64_t> changed;  // the ctime, where it was met; unset if no other task can have it
+  Bytes kept_under;                // how the keys of its pages begin, if they are kept (walk/kept_pages.h)
 };
 
 struct Entry {

@@ -13,76 +13,64 @@ bool mayTakeNights(const ListTask& task) {
   return policy.remove_missing && policy.replace_names && !policy.only_compare && task.part != ListTask::kStream;
 }
 
+// The furthest page comes first.
+Bytes pageKey(Bytes prefix, uint64_t cookie) {
+  Encoder(prefix).fixed64(~cookie);
+  return prefix;
+}
+
+// kStaleCookie if the page's last entry has another place by now, as after a repair of the filesystem.
+Outcome checkOrder(Directory& directory, const KeptPage& kept) {
+  // Names with one hash may share a cookie.
+  constexpr size_t kAskedEntries = 4;
+  const std::vector<DirectoryEntry>& entries = kept.page.entries;
+  const uint64_t cookie = entries.size() > 1 ? entries[entries.size() - 2].next_cookie : kept.cookie;
+  DirectoryPage page;
+  const Outcome outcome = directory.list(cookie, kAskedEntries, page);
+  const auto is_last = [&](const DirectoryEntry& entry) { return encode(entry) == encode(entries.back()); };
+  return outcome.ok() && std::ranges::none_of(page.entries, is_last) ? Outcome{Outcome::kStaleCookie} : outcome;
+}
+
 }  // namespace
 
 void keepPagesFromNowOn(const ListTask& task, uint64_t cookie, Step& step) {
   if (cookie != 0 && mayTakeNights(task)) step.put(kKeptPagesTable, idKey(task.directory.handle.id), {});
 }
 
-KeptPages::KeptPages(Walk& walk, const ListTask& task, Directory& directory, Step& step)
-    : walk_(walk), directory_(directory), step_(step) {
-  if (!hasRows(walk.tables, kKeptPagesTable) || !mayTakeNights(task)) return;
-  if (directory.cookies().kind == Cookies::kStream || walk.source.info().trust.ids == Trust::Ids::kByPath) return;
+Bytes checkKeptPages(Walk& walk, const ListTask& task, Directory& directory, Step& step) {
+  if (!hasRows(walk.tables, kKeptPagesTable) || !mayTakeNights(task)) return {};
+  if (directory.cookies().kind == Cookies::kStream || walk.source.info().trust.ids == Trust::Ids::kByPath) return {};
   const Handle& handle = task.directory.handle;
-  const Cursor rows = walk.table(kKeptPagesTable).scan(prefixRange(idKey(handle.id)));
-  if (!rows.row()) return;
+  const Bytes mark = idKey(handle.id);
+  Cursor rows = walk.table(kKeptPagesTable).scan(prefixRange(mark));
   Capture now;
-  if (!walk.source.capture(handle, FileType::kDirectory, {.status_only = true}, now).ok()) return;
-  prefix_ = idKey(handle.id) + encode(DirectoryStamp{now.attributes.ctime, now.attributes.mtime});
-  if (task.part == ListTask::kWhole) dropOutdated(handle.id);
-  if (!now.settled || now.by_path || now.stale_for > 0s) prefix_.clear();
-  keeps_more_ = rows.row()->key.size() == kIdBytes;
-}
-
-void KeptPages::dropOutdated(ObjectId id) {
-  const KeyRange all = prefixRange(idKey(id));
-  for (const KeyRange& range : {KeyRange{all.from + '\0', prefix_}, KeyRange{prefixRange(prefix_).to, all.to}}) {
-    for (Cursor rows = walk_.table(kKeptPagesTable).scan(range); rows.row(); rows.next(), yieldIfBusy()) {
-      step_.erase(kKeptPagesTable, rows.row()->key);
-      // Unless it is cut again, a directory that changes is not worth it.
-      step_.erase(kKeptPagesTable, all.from);
-    }
+  if (!rows.row() || !walk.source.capture(handle, FileType::kDirectory, {.status_only = true}, now).ok()) return {};
+  Bytes prefix = mark + encode(DirectoryStamp{now.attributes.ctime, now.attributes.mtime});
+  bool holds = now.settled && !now.by_path && now.stale_for == 0s;
+  if (rows.row()->key == mark) rows.next();
+  if (rows.row()) holds &= rows.row()->key.starts_with(prefix);
+  if (rows.row() && holds) {
+    const Outcome outcome = checkOrder(directory, decode<KeptPage>(rows.row()->value));
+    if (isPostponed(outcome)) return {};
+    holds = outcome.ok();
   }
-}
-
-Outcome KeptPages::list(uint64_t cookie, size_t most, DirectoryPage& page) {
-  if (prefix_.empty()) return directory_.list(cookie, most, page);
-  Bytes key = prefix_;
-  Encoder(key).fixed64(cookie);
-  if (const std::optional<Bytes> kept = walk_.table(kKeptPagesTable).get(key)) {
-    page = decode<DirectoryPage>(*kept);
-    unconfirmed_.push_back(std::move(key));
-    if (const size_t count = page.entries.size(); count > 0) {
-      last_ = page.entries.back();
-      last_cookie_ = count > 1 ? page.entries[count - 2].next_cookie : cookie;
-    }
-    return {};
-  }
-  Outcome outcome = confirm();
-  if (outcome.ok()) outcome = directory_.list(cookie, most, page);
-  // The end is always asked for, since a listing can end early with no error.
-  if (outcome.ok() && keeps_more_ && page.resume) step_.put(kKeptPagesTable, key, encode(page));
-  return outcome;
-}
-
-Outcome KeptPages::confirm() {
-  // Names with one hash may share a cookie.
-  constexpr size_t kProbedEntries = 4;
-  if (!last_) return {};
-  DirectoryPage page;
-  Outcome outcome = directory_.list(last_cookie_, kProbedEntries, page);
-  const auto is_last = [&](const DirectoryEntry& entry) {
-    return std::tie(entry.name, entry.id, entry.number, entry.next_cookie) ==
-           std::tie(last_->name, last_->id, last_->number, last_->next_cookie);
-  };
-  if (outcome.ok() && std::ranges::none_of(page.entries, is_last)) outcome = {Outcome::kStaleCookie};
-  if (outcome.code == Outcome::kStaleCookie) {
-    for (const Bytes& key : unconfirmed_) step_.erase(kKeptPagesTable, key);
-  }
-  if (!outcome.ok()) return outcome;
-  unconfirmed_.clear();
-  last_.reset();
+  if (holds) return prefix;
+  // Unless it is cut again, a directory that changes is not worth it.
+  step.erase(kKeptPagesTable, mark);
+  for (; rows.row(); rows.next(), yieldIfBusy()) step.erase(kKeptPagesTable, rows.row()->key);
   return {};
+}
+
+std::optional<KeptPage> findKeptPage(Walk& walk, const ListTask& task, uint64_t cookie) {
+  if (task.kept_under.empty()) return std::nullopt;
+  const std::optional<Bytes> row = walk.table(kKeptPagesTable).get(pageKey(task.kept_under, cookie));
+  return row ? std::optional(decode<KeptPage>(*row)) : std::nullopt;
+}
+
+void keepPage(const ListTask& task, uint64_t cookie, const DirectoryPage& page, const Cookies& cookies, Step& step) {
+  // The end is always asked for, since a listing can end early with no error.
+  if (task.kept_under.empty() || !page.resume || page.entries.empty()) return;
+  step.put(kKeptPagesTable, pageKey(task.kept_under, cookie), encode(KeptPage{cookie, page, cookies}));
 }
 
 }  // namespace sheaf

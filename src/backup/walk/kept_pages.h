@@ -8,31 +8,17 @@
 
 namespace sheaf {
 
+struct KeptPage {
+  uint64_t cookie = 0;
+  DirectoryPage page;
+  Cookies cookies;
+};
+
 // The run has closed before the task's page at `cookie`.
 void keepPagesFromNowOn(const ListTask& task, uint64_t cookie, Step& step);
-
-// The pages of one task.
-class KeptPages {
- public:
-  KeptPages(Walk& walk, const ListTask& task, Directory& directory, Step& step);
-
-  // As Directory::list().
-  Outcome list(uint64_t cookie, size_t most, DirectoryPage& page);
-  // Due after the last page. kStaleCookie if the entries have other places than when their pages were kept, as after a
-  // repair of the filesystem.
-  Outcome confirm();
-
- private:
-  void dropOutdated(ObjectId id);
-
-  Walk& walk_;
-  Directory& directory_;
-  Step& step_;
-  Bytes prefix_;  // of the pages that hold; empty if none can
-  bool keeps_more_ = false;
-  std::vector<Bytes> unconfirmed_;      // keys
-  std::optional<DirectoryEntry> last_;  // of those pages
-  uint64_t last_cookie_ = 0;
-};
+// Gives ListTask::kept_under for a listing that begins. Drops the pages that no longer hold.
+Bytes checkKeptPages(Walk& walk, const ListTask& task, Directory& directory, Step& step);
+std::optional<KeptPage> findKeptPage(Walk& walk, const ListTask& task, uint64_t cookie);
+void keepPage(const ListTask& task, uint64_t cookie, const DirectoryPage& page, const Cookies& cookies, Step& step);
 
 }  // namespace sheaf

@@ -53,13 +53,11 @@ class Listing {
   void run() {
     if (task_.part == ListTask::kNothing) return deliver();
     const Time began = wallClock();
-    Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
-    if (outcome.ok()) {
-      KeptPages pages(walk_, task_, *directory_, step_);
-      outcome = read(pages);
-      if (outcome.ok()) outcome = pages.confirm();
-    }
-    if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, began, step_);
+    // A part whose pages are all kept costs no call.
+    Outcome outcome = isWhole() ? open() : Outcome{};
+    if (outcome.ok() && isWhole()) task_.kept_under = checkKeptPages(walk_, task_, *directory_, step_);
+    if (outcome.ok()) outcome = read();
+    if (outcome.ok() && directory_ && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, began, step_);
     if (left_alone_ || isCutReview(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
@@ -91,7 +89,9 @@ class Listing {
   // Only a directory's whole listing shows which names it has lost.
   bool wantsWhole() const { return policy().remove_missing && !task_.spill; }
 
-  Outcome read(KeptPages& pages) {
+  Outcome open() { return directory_ ? Outcome{} : openDirectoryById(walk_, task_.directory.handle, directory_); }
+
+  Outcome read() {
     if (isWhole()) {
       const std::optional<bool> cache = walk_.filter.isCache(walk_.source, task_.directory.handle, *directory_);
       if (!cache) oweLookup(step_, walk_.state, {id_, walk_.filter.tags().names().front()});
@@ -103,8 +103,10 @@ class Listing {
     }
     size_t most = task_.part == ListTask::kRange ? pageFor(task_.expected) : isWhole() ? kFirstPage : kPage;
     for (int restarts = 0;; most = kPage) {
-      DirectoryPage page;
-      const Outcome outcome = readPage(pages, most, page);
+      std::optional<KeptPage> kept = findKeptPage(walk_, task_, cookie_);
+      if (const Outcome opened = kept ? Outcome{} : open(); !opened.ok()) return opened;
+      DirectoryPage page = kept ? std::move(kept->page) : DirectoryPage{};
+      const Outcome outcome = kept ? Outcome{} : readPage(most, page);
       if (outcome.code == Outcome::kStaleCookie && task_.part == ListTask::kStream && ++restarts <= kRestarts) {
         cookie_ = 0;
         continue;
@@ -118,7 +120,8 @@ class Listing {
       }
       if (task_.part == ListTask::kWhole && cookie_ == 0) left_alone_ = !takeOnListing(walk_, task_, page, step_);
       if (left_alone_) return {};
-      cookies_ = directory_->cookies();
+      cookies_ = kept ? kept->cookies : directory_->cookies();
+      if (!kept && !failure_) keepPage(task_, cookie_, page, cookies_, step_);
       if (task_.part == ListTask::kRange && cookies_.kind != Cookies::kComputed) return {Outcome::kStaleCookie};
       if (task_.part == ListTask::kStream) cookies_.kind = Cookies::kStream;
       if (keep(page)) return {};
@@ -133,10 +136,10 @@ class Listing {
     return std::min<size_t>(kPage, expected + 2 * static_cast<size_t>(std::sqrt(expected)) + 8);
   }
 
-  Outcome readPage(KeptPages& pages, size_t most, DirectoryPage& page) {
+  Outcome readPage(size_t most, DirectoryPage& page) {
     for (int tries = 1;; ++tries) {
       page = {};
-      const Outcome outcome = pages.list(cookie_, most, page);
+      const Outcome outcome = directory_->list(cookie_, most, page);
       const bool lasting = outcome.error == EACCES || outcome.error == EPERM || outcome.error == kSilent.error ||
                            isPostponed(outcome) || failure_;
       if (outcome.code != Outcome::kFailed || lasting || tries == kPageTries) return outcome;
