@@ -57,7 +57,8 @@ class Listing {
     Outcome outcome = isWhole() ? open() : Outcome{};
     if (outcome.ok() && isWhole()) task_.kept_under = checkKeptPages(walk_, task_, *directory_, step_);
     if (outcome.ok()) outcome = read();
-    if (outcome.ok() && directory_ && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, began, step_);
+    if (outcome.ok() && directory_ && !left_alone_)
+      outcome = checkStillness(walk_, task_.directory.handle, began, step_);
     if (left_alone_ || isCutReview(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.

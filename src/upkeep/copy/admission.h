@@ -11,11 +11,13 @@
 //    earlier pulls have left of it, and than all that a prune makes of those.
 // 4. For retention, a snapshot is dated by the copy's clock.
 // 5. The origin's ledger is never asked, since the origin says where it is, and so who gets the puller's login.
-// 6. What the copy has erased does not come back: that source is refused until the origin has erased the same.
+// 6. What the copy has erased does not come back (sifting.h). If it does not know what that was, the source is refused
+//    until the origin has erased the same.
 //
 // A vault also takes no holds, writes nothing to its origin, counts each pull as one night, and has an alarm (alarm.h).
 
 #include "repository/repository.h"
+#include "upkeep/copy/copy.h"
 #include "upkeep/pack_uses.h"
 
 namespace sheaf {
@@ -36,6 +38,8 @@ struct DueSnapshots {
   std::vector<SnapshotInfo> snapshots;          // the origin's, oldest first
   std::map<std::string, SnapshotInfo> heads;    // the copy's, by source, which those come after
   std::map<std::string, std::string> refusals;  // by source: why nothing of it is taken
+  std::vector<DamagedSnapshot> unreadable;  // due too, but their entries are damaged, so only their keys tell of them
+  std::vector<SnapshotInfo> declined;       // extracts, by rule 6
 };
 
 // Rule 2. An empty `source` means all.
