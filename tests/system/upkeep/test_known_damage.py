@@ -1,5 +1,6 @@
 """Whoever meets damage notes it, and it counts in every answer and in what `forget` keeps."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -25,6 +26,18 @@ def days(repo, tmp_path):
         ids[day] = repo.backup(tmp_path / "site", "--time", f"2020-{day}", *SMALL)["snapshot"]
     (repo.path / "packs" / ids["02-28"]).rename(tmp_path / "lost")
     return ids
+
+
+@contextlib.contextmanager
+def mounted(repo, point):
+    point.mkdir()
+    mount = repo.start("mount", point)
+    try:
+        mount.wait_for("mounted")
+        yield
+    finally:
+        mount.signal_all(signal.SIGINT)
+        mount.wait()
 
 
 def kept(repo, days, *rules):
@@ -64,15 +77,9 @@ def test_a_plain_check_finds_the_rot_that_a_reader_has_met(repo, tmp_path, reade
     elif reader == "diff":
         repo("diff", "latest", site, "--read-data", *SMALL, code=None)
     else:
-        (tmp_path / "mount").mkdir()
-        mount = repo.start("mount", tmp_path / "mount")
-        try:
-            mount.wait_for("mounted")
+        with mounted(repo, tmp_path / "mount"):
             with pytest.raises(OSError, match="Input/output"):
                 (tmp_path / "mount/latest/ann/thesis").read_bytes()
-        finally:
-            mount.signal_all(signal.SIGINT)
-            mount.wait()
     assert "ann/thesis" in repo("check", *SMALL, code=1).stdout
 
 
@@ -227,16 +234,10 @@ def test_damage_that_a_browser_has_met_counts_if_the_newest_has_it(repo, home, t
     if reader == "diff":
         repo("diff", home.ids[night], home.path, "--read-data", *SMALL, code=None)
     else:
-        (tmp_path / "mount").mkdir()
-        mount = repo.start("mount", tmp_path / "mount")
-        try:
-            mount.wait_for("mounted")
+        with mounted(repo, tmp_path / "mount"):
             with pytest.raises(OSError, match="Input/output"):
                 (tmp_path / "mount/ids" / home.ids[night] / "ann/thesis").read_bytes()
             wait_until(lambda: night == 0 or repo("projects", code=None).code == 3, "the report", 20)
-        finally:
-            mount.signal_all(signal.SIGINT)
-            mount.wait()
     repo("projects", code=3 if night == 1 else 0)
     home.night()
     repo("projects")
