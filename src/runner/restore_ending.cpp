@@ -20,9 +20,7 @@ void addFailures(const RestoreParameters& parameters, const std::vector<RestoreR
 
 // Others let go of their snapshot with the end of their work.
 void releaseIfOverwriting(Repository& repository, const RestoreParameters& parameters) {
-  if (parameters.overwrite == Overwrite::kNever) return;
-  for (const bool is_small : {false, true})
-    releaseForRestore(repository, parameters.holder, parameters.snapshot.source, is_small);
+  if (parameters.overwrite != Overwrite::kNever) releaseAllForRestore(repository, parameters);
 }
 
 RestoreOutcome conclude(Repository& repository, const RestoreParameters& parameters, const RunReport& report,
@@ -65,8 +63,12 @@ void showRemarksOfRun(const RestoreParameters& parameters, SegmentCache& scratch
 }
 
 RestoreOutcome concludeRestore(Repository& repository, Target& target, const RestoreParameters& parameters,
-                               const RunReport& report, const ShowRemarks& show) {
-  return conclude(repository, parameters, report, show, [&] { return pathsGoneSince(repository, target, parameters); });
+                               const RunReport& report, const ShowRemarks& show, const std::string& doubt) {
+  return conclude(repository, parameters, report, show, [&] {
+    std::vector<RestoreRemark> failures = pathsGoneSince(repository, target, parameters);
+    if (!doubt.empty()) failures.push_back({RestoreRemark::kFailed, {{}, "."}, doubt});
+    return failures;
+  });
 }
 
 RestoreOutcome concludeUnattended(Repository& repository, SegmentCache& scratch, const RunReport& report,

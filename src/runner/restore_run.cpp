@@ -102,7 +102,7 @@ class RestoreRun {
     if (hadEndedBefore(report)) return std::nullopt;
     if (report.exit == Exit::kComplete) {
       if (!overwrites() && counter(counters, kOverQuota) == 0 && (!scratch.isInMemory() || may_have_hold))
-        releaseForRun(repository_, parameters_.holder, parameters_.snapshot.source);
+        releaseAllForRestore(repository_, parameters_);
       showRemarksOfRun(parameters_, scratch.cache(), report.run, display.remarks);
       endSeries(repository_, parameters_);
       // If it has been mounted anew meanwhile, the root that is open here has lost the mounts below it.
@@ -111,7 +111,7 @@ class RestoreRun {
     } else {
       askToResume(report.failure);
     }
-    return concludeRestore(repository_, *target_, parameters_, report, display.remarks);
+    return concludeRestore(repository_, *target_, parameters_, report, display.remarks, doubt_);
   }
 
  private:
@@ -186,6 +186,7 @@ class RestoreRun {
     handed_over_ = resumed.handed_over;
     parameters_.shared = resumed.shared;
     parameters_.open_targets = resumed.open_targets;
+    if (!resumed.doubt.empty()) doubt_ = resumed.doubt;
     earlier_holds_ = resumed.earlier_holds;
     if (earlier_.parameters) parameters_.clocks = earlier_.parameters->clocks;
     if (std::exchange(parameters_.snapshot, resumed.snapshot).id != resumed.snapshot.id) locate();
@@ -273,6 +274,8 @@ class RestoreRun {
     const auto work = [&] { report = drive(scratch, *target_, recall); };
     if (scratch.isInMemory()) {
       holdBriefly(repository_, parameters_.snapshot, "a small restore", work);
+      if (report.exit == Exit::kIncomplete && !overwrites())
+        warnIfItFails("the snapshot is not held", [&] { holdForRestore(repository_, parameters_, /*is_small=*/true); });
       return report;
     }
     restoring::Pause pause(scratch.workspace(), scratch.run());
@@ -291,6 +294,7 @@ class RestoreRun {
   std::optional<Error> lack_of_paths_;  // in the snapshot that the command means today
   bool small_ = false;
   Counters handed_over_;
+  std::string doubt_;
   std::vector<OpenRestore> earlier_holds_;
   std::unique_ptr<Target> target_;
 };

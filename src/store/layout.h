@@ -56,19 +56,21 @@ inline constexpr ObjectKind kPlacedHolds{.prefix = "held/"};
 inline constexpr ObjectKind kErasures{.prefix = "erasures/", .twinned = true};
 inline constexpr ObjectKind kUnprunedErasures{.prefix = "unpruned/", .twinned = true};
 inline constexpr ObjectKind kTrails{.prefix = "trails/", .twinned = true};
+inline constexpr ObjectKind kErased{.prefix = "erased/", .twinned = true};
 inline constexpr ObjectKind kCopies{.prefix = "copies/"};
 inline constexpr ObjectKind kInventories{.prefix = "inventories/"};
 inline constexpr ObjectKind kMarkers{.prefix = "markers/"};
 inline constexpr ObjectKind kReserve{.prefix = "reserve"};
 inline constexpr ObjectKind kReserveFiles{.prefix = "reserve-files/"};
 
-inline constexpr std::array kAll{
-    kConfig,     kKeys,          kLedgerNotes,   kSnapshots,    kPacks,       kMovedPacks,
-    kPackTables, kSegments,      kManifests,     kRunStates,    kLogCopies,   kHistories,
-    kParameters, kAbandonedRuns, kDamageReports, kDamageRows,   kCheckPlaces, kFindings,
-    kDrills,     kAcceptedFalls, kReceipts,      kMarkers,      kReserve,     kReserveFiles,
-    kPackLayers, kPackRows,      kOpenRestores,  kResumePoints, kErasures,    kUnprunedErasures,
-    kCopies,     kLargeBundles,  kInventories,   kTrails,       kPlacedHolds, kBallots};
+inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSnapshots,     kPacks,
+                                 kMovedPacks, kPackTables,   kSegments,     kManifests,     kRunStates,
+                                 kLogCopies,  kHistories,    kParameters,   kAbandonedRuns, kDamageReports,
+                                 kDamageRows, kCheckPlaces,  kFindings,     kDrills,        kAcceptedFalls,
+                                 kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
+                                 kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
+                                 kCopies,     kLargeBundles, kInventories,  kTrails,        kPlacedHolds,
+                                 kBallots,    kErased};
 
 }  // namespace stored
 
