@@ -29,6 +29,13 @@ def write_sparse(path: Path, size: int, offsets: list[int]) -> None:
         file.truncate(size)
 
 
+def rewrite_keeping_times(path: Path) -> None:
+    """Other bytes of the same size, so that only a reading tells the two versions apart."""
+    status = path.stat()
+    path.write_bytes(bytes(byte ^ 1 for byte in path.read_bytes()))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
 def settle(root: Path) -> None:
     """Waits until the files that a disk has now are clean and so old that one reading proves them."""
     run("sync", "--file-system", root)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from trees import write
+from trees import rewrite_keeping_times, write
 
 SMALL = ["--jobs", 1, "--walkers", 1]
 
@@ -107,6 +107,7 @@ def test_a_damaged_version_hides_no_other_answer(repo, home):
     for pack in repo.path.glob("packs/*/*"):
         pack.unlink()
     write(home / "new", b"x")
+    rewrite_keeping_times(home / "ann/thesis")
     repo.backup(home, "--full", *SMALL)
     shown = repo("diff", first, "latest", code=3).stdout
     assert "? ann/thesis" in shown and "+ new" in shown

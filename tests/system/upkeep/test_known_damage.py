@@ -10,7 +10,7 @@ import pytest
 
 from mounts import NOBODY, needs_root
 from programs import wait_until
-from trees import write
+from trees import rewrite_keeping_times, write
 
 SMALL = ("--jobs", 1, "--walkers", 1)
 MONTHS = ("--keep-monthly", 3)
@@ -250,6 +250,7 @@ def test_damage_that_a_comparison_of_snapshots_has_met_stops_a_copys_forget(repo
     ids = [repo.backup(site, "--full", *SMALL)["snapshot"]]
     repo.new_copy(copy := tmp_path / "copy", *SMALL)
     sound = set(copy.glob("packs/*/*"))
+    rewrite_keeping_times(site / "thesis")
     ids.append(repo.backup(site, "--full", *SMALL)["snapshot"])
     repo("copy", "--to", copy, *SMALL)
     for bundle in set(copy.glob("packs/*/*")) - sound:
