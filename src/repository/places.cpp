@@ -224,8 +224,10 @@ std::string describePlace(Repository& repository) {
   const Location location = parseLocation(repository.access().location);
   struct stat config{};
   if (location.isPath()) ::stat((location.absolute() + "/config").c_str(), &config);
-  return fmt::format("{} {}{} {}.{}", repository.access().location, birth, diskOf(repository), config.st_ctim.tv_sec,
-                     config.st_ctim.tv_nsec);
+  // Without its kind, which may name this machine: a check can go on from another.
+  const std::string disk = diskOf(repository);
+  return fmt::format("{} {}{} {}.{}", repository.access().location, birth, disk.substr(disk.find(' ') + 1),
+                     config.st_ctim.tv_sec, config.st_ctim.tv_nsec);
 }
 
 }  // namespace sheaf
