@@ -16,3 +16,16 @@ Each of these held a fixed number of things, and a path or a record may have a m
 The rest of a range is spawned before the tasks for its start. The last one spawned runs first, so the other order would have put all tasks into the queue before any had run.
 
 **Tests.** `heavy_rows_test.cpp`, `test_large_shapes.py`, and `ManyMoves`.
+
+**At ten times the size.** Each shape went through two nights, both kinds of restore, `check`, `verify`, the commands that browse, `erase`, `forget` and `prune`, once, on ext4 and a busy machine. Root's shapes also went through `copy`.
+
+| Shape | The largest process |
+|---|---|
+| 300,000 long names in one directory | 293 MiB, `dump`. A shared mount with 1,500 handles on it took 139 MiB. |
+| 120,000 files below 400 long names | 399 MiB, `ls` |
+| 30,000 sparse files below 1,000 long names, as a plain user | 370 MiB, `ls` |
+| A chain of 20,000 directories | 350 MiB, `dump` |
+| 20,000 files with 1 MB of xattrs | 452 MiB, `dump` |
+| 4,000 files with 8 MB of xattrs | 698 MiB, a walker of `diff` with the live tree |
+
+Two runs were cut off: the last shape's `dump` after 240 s, at 346 MiB, and a plain user's night after the chain was turned upside down, after two minutes. That user's first backup of the chain took 156 s, and root's 9 s.

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from mounts import Local, Overlay, needs_root
+from mounts import Bound, Local, Overlay, needs_root, unmount
 from odd_sources import BY_PATHS, FEW, listed
 from trees import write
 
@@ -69,3 +69,29 @@ def test_after_a_damaged_catalog_any_mount_counts_as_new(repo, owned, options, h
     repo.backup(tree, *options)
     repo("forget", "--keep-last", 1)
     assert has_thesis(repo, sound) == hides
+
+
+class LastCopyLost(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LastCopyLost, reason="known issue: only a new mount on a directory counts")
+@pytest.mark.parametrize("mount", ["again", "on a file"])
+def test_what_moves_beneath_any_mount_keeps_a_copy(repo, owned, options, mount):
+    tree, disk = (owned(Local, "tmpfs").path for _ in range(2))
+    write(tree / "still")
+    thesis = write(tree / "thesis", b"years of work")
+    stray = write(disk / "stray")
+    (tree / "disk").mkdir()
+    owned(Bound, disk, tree / "disk")
+    repo.backup(tree, *options)
+    if mount == "again":
+        unmount(tree / "disk")
+        thesis.rename(tree / "disk/thesis")
+        owned(Bound, disk, tree / "disk")
+    else:
+        owned(Bound, stray, thesis.rename(tree / "covered"))
+    repo.backup(tree, *options, code=None)
+    repo("forget", "--keep-last", 1, code=None)
+    if not any(has_thesis(repo, line["id"]) for line in repo.json("snapshots")):
+        raise LastCopyLost
