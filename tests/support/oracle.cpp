@@ -67,10 +67,11 @@ uint64_t versionOf(const Contents& contents) {
   return std::stoull(Bytes(contents.bytes).substr(contents.bytes.size() - 8));
 }
 
-bool isPublic(const SnapshotRows& rows, ObjectId id) {
-  if ((rows.records.at(id).attributes.mode & 07) == 0) return false;
-  const auto leads_there = [&](const Place& place) { return isPublic(rows, place.parent); };
-  return id == rows.root || std::ranges::any_of(rows.backlinks.at(id), leads_there);
+Readers readersIn(const SnapshotRows& rows, ObjectId id) {
+  Readers above;
+  if (id == rows.root) return admittedBy(rows.records.at(id).attributes);
+  for (const Place& place : rows.backlinks.at(id)) above |= readersIn(rows, place.parent);
+  return above & admittedBy(rows.records.at(id).attributes);
 }
 
 std::vector<Bytes> pathTo(const SnapshotRows& rows, Place place) {
@@ -254,9 +255,9 @@ ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
 
 std::string findShownSecret(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
   for (const auto& [id, contents] : rows.contents) {
-    if (!isStandIn(id) && !isInherited(id, rows.records.at(id)) && !filesystem.wasPublic(id, versionOf(contents)) &&
-        isPublic(rows, id))
-      return about(id, "shows others what was only ever behind a closed directory");
+    if (isStandIn(id) || isInherited(id, rows.records.at(id))) continue;
+    const Readers gained = readersIn(rows, id) & ~filesystem.readersOf(id, versionOf(contents));
+    if (gained.any()) return about(id, "shows the users {} what they could never read", gained.to_string());
   }
   return {};
 }
@@ -270,7 +271,6 @@ Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& exc
     oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime};
   }
   lasting_ = always_;
-  filesystem.forgetCuts();
   for (const auto& [id, places] : always_) {
     if (filesystem.find(id)->attributes.type != FileType::kDirectory) filled_.insert(places.begin(), places.end());
   }
@@ -366,13 +366,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
-  // A run that has lost its log lists the root, and cannot know what has moved.
-  const bool has_log = info.proof == Proof::kLog;
-  if (broken.empty() && !(has_log && hasNote(rows, rows.root, Note::kPending))) {
-    // Rare frantic seeds still break the strict rule, so a search must ask for it.
-    static const bool always_strict = std::getenv("SHEAF_ALL_SECRETS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
-    if (always_strict || has_log) broken = always_strict ? findShownSecret(filesystem_, rows) : checkSecrets(rows);
-  }
+  if (broken.empty()) broken = findShownSecret(filesystem_, rows);
   // A directory is rightly kept if its cache tag cannot be read.
   const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
@@ -479,17 +473,6 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   if (version < oldest.version || version > newest_.at(id).version) return about(id, "has stale contents");
   const bool stale = record.attributes.gid < oldest.gid || record.attributes.mtime < oldest.mtime;
   return stale ? about(id, "has stale attributes") : "";
-}
-
-// What was written after the cuts, where others could never read it, is not open to them in the snapshot.
-std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
-  for (const auto& [id, contents] : rows.contents) {
-    const uint64_t version = versionOf(contents);
-    if (filesystem_.isAfterCuts(id, version) && !rows.records.at(id).old && !isStandIn(id) &&
-        !filesystem_.wasPublic(id, version) && isPublic(rows, id))
-      return about(id, "shows others what was written behind a closed directory");
-  }
-  return {};
 }
 
 std::string Oracle::checkEqual(const SnapshotRows& rows) const {

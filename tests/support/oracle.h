@@ -80,7 +80,6 @@ class Oracle {
   std::string checkLinks(const SnapshotRows& rows, ObjectId id) const;
   std::string checkNames(const SnapshotRows& rows) const;
   std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete, bool opens_by_id) const;
-  std::string checkSecrets(const SnapshotRows& rows) const;
   std::string checkEqual(const SnapshotRows& rows) const;
 
   MemoryFilesystem& filesystem_;

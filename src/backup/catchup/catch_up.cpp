@@ -159,6 +159,8 @@ void readToTheCuts(Planner& run) {
     copied = LogCopies(run.context, reading.logs, state.epoch, from).stop();
   }
   reading.check(copied.end);
+  // What followed a late record may lie before the first cut of its own log, but not before this.
+  const std::optional<Cut> prelude = state.logs.size() > 1 ? reading.cut() : std::nullopt;
   // Some real instant lies between the two cuts.
   const std::optional<Cut> first = reading.cut();
   const std::optional<Cut> second = run.context.obeys(ChurnRule::kTwoCuts) ? reading.cut() : first;
@@ -166,7 +168,8 @@ void readToTheCuts(Planner& run) {
   state.first = state.read = *first;
   state.second = *second;
   reading.read(from, copied.end, copied.stretches, LogRead::kChanges | LogRead::kWriters);
-  reading.read(copied.end, *first, LogRead::kChanges | LogRead::kWriters);
+  reading.read(copied.end, prelude.value_or(*first), LogRead::kChanges | LogRead::kWriters);
+  if (prelude) reading.read(*prelude, *first, LogRead::kChanges | LogRead::kWriters | LogRead::kPrelude);
   reading.read(*first, *second, LogRead::kChanges);
   if (state.retakes == 0) carryIn(run);
 }

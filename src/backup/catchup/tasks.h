@@ -13,6 +13,7 @@ struct LogRead {
     kWriters = 2,  // up to the first, where the next run takes over
     kMoves = 4,    // after the first
     kBirths = 8,   // after the second
+    kPrelude = 16,  // just before the first, for the guard alone
   };
   Stretch stretch;
   uint8_t uses = 0;

@@ -71,7 +71,7 @@ struct LateMark {
     kDatedLate,  // its mtime may be later than the first cut
     kHeldOpen,   // for writing, since before the first cut; or it may be, for all that the log knows
     kLeft,       // as kDoubted, and an earlier record says that it has moved, or a silent log may
-    kWidened,    // a directory that the catch-up has found more open than its record
+    kWidened,    // a directory that the catch-up has found more open than its record, or with none
     kLinked,     // a file that may have had a link which no late record names
     kKinds,
   };
@@ -83,6 +83,8 @@ struct LateMark {
 
 // Marks of the same kind and place fall together, unless they differ in `origin`.
 void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin = {});
+// In kLateHistory alone, whatever its kind.
+void markHistory(Step& step, ObjectId id, const LateMark& mark);
 LateMark parseLateMark(ByteView key, ByteView value);
 
 // What the catalog says of a place while no directory that moved has one.

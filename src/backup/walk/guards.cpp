@@ -13,12 +13,25 @@ constexpr size_t kMostKnown = 4096;
 
 }  // namespace
 
-bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier) {
-  return std::ranges::all_of(earlier, [&](const Attributes& guard) {
-    return std::ranges::any_of(
-        present, [&](const Attributes& each) { return admitTheSame(each, guard) || admitsNoMore(each, guard); });
+ClosedWay lackingIn(const ClosedWay& present, ClosedWay earlier) {
+  std::erase_if(earlier, [&](const Attributes& guard) {
+    return isOpenToAll(guard) ||
+           std::ranges::any_of(present, [&](const Attributes& each) { return admitsNoMore(each, guard); });
   });
+  return earlier;
 }
+
+ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking) {
+  const auto shuts_owner_out = [&](const Attributes& guard) {
+    if (entry.type == FileType::kDirectory) return !admitsNoMore(openOnlyTo(entry.uid), guard, kRightToSearch);
+    // A file can hold a secret from its owner only if others write to it.
+    return (entry.mode & 022) != 0 && guard.type == FileType::kDirectory && guard.uid != entry.uid &&
+           (guard.mode & 011) == 0;
+  };
+  return entry.uid != 0 && std::ranges::any_of(lacking, shuts_owner_out) ? ClosedTo::kOwnerToo : ClosedTo::kOthers;
+}
+
+bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier) { return lackingIn(present, earlier).empty(); }
 
 std::optional<ClosedWay> GuardFinder::of(CatalogView& catalog, ObjectId directory) {
   std::vector<std::pair<ObjectId, Attributes>> way;

@@ -2,12 +2,21 @@
 
 // The closed directories on the way to a place, which keep what lies there from others.
 
+#include "backup/run/closed.h"
 #include "backup/walk/walk.h"
 
 namespace sheaf {
 
 using ClosedWay = std::vector<Attributes>;
 
+inline Attributes openOnlyTo(uint32_t owner) { return {.type = FileType::kDirectory, .mode = 0700, .uid = owner}; }
+// Stands for a directory whose rights or place are not known.
+inline Attributes unknownGuard() { return {}; }
+
+// Those of `earlier` that shut out somebody whom `present` may let in.
+ClosedWay lackingIn(const ClosedWay& present, ClosedWay earlier);
+// What makes up for the guards that an entry lacks.
+ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking);
 // Whether `present` shuts out all whom `earlier` did.
 bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier);
 

@@ -128,7 +128,7 @@ bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
 bool mayBeWrittenUnlogged(const Walk& walk, const Attributes& attributes) {
   constexpr int64_t kWorstClockStepSeconds = 86400;
   const BackupState& state = walk.state;
-  if (!state.in("catch-up") || state.catch_up.knowsHandles()) return false;
+  if (!state.in("catch-up") || (state.catch_up.knowsHandles() && !state.lacksALog())) return false;
   return !walk.source.info().is_local ||
          attributes.ctime.seconds >= state.catch_up_began.seconds - kWorstClockStepSeconds;
 }
@@ -137,9 +137,8 @@ bool mayBeWrittenUnlogged(const Walk& walk, const Attributes& attributes) {
 void markForGuard(const BackupState& state, ObjectId id, const std::optional<Previous>& previous, const Attributes& now,
                   Step& step) {
   if (!state.in("catch-up") || now.type == FileType::kUnknown) return;
-  const Attributes& last = previous && previous->id == id ? previous->record.attributes : now;
   if (now.type == FileType::kDirectory) {
-    if (!admitTheSame(now, last) && !admitsNoMore(now, last)) markLate(step, id, {LateMark::kWidened});
+    if (!previous || previous->id != id || previous->record.old || !admitsNoMore(now, previous->record.attributes)) markLate(step, id, {LateMark::kWidened});
   } else if (now.links > 1) {
     markLate(step, id, {LateMark::kLinked});
   }
