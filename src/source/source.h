@@ -151,7 +151,12 @@ class Directory {
   // False if no listing or lookup here shows that a name is gone. To capture a `known_id` then answers kHidden instead.
   virtual bool provesAbsence() const { return true; }
   // What has this name now. Fills the handle and the type, and nothing else.
-  virtual Outcome lookUp(ByteView name, Handle& handle, FileType& type) = 0;
+  Outcome lookUp(ByteView name, Handle& handle, FileType& type) {
+    Time ctime;
+    return lookUpDated(name, handle, type, ctime);
+  }
+  // Also fills the ctime, if that costs nothing more.
+  virtual Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) = 0;
   // Captures a listed entry: by its id where it has one, else whatever has the name now.
   virtual Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) = 0;
   // How many entries captureAll() and confirm() are to be given at once. With 1 they gain nothing over a fiber for

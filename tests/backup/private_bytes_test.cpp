@@ -1,7 +1,5 @@
 // No snapshot shows others what the source never let them read, with a log or without, and however short its night.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/night.h"
 
 namespace sheaf {
@@ -130,7 +128,6 @@ TEST(PrivateBytes, ButNotIfThatDirectoryOnlyGetsANewTime) {
   });
 }
 
-// A known issue.
 TEST(PrivateBytes, BytesFromBeforeTheirDirectoryWasOpenedUpLateAreClosed) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const Homes homes(filesystem);
@@ -142,11 +139,10 @@ TEST(PrivateBytes, BytesFromBeforeTheirDirectoryWasOpenedUpLateAreClosed) {
       filesystem.chmod(homes.paper, 0755);
     };
     const SnapshotInfo info = site.backUp().info;
-    EXPECT_NONFATAL_FAILURE(expectNoSecretShown(site, info), "shows others");
+    expectNoSecretShown(site, info);
   });
 }
 
-// A known issue.
 TEST(PrivateBytes, StayPrivateIfOnlyAServerThatIsDownKnowsOfTheirMove) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const size_t down = (filesystem.serverOf(kRoot) + 1) % filesystem.logs.size();
@@ -165,7 +161,7 @@ TEST(PrivateBytes, StayPrivateIfOnlyAServerThatIsDownKnowsOfTheirMove) {
     filesystem.metadata_server_down = down;
     site.parameters.patience_ms = 1000;
     const SnapshotInfo info = Night(site, {.begin = 100'000}).run([] {});
-    EXPECT_NONFATAL_FAILURE(expectNoSecretShown(site, info), "shows others");
+    expectNoSecretShown(site, info);
   });
 }
 

@@ -56,12 +56,16 @@ void play(Kind kind, Trouble trouble, MemorySite& site, MemoryFilesystem& filesy
     }
     const uint64_t percent = std::array{0, 3, 20, 60}[random() % 4];
     int changes = 0;
+    const Oracle oracle(filesystem);
+    bool has_begun = trouble == Trouble::kAServerDown;
     Night run(site, plan);
     const SnapshotInfo info = run.run([&] {
+      if (run.opened && !std::exchange(has_begun, true)) sleepFor(1s);
       while (random() % 100 < percent && ++changes < kMostChanges) filesystem.change(mix);
     });
     const SnapshotRows rows(site.repository, info);
-    ASSERT_EQ(findShownSecret(filesystem, rows), "") << "night " << night;
+    const std::string shown = oracle.checkSecrets(rows, info, kind != Kind::kStableIds);
+    ASSERT_EQ(shown, "") << "night " << night;
     if (changes == 0 && trouble == Trouble::kNone) ASSERT_THAT(rows.notes, testing::IsEmpty()) << "night " << night;
     change(filesystem, mix, static_cast<int>(random() % 40));
   }

@@ -118,6 +118,7 @@ class MemoryFilesystem {
   bool holds(ObjectId directory, ObjectId id) const;
   // Who could ever read that version of the file, by any path. Its owners count too.
   Readers readersOf(ObjectId id, uint64_t version) const;
+  void stopGuarding(ObjectId id, uint64_t version) { readers_[{id, version}].set(); }
   size_t serverOf(ObjectId id) const { return id.low % logs.size(); }
   // What a file of this size holds in a version. Every span names the file and the version.
   static Contents contents(ObjectId id, uint64_t version, uint64_t size);

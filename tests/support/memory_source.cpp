@@ -108,6 +108,15 @@ class MemorySource : public Source {
   ChangeLog* changeLog() override { return filesystem.options.logged ? log_.get() : nullptr; }
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
 
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
+    const MemoryFilesystem::Object* object = nullptr;
+    const Outcome outcome = reach("parentOf", directory.id, object);
+    if (object == nullptr) return outcome;
+    if (object->places.empty()) return {Outcome::kMountPoint};
+    parent = filesystem.currentId(object->places.begin()->parent);
+    return {};
+  }
+
   Outcome capture(const Handle& handle, FileType /*type*/, const CaptureRequest& request, Capture& capture) override {
     const MemoryFilesystem::Object* object = nullptr;
     const Outcome outcome = reach("capture", handle.id, object);
@@ -231,13 +240,14 @@ class MemoryDirectory : public Directory {
     return {};
   }
 
-  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
+  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
     const MemoryFilesystem::Object* directory = nullptr;
     if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok())
       return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
     handle = {source_.filesystem.at({MemoryFilesystem::firstId(id_), Bytes(name)})};
     if (!handle.id) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;
+    ctime = source_.filesystem.find(handle.id)->attributes.ctime;
     handle.id = source_.filesystem.currentId(handle.id);
     return {};
   }

@@ -21,12 +21,7 @@ class MountedSource : public Source {
   Throttle& throttle() override { return inner->throttle(); }
 
   Outcome parentOf(const Handle& directory, ObjectId& parent) override {
-    filesystem.before_call("parentOf");
-    if (directory.id == MemoryFilesystem::kTop) return {Outcome::kMountPoint};
-    const MemoryFilesystem::Object* object = filesystem.find(directory.id);
-    if (object == nullptr) return {Outcome::kDeleted};
-    parent = object->places.begin()->parent;
-    return {};
+    return inner->parentOf(directory, parent);
   }
 
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
@@ -102,8 +97,8 @@ class MountedDirectory : public Directory {
     return outcome.gone() ? source_.missing() : outcome;
   }
 
-  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
-    const Outcome outcome = inner_->lookUp(name, handle, type);
+  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
+    const Outcome outcome = inner_->lookUpDated(name, handle, type, ctime);
     if (outcome.ok()) handle = source_.handleOf(handle.id, path_ + '/' + Bytes(name));
     return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
   }

@@ -284,6 +284,8 @@ Oracle::~Oracle() {
 void Oracle::observe(const Change& change) {
   ++changes_;
   touched_.insert(change.id);
+  if (change.from || (!change.to && change.id && filesystem_.find(change.id)->attributes.type == FileType::kDirectory))
+    ++changes_of_way_[change.id];
   if (change.to) had_.insert({*change.to, change.id});
   std::vector<ObjectId> caches;
   if (const MemoryFilesystem::Object* object = filesystem_.find(change.id)) {
@@ -366,7 +368,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
-  if (broken.empty()) broken = findShownSecret(filesystem_, rows);
+  if (broken.empty()) broken = checkSecrets(rows, info, opens_by_id);
   // A directory is rightly kept if its cache tag cannot be read.
   const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
@@ -473,6 +475,27 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   if (version < oldest.version || version > newest_.at(id).version) return about(id, "has stale contents");
   const bool stale = record.attributes.gid < oldest.gid || record.attributes.mtime < oldest.mtime;
   return stale ? about(id, "has stale attributes") : "";
+}
+
+// Without the log's records, a second change can wipe out all trace of the first (docs/limits.md). That excuses a file
+// only if its way has had two, and the run could not ask about all of that way as it ended.
+std::string Oracle::checkSecrets(const SnapshotRows& rows, const SnapshotInfo& info, bool opens_by_id) const {
+  const bool lost_log = std::ranges::any_of(rows.notes, [&](const Note& note) {
+    return note.id == rows.root && note.reason == Note::kPending && note.error == 0;
+  });
+  const auto has_left_trace = [&](ObjectId id) {
+    if (info.proof == Proof::kLog) return !lost_log;
+    const MemoryFilesystem::Object* object = filesystem_.find(id);
+    return object != nullptr && (opens_by_id || object->places == rows.backlinks.at(id));
+  };
+  for (const auto& [id, contents] : rows.contents) {
+    std::set<ObjectId> way = rows.above(id);
+    way.insert(id);
+    uint64_t changes = 0;
+    for (const ObjectId each : way) changes += changes_of_way_.contains(each) ? changes_of_way_.at(each) : 0;
+    if (changes > 1 && !std::ranges::all_of(way, has_left_trace)) filesystem_.stopGuarding(id, versionOf(contents));
+  }
+  return findShownSecret(filesystem_, rows);
 }
 
 std::string Oracle::checkEqual(const SnapshotRows& rows) const {

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/writers.h"
 #include "backup/night/closing.h"
+#include "backup/walk/evidence.h"
 #include "backup/walk/scans.h"
 #include "base/retry.h"
 #include "engine/partition.h"
@@ -159,11 +160,12 @@ void readToTheCuts(Planner& run) {
     copied = LogCopies(run.context, reading.logs, state.epoch, from).stop();
   }
   reading.check(copied.end);
-  // What followed a late record may lie before the first cut of its own log, but not before this.
-  const std::optional<Cut> prelude = state.logs.size() > 1 ? reading.cut() : std::nullopt;
   // Some real instant lies between the two cuts.
-  const std::optional<Cut> first = reading.cut();
-  const std::optional<Cut> second = run.context.obeys(ChurnRule::kTwoCuts) ? reading.cut() : first;
+  std::optional<Cut> first = reading.cut();
+  std::optional<Cut> second = run.context.obeys(ChurnRule::kTwoCuts) ? reading.cut() : first;
+  // What followed a record between them may lie before the first cut of its own log. So the guard needs one more.
+  std::optional<Cut> prelude;
+  if (second && first != second && state.logs.size() > 1) prelude = std::exchange(first, std::exchange(second, reading.cut()));
   if (!first || !second) return;
   state.first = state.read = *first;
   state.second = *second;
@@ -294,6 +296,14 @@ void planArbitratingDirectories(Planner& run) {
 void planArbitratingFiles(Planner& run) {
   ++run.state.catch_up.claim_rounds;
   planJoin(run, BackupTask::kArbitrateFiles);
+}
+
+bool hasUnsureWays(Planner& run) {
+  return counter(run.stage.counters, kUnsureWaysCounter) > 0 || run.state.missesRecords();
+}
+
+void planGuardingFresh(Planner& run) {
+  addTables(run.stage.tables, {{kLateHistory, tableOf(run.stage.tables, kFreshTable)}});
 }
 
 void endCatchUp(Planner& run) {

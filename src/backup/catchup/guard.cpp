@@ -6,6 +6,7 @@
 #include "backup/catchup/witnesses.h"
 #include "backup/run/closed.h"
 #include "backup/run/orphans.h"
+#include "backup/seal/old_copies.h"
 #include "backup/walk/predecessors.h"
 #include "model/rights.h"
 
@@ -61,7 +62,6 @@ void keepLastVersion(CatchUpTools& tools, ObjectId id, const ObjectRecord& recor
 
 // A run that opens ids reads it, and what lies in it, wherever it is now.
 bool mayHoldNews(Walk& walk, ObjectId id, const ObjectRecord& record) {
-  if (!walk.source.info().trust.opensById() || keepsPlace(walk.state)) return false;
   if (record.attributes.type == FileType::kDirectory) return true;
   if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
   const ObjectRecord last = walk.base().record(id).value_or(ObjectRecord{});
@@ -82,6 +82,7 @@ void guard(CatchUpTools& tools, Witnesses& witnesses, ObjectId id, Step& step) {
   if (!record) return;
   const LateHistory history(tools, id);
   const LateEntry entry{id, *record, history};
+  const BackupState& state = tools.walk.state;
   Testimony all;
   bool has_left = false;
   size_t names_seen = 0;
@@ -94,11 +95,9 @@ void guard(CatchUpTools& tools, Witnesses& witnesses, ObjectId id, Step& step) {
       markUnnamed(step, id);
       continue;
     }
-    const Testimony own = witnesses.hear(entry, place);
-    all.has_witness &= own.has_witness;
-    all.lacking.insert(all.lacking.end(), own.lacking.begin(), own.lacking.end());
+    witnesses.hear(entry, place, all);
     has_left |= history.at(LateMark::kLeft).contains(place);
-    names_seen += !history.at(LateMark::kDoubted).contains(place);
+    names_seen += !history.at(LateMark::kDoubted).contains(place) && witnesses.isReached(place.parent);
   }
   if (!all.lacking.empty() && record->data != ObjectRecord::kMissing && holdsLateXattrs(tools, entry)) {
     if (record->data == ObjectRecord::kNone) keepLastXattrs(tools, id, *record, step);
@@ -107,9 +106,14 @@ void guard(CatchUpTools& tools, Witnesses& witnesses, ObjectId id, Step& step) {
   // The seal takes the old name from a file whose links have all been seen.
   const bool has_all = record->data != ObjectRecord::kNone && !record->old && names_seen == record->attributes.links;
   // Without the late records it may have gone anywhere. The run may have acknowledged it, so it stays.
-  const bool may_have_left = tools.walk.state.missesRecords() && history.has(LateMark::kDatedLate);
+  const bool may_have_left = state.missesRecords() && history.has(LateMark::kDatedLate);
   const bool is_astray = ((has_left && !has_all) || may_have_left) && mayHoldNews(tools.walk, id, *record);
-  if (is_astray) all.lacking.push_back(unknownGuard());
+  // What the missing records have taken out of a directory, its owner may have done in order to open it up.
+  if (state.missesRecords() && record->attributes.type == FileType::kDirectory) {
+    const ClosedWay lost = OldCopies(tools.walk).guardsLostBy(id);
+    if (!lost.empty()) all = {false, all.has_witness ? lost : joined(all.lacking, lost)};
+  }
+  if (all.has_witness) all.lacking.clear();
   if ((is_astray || !all.has_witness) && record->attributes.type != FileType::kSymlink)
     closeAndList(step, id, *record, closingFor(record->attributes, all.lacking));
 }

@@ -30,7 +30,7 @@ void noteChanges(const Change& change, ChangesById& by_object, Step& step) {
   if (change.from) own.flags |= ObjectChanges::kLostName;
   if (change.to) own.flags |= ObjectChanges::kTookName;
   if (change.kind == Change::kBorn) own.flags |= ObjectChanges::kBorn;
-  if (!change.from && !change.to) own.flags |= ObjectChanges::kChanged;
+  if (!change.from && !change.to) own.flags |= ObjectChanges::kChanged | ObjectChanges::kSet;
 }
 
 void noteWriters(const Change& change, ChangesById& by_object) {
@@ -93,7 +93,7 @@ void noteMoveBeforeMigration(CatchUpTools& tools, const Change& change, Step& st
 
 void noteNewBytes(const Change& change, const LogTraits& traits, Step& step) {
   if (change.kind == Change::kOther && !change.from && !change.to) markLate(step, change.id, {LateMark::kChanged});
-  if (change.kind == Change::kBorn) markHistory(step, change.id, {LateMark::kNewborn});
+  if (change.kind == Change::kBorn) markIn(step, kLateHistory, change.id, {LateMark::kNewborn});
   if (change.kind == Change::kBorn || change.kind == Change::kOpenedForWriting)
     markLate(step, change.id, {LateMark::kWritten});
   if (change.kind == Change::kClosedAfterWriting)
@@ -101,9 +101,9 @@ void noteNewBytes(const Change& change, const LogTraits& traits, Step& step) {
 }
 
 void noteEarlierMove(const Change& change, Step& step) {
-  if (change.from) markHistory(step, change.id, {LateMark::kDeparted, *change.from});
-  if (change.to) markHistory(step, change.id, {LateMark::kArrived, *change.to});
-  if (change.from && !change.to) markHistory(step, change.id, {LateMark::kUnlinked, *change.from});
+  if (change.from) markIn(step, kLateHistory, change.id, {LateMark::kDeparted, *change.from});
+  if (change.to) markIn(step, kLateHistory, change.id, {LateMark::kArrived, *change.to});
+  if (change.from && !change.to) markIn(step, kLateHistory, change.id, {LateMark::kUnlinked, *change.from});
 }
 
 // Only cache tags and the rolling rescan ask for these.

@@ -1,8 +1,11 @@
 #include "backup/catchup/witnesses.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "backup/walk/by_place.h"
+#include "backup/walk/evidence.h"
+#include "backup/walk/predecessors.h"
 #include "model/rights.h"
 
 namespace sheaf {
@@ -16,11 +19,6 @@ Place asLogged(ObjectId id, Place place) {
   if (const Bytes suffix = '~' + formatId(id); place.name.ends_with(suffix))
     place.name.resize(place.name.size() - suffix.size());
   return place;
-}
-
-ClosedWay joined(ClosedWay one, const ClosedWay& other) {
-  one.insert(one.end(), other.begin(), other.end());
-  return one;
 }
 
 // The parents of the places of one kind, but for those that are of the other kind too.
@@ -57,13 +55,6 @@ bool isStillAsSaved(CatchUpTools& tools, const LateEntry& file) {
          (now.version == file.record.version || !tools.walk.source.info().trust.exactVersions());
 }
 
-ClosedWay lackingFor(const Attributes& entry, const ClosedWay& saved, ClosedWay guards) {
-  // Whatever only its owner can have written is no secret from that owner.
-  if (entry.type != FileType::kDirectory && (entry.mode & 022) == 0 && guardAsWell(saved, {openOnlyTo(entry.uid)}))
-    return {};
-  return lackingIn(saved, std::move(guards));
-}
-
 }  // namespace
 
 const Witnesses::Node& Witnesses::node(ObjectId directory) {
@@ -76,8 +67,12 @@ const Witnesses::Node& Witnesses::node(ObjectId directory) {
   node.saved = record ? record->attributes : unknownGuard();
   Attributes live = node.saved;
   if (has_changed || tools_.walk.state.lacksALog() || (!is_read && (record || node.history.hasMoved()))) {
-    live = tools_.probe(directory).value_or(Attributes{});
-    if (live.type != FileType::kDirectory) live = unknownGuard();
+    Capture now;
+    const Outcome outcome = captureById(tools_.walk, {directory}, FileType::kUnknown, {}, now);
+    // Its record stands if the log knows of no new attributes, and no error may have hidden some on earlier nights.
+    const bool is_as_saved = record && !has_changed && !node.history.has(LateMark::kSetEarly) &&
+                             !tools_.walk.state.lacksALog() && (outcome.gone() || isPostponed(outcome));
+    live = now.attributes.type == FileType::kDirectory && !outcome.gone() ? now.attributes : is_as_saved ? node.saved : unknownGuard();
   }
   node.rights.fill({is_read ? node.saved : live, live});
   if (is_read && predatesCatchUp(tools_, directory) && !tools_.walk.state.lacksALog()) {
@@ -117,6 +112,8 @@ ClosedWay Witnesses::savedGuards(const Way& way) {
   ClosedWay guards;
   for (const auto& [id, place] : way) {
     if (!isOpenToAll(node(id).saved)) guards.push_back(node(id).saved);
+    // The guard closes it.
+    if (node(id).history.at(LateMark::kLeft).contains(place)) guards.push_back(openOnlyTo(node(id).saved.uid));
   }
   return guards;
 }
@@ -139,10 +136,9 @@ ClosedWay Witnesses::guardsAt(Moment moment, std::vector<ObjectId> directories, 
     for (const Place& place : history.hasMoved() ? std::span<const Place>() : own.places) {
       if (saved == way.end() || place == saved->second) parents.push_back(place.parent);
     }
-    // On the saved way, one that has left its place is closed itself. Only a lookup stands in for a silent log.
-    const bool is_astray = history.has(LateMark::kLeft)
-                               ? saved == way.end()
-                               : history.has(LateMark::kDoubted) && tools_.walk.state.lacksALog();
+    // Only a lookup stands in for a silent log.
+    const std::set<Place>& lost = history.at(tools_.walk.state.lacksALog() ? LateMark::kDoubted : LateMark::kLeft);
+    const bool is_astray = saved == way.end() ? !lost.empty() : lost.contains(saved->second);
     if (parents.empty() || is_astray) guards.push_back(unknownGuard());
     directories.insert(directories.end(), parents.begin(), parents.end());
   }
@@ -209,17 +205,36 @@ bool Witnesses::hasOtherWitness(const LateEntry& entry, const Place& place, cons
   return (last && covers(*last, kStart)) || (holds_at(kEnd) && isStillAsSaved(tools_, entry));
 }
 
-Testimony Witnesses::hear(const LateEntry& entry, const Place& place) {
-  Testimony testimony;
-  if (!entry.history.hasMoved() && !mayBeRewritten(entry.history)) return testimony;
+// The history begins after the reading of such a copy, and perhaps after the end of its contents.
+Testimony Witnesses::hearOutdated(const LateEntry& file, const Place& place, const Way& way) {
+  // The seal holds an earlier night's copy against that night's way.
+  if (isCopyOfAnother(file.record) || guardsLastNight(file, place)) return {};
+  if (!hasReadBeforeCuts(tools_.walk.state)) return hear(file, place, way);
+  const auto has_stirred = [&](ObjectId id) {
+    return node(id).history.has(LateMark::kMovedEarly) || node(id).history.has(LateMark::kWidened);
+  };
+  const bool was_read_there = tools_.state.retakes == 0 && !tools_.walk.state.missesRecords() && !file.history.has(LateMark::kMovedEarly) &&
+                              std::ranges::none_of(std::views::keys(way), has_stirred);
+  ClosedWay lacking = lackingFor(file.record.attributes, savedGuards(way),
+                                 was_read_there ? guardsOf(file, place, kStart, way) : ClosedWay{unknownGuard()});
+  return {lacking.empty(), std::move(lacking)};
+}
+
+Testimony Witnesses::hear(const LateEntry& entry, const Place& place, const Way& way) {
+  const LateHistory& history = entry.history;
+  if (!history.hasMoved() && !mayBeRewritten(history) && !history.has(LateMark::kMovedEarly) && !history.has(LateMark::kWidened)) return {};
+  // The moment of its reading, which may be any.
+  ClosedWay lacking = lackingFor(entry.record.attributes, savedGuards(way), guardsOf(entry, place, kAny, way));
+  return {lacking.empty() || hasOtherWitness(entry, place, way), std::move(lacking)};
+}
+
+void Witnesses::hear(const LateEntry& entry, const Place& place, Testimony& all) {
   const Place logged = asLogged(entry.id, place);
+  const bool is_outdated = entry.record.old && entry.record.data != ObjectRecord::kNone;
   for (const Way& way : waysTo(place.parent)) {
-    // The moment of its reading, which may be any.
-    const ClosedWay lacking = lackingFor(entry.record.attributes, savedGuards(way), guardsOf(entry, logged, kAny, way));
-    testimony.has_witness = testimony.has_witness && (lacking.empty() || hasOtherWitness(entry, logged, way));
-    testimony.lacking = joined(std::move(testimony.lacking), lacking);
+    const Testimony own = is_outdated ? hearOutdated(entry, logged, way) : hear(entry, logged, way);
+    all = {all.has_witness && own.has_witness, joined(std::move(all.lacking), own.lacking)};
   }
-  return testimony;
 }
 
 bool Witnesses::mayBeHidden(ObjectId directory) {

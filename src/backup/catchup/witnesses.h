@@ -26,10 +26,11 @@ class Witnesses {
  public:
   explicit Witnesses(CatchUpTools& tools) : tools_(tools) {}
 
-  // For one of its saved names.
-  Testimony hear(const LateEntry& entry, const Place& place);
+  // Adds the testimony for one of its saved names.
+  void hear(const LateEntry& entry, const Place& place, Testimony& all);
   // Whether the directory may have been behind a guard that its saved way lacks.
   bool mayBeHidden(ObjectId directory);
+  bool isReached(ObjectId directory) { return !waysTo(directory).empty(); }
 
  private:
   // Of the history.
@@ -51,6 +52,8 @@ class Witnesses {
   ClosedWay guardsAt(Moment moment, std::vector<ObjectId> directories, const Way& way);
   ClosedWay guardsOf(const LateEntry& entry, const Place& place, Moment moment, const Way& way);
   bool mayHaveUnknownName(const LateEntry& file, const Place& place, Moment moment);
+  Testimony hear(const LateEntry& entry, const Place& place, const Way& way);
+  Testimony hearOutdated(const LateEntry& file, const Place& place, const Way& way);
   bool hasOtherWitness(const LateEntry& entry, const Place& place, const Way& way);
   std::optional<ClosedWay> guardsLastNight(const LateEntry& file, const Place& place);
 

@@ -33,6 +33,7 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   if (!path) return leaveListing(walk, {.handle = {task.id}, .takes = task.takes}, step);
   PathFinder finder(walk, PathFinder::kRemembering);
   const bool found = finder.goTo(*path).name.empty() && finder.directory().handle.id == task.id;
+  if (found) finder.heedWay(step, task.id);
   Node node = found ? finder.directory() : Node{{task.id}};
   node.policy = kRescan;
   node.takes = task.takes;

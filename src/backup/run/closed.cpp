@@ -4,13 +4,17 @@
 
 namespace sheaf {
 
-void closeAndList(Step& step, ObjectId id, ObjectRecord record, ClosedTo whom) {
-  const Attributes open = record.attributes;
-  closeToOthers(record.attributes);
+Attributes closedTo(ClosedTo whom, Attributes attributes) {
+  closeToOthers(attributes);
   if (whom == ClosedTo::kOwnerToo) {
-    record.attributes.uid = 0;
-    record.attributes.mode &= 0700;
+    attributes.uid = 0;
+    attributes.mode &= 0700;
   }
+  return attributes;
+}
+
+void closeAndList(Step& step, ObjectId id, ObjectRecord record, ClosedTo whom) {
+  const Attributes open = std::exchange(record.attributes, closedTo(whom, record.attributes));
   if (record.attributes == open || record.data == ObjectRecord::kMissing) return;
   record.settled = false;
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));

@@ -11,14 +11,6 @@ Bytes changesKey(ObjectId id, KeyPart part) { return idKey(id) + static_cast<cha
 // Of equal keys the greater value wins, so earlier times must be greater.
 constexpr uint64_t kSecondsMask = ~uint64_t{0} >> 1;
 
-void putMark(Step& step, TableId table, ObjectId id, const LateMark& mark, ByteView origin) {
-  Bytes value;
-  Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);
-  Encoder(value).fixed32(~mark.time.nanoseconds);
-  Encoder(value).varint(mark.records);
-  step.put(table, idKey(id) + static_cast<char>(mark.kind) + placeKey(mark.place).append(origin), value);
-}
-
 }  // namespace
 
 Bytes placeKey(const Place& place) { return nameKey(place.parent, place.name) + '\0'; }
@@ -91,11 +83,18 @@ std::vector<Place> earlyNamesOf(TableReader& early_names, ObjectId id) {
   return held;
 }
 
-void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
-  putMark(step, mark.kind < LateMark::kChanged ? kLateMarks : kLateHistory, id, mark, origin);
+void markIn(Step& step, TableId table, ObjectId id, const LateMark& mark, ByteView origin) {
+  Bytes value;
+  Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);
+  Encoder(value).fixed32(~mark.time.nanoseconds);
+  Encoder(value).varint(mark.records);
+  step.put(table, idKey(id) + static_cast<char>(mark.kind) + placeKey(mark.place).append(origin), value);
 }
 
-void markHistory(Step& step, ObjectId id, const LateMark& mark) { putMark(step, kLateHistory, id, mark, {}); }
+void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
+  markIn(step, mark.kind < LateMark::kChanged ? kLateMarks : kLateHistory, id, mark, origin);
+}
+
 
 LateMark parseLateMark(ByteView key, ByteView value) {
   Decoder in(value);

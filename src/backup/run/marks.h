@@ -31,6 +31,7 @@ struct ObjectChanges {
     kTookName = 4,
     kRevisited = 8,  // by kRevisitTable, whose rows also count as kChanged
     kBorn = 16,
+    kSet = 32,  // kChanged by a record of its own
   };
   uint8_t flags = 0;
   Writers writers;
@@ -73,6 +74,10 @@ struct LateMark {
     kLeft,       // as kDoubted, and an earlier record says that it has moved, or a silent log may
     kWidened,    // a directory that the catch-up has found more open than its record, or with none
     kLinked,     // a file that may have had a link which no late record names
+    kMovedEarly, // it took a name before the cuts, and may have been read at another
+    kSetEarly,   // a directory that has got new attributes before the cuts
+    kUnread,     // a file whose record is out of date, and may be of this run
+    kReadById,  // by a rescan in the order of the catalog, which may never come to its way
     kKinds,
   };
   Kind kind = kNewborn;
@@ -83,8 +88,7 @@ struct LateMark {
 
 // Marks of the same kind and place fall together, unless they differ in `origin`.
 void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin = {});
-// In kLateHistory alone, whatever its kind.
-void markHistory(Step& step, ObjectId id, const LateMark& mark);
+void markIn(Step& step, TableId table, ObjectId id, const LateMark& mark, ByteView origin = {});
 LateMark parseLateMark(ByteView key, ByteView value);
 
 // What the catalog says of a place while no directory that moved has one.

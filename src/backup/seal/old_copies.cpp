@@ -1,6 +1,7 @@
 #include "backup/seal/old_copies.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/rights.h"
 
@@ -9,25 +10,36 @@ namespace {
 
 constexpr size_t kMostLinks = 65536;
 
+// A new directory that cannot be listed has the entries of that one.
+ObjectId lastAtPathOf(Walk& walk, ObjectId directory) {
+  const std::optional<std::vector<Place>> way = walk.catalog.wayUp(directory);
+  if (!way || !walk.catalog.record(directory).value_or(ObjectRecord{}).old) return {};
+  ObjectId id = walk.last().root;
+  for (const Place& place : std::views::reverse(*way)) id = walk.last().name({id, place.name}).value_or(NameRow{}).id;
+  return id;
+}
+
 }  // namespace
 
 bool OldCopies::closeIfUnguarded(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
   ObjectRecord closed = record;
-  closeToOthers(closed.attributes);
+  const ClosedWay lost = type == FileType::kDirectory ? guardsLostBy(id) : ClosedWay{};
+  closed.attributes = closedTo(closingFor(record.attributes, lost), record.attributes);
   if (closed.attributes == record.attributes || record.data == ObjectRecord::kMissing) return false;
-  if (!(type == FileType::kDirectory ? hasOpenedUp(id) : type == FileType::kRegular && hasLostGuard(id))) return false;
+  if (lost.empty() && !(type == FileType::kRegular && hasLostGuard(id))) return false;
   // Or an equal status would confirm these rights.
   closed.settled &= record.old || type == FileType::kDirectory;
   step.put(kObjectsTable, recordKey(id), encodeRecord(closed));
   return true;
 }
 
-bool OldCopies::hasOpenedUp(ObjectId directory) {
-  const std::optional<ClosedWay> last = earlier_.of(walk_.last(), directory);
-  if (!last || last->empty() || !walk_.last().names.scan(prefixRange(idKey(directory))).row()) return false;
+ClosedWay OldCopies::guardsLostBy(ObjectId directory) {
+  const ObjectId former = walk_.last().record(directory) ? directory : lastAtPathOf(walk_, directory);
+  const std::optional<ClosedWay> last = earlier_.of(walk_.last(), former);
+  if (!last || last->empty() || !walk_.last().names.scan(prefixRange(idKey(former))).row()) return {};
   const std::optional<ClosedWay> guards = present_.of(walk_.catalog, directory);
-  return guards && !guardAsWell(*guards, *last);
+  return guards ? lackingIn(*guards, *last) : ClosedWay{};
 }
 
 bool OldCopies::hasLostGuard(ObjectId id) {

@@ -27,6 +27,7 @@
 #include "engine/partition.h"
 #include "repository/damage.h"
 #include "table/lists.h"
+#include "model/rights.h"
 
 namespace sheaf {
 namespace {
@@ -73,7 +74,9 @@ void weighHidden(CatalogView& catalog, const HiddenNames& part, Step& step) {
 // Whether the run has not read the true rights of what an earlier one has closed.
 bool isStillClosed(Walk& walk, ObjectId id, const ObjectRecord& record) {
   const Attributes last = walk.base().record(id).value_or(ObjectRecord{}).attributes;
-  return record.attributes.mode == last.mode && record.attributes.ctime == last.ctime;
+  // A file that has been read since is settled, or will be.
+  const bool may_be_unread = record.old || !record.settled || record.attributes.type == FileType::kDirectory;
+  return may_be_unread && closedTo(ClosedTo::kOthers, last) == last && admitTheSame(record.attributes, last) && record.attributes.ctime == last.ctime;
 }
 
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {

@@ -21,6 +21,18 @@ ClosedWay lackingIn(const ClosedWay& present, ClosedWay earlier) {
   return earlier;
 }
 
+ClosedWay joined(ClosedWay one, const ClosedWay& other) {
+  one.insert(one.end(), other.begin(), other.end());
+  return one;
+}
+
+ClosedWay lackingFor(const Attributes& entry, const ClosedWay& saved, ClosedWay guards) {
+  // Whatever only its owner can have written is no secret from that owner.
+  if (entry.type != FileType::kDirectory && (entry.mode & 022) == 0 && guardAsWell(saved, {openOnlyTo(entry.uid)}))
+    return {};
+  return lackingIn(saved, std::move(guards));
+}
+
 ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking) {
   const auto shuts_owner_out = [&](const Attributes& guard) {
     if (entry.type == FileType::kDirectory) return !admitsNoMore(openOnlyTo(entry.uid), guard, kRightToSearch);
@@ -32,6 +44,18 @@ ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking) {
 }
 
 bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier) { return lackingIn(present, earlier).empty(); }
+
+void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step) {
+  if (walk.not_narrowed.contains(directory.id)) return;
+  const std::optional<ObjectRecord> record = walk.catalog.record(directory.id);
+  Capture now;
+  if (!record || !walk.source.capture(directory, FileType::kDirectory, {}, now).ok() || now.handle.id != directory.id)
+    return;
+  if (!admitsNoMore(record->attributes, now.attributes))
+    return closeAndList(step, directory.id, *record, closingFor(record->attributes, {now.attributes}));
+  if (walk.not_narrowed.size() > kMostKnown) walk.not_narrowed.clear();
+  walk.not_narrowed.insert(directory.id);
+}
 
 std::optional<ClosedWay> GuardFinder::of(CatalogView& catalog, ObjectId directory) {
   std::vector<std::pair<ObjectId, Attributes>> way;

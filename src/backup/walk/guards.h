@@ -15,10 +15,16 @@ inline Attributes unknownGuard() { return {}; }
 
 // Those of `earlier` that shut out somebody whom `present` may let in.
 ClosedWay lackingIn(const ClosedWay& present, ClosedWay earlier);
+// The same for the way to one entry.
+ClosedWay lackingFor(const Attributes& entry, const ClosedWay& saved, ClosedWay guards);
+ClosedWay joined(ClosedWay one, const ClosedWay& other);
 // What makes up for the guards that an entry lacks.
 ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking);
 // Whether `present` shuts out all whom `earlier` did.
 bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier);
+
+// Closes a directory whose record stays as it is, if that lets in more than it does now. Before anything is read below.
+void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step);
 
 class GuardFinder {
  public:

@@ -207,13 +207,14 @@ class PosixDirectory : public Directory {
     return source_.ofListed(unlessGone(outcome));
   }
 
-  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
+  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
     return unlessGone(source_.run(*tree_, pace_, [&] {
       const Outcome outcome = Dispatcher::guarded([&] {
         Found found = tree_->find(found_, Bytes(name), FileType::kUnknown);
         spelling_.require(Bytes(name));
         handle = std::move(found.handle);
         type = typeOf(found.status.stx_mode);
+        ctime = timeOf(found.status.stx_ctime);
       });
       if (source_.info().trust.changes == Trust::Changes::kThisRun) awaitChanges(found_.node);
       if (!outcome.ok()) throw Refusal{outcome};
