@@ -39,7 +39,8 @@ std::set<ObjectId> holdersOfExcluded(const SnapshotRows& rows, const ExcludeRule
 
 TEST(UnsureRules, UnderMovesExactlyTheDirectoriesWithExcludedEntriesAreListed) {
   size_t listed = 0;
-  for (const uint64_t seed : seeds(150)) {
+  for (const uint64_t seed : seeds(3000)) {
+    if (seed >= 150 && seed < 3000 && listed > 0) break;  // few seeds have any
     const MemoryFilesystem::Options options{.logged = seed % 3 == 0};
     onSite(seed, options, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       if (!options.logged) mount(site, seed % 3 == 1 ? Trust::Ids::kOpenable : Trust::Ids::kStable);

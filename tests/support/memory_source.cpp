@@ -101,7 +101,8 @@ class MemorySource : public Source {
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
               .listings_may_be_short = filesystem.options.stale_for > 0s,
-              .width = filesystem.options.width},
+              .width = filesystem.options.width,
+.root_ctime = filesystem.find(MemoryFilesystem::kRoot)->attributes.ctime},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
   const SourceInfo& info() const override { return info_; }

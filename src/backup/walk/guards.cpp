@@ -45,14 +45,16 @@ ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking) {
 
 bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier) { return lackingIn(present, earlier).empty(); }
 
-void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step) {
+void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step, Time ctime) {
   if (walk.not_narrowed.contains(directory.id)) return;
   const std::optional<ObjectRecord> record = walk.catalog.record(directory.id);
-  Capture now;
-  if (!record || !walk.source.capture(directory, FileType::kDirectory, {}, now).ok() || now.handle.id != directory.id)
-    return;
-  if (!admitsNoMore(record->attributes, now.attributes))
-    return closeAndList(step, directory.id, *record, closingFor(record->attributes, {now.attributes}));
+  if (!record) return;
+  if (!record->settled || ctime == Time{} || record->attributes.ctime != ctime) {
+    Capture now;
+    if (!walk.source.capture(directory, FileType::kDirectory, {}, now).ok() || now.handle.id != directory.id) return;
+    if (!admitsNoMore(record->attributes, now.attributes))
+      return closeAndList(step, directory.id, *record, closingFor(record->attributes, {now.attributes}));
+  }
   if (walk.not_narrowed.size() > kMostKnown) walk.not_narrowed.clear();
   walk.not_narrowed.insert(directory.id);
 }

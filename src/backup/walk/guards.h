@@ -24,7 +24,7 @@ ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking);
 bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier);
 
 // Closes a directory whose record stays as it is, if that lets in more than it does now. Before anything is read below.
-void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step);
+void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step, Time ctime = {});
 
 class GuardFinder {
  public:

@@ -7,7 +7,7 @@
 namespace sheaf {
 
 PathFinder::PathFinder(Walk& walk, Memory memory) : walk_(walk), memory_(memory) {
-  levels_.push_back({.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()}});
+  levels_.push_back({.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()}, .ctime = walk.source.info().root_ctime});
 }
 
 Outcome PathFinder::noted(Outcome outcome) {
@@ -47,13 +47,12 @@ PathFinder::Stop PathFinder::goTo(ByteView path) {
     std::optional<Handle> handle;
     Time ctime;
     const Outcome outcome = noted(lookUp(name, handle, ctime));
-    const std::optional<ObjectRecord> record = handle ? walk_.catalog.record(handle->id) : std::nullopt;
-    if (!record) return {name, outcome};
+    if (!handle || !walk_.catalog.record(handle->id)) return {name, outcome};
     Node child{std::move(*handle)};
     child.rules = walk_.filter.rules().descend(directory().rules, name);
     // A deep path must not use up the descriptors.
     levels_.back().opened.reset();
-    levels_.push_back({.name = Bytes(name), .node = std::move(child), .is_as_saved = record->settled && record->attributes.ctime == ctime});
+    levels_.push_back({.name = Bytes(name), .node = std::move(child), .ctime = ctime});
   }
   levels_.resize(depth);
   return {};
@@ -86,7 +85,7 @@ std::vector<Handle> PathFinder::way() const {
 
 void PathFinder::heedWay(Step& step, ObjectId except) {
   for (const Level& level : levels_) {
-    if (!level.is_as_saved && level.node.handle.id != except) heedNarrowedRights(walk_, level.node.handle, step);
+    if (level.node.handle.id != except) heedNarrowedRights(walk_, level.node.handle, step, level.ctime);
   }
 }
 

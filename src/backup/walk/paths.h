@@ -30,7 +30,7 @@ class PathFinder {
   const Node& directoryWithTag();
   // The directories from the root down to that one.
   std::vector<Handle> way() const;
-  // heedNarrowedRights() for those of them that may have changed.
+  // heedNarrowedRights() for each of them.
   void heedWay(Step& step, ObjectId except = {});
 
  private:
@@ -39,7 +39,7 @@ class PathFinder {
     Node node;
     std::unique_ptr<Directory> opened;
     bool tag_known = false;
-    bool is_as_saved = false;
+    Time ctime;  // zero if it is not known
   };
 
   Outcome noted(Outcome outcome);

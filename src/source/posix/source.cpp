@@ -332,6 +332,7 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .run_length = connection_.dispatcher().local() ? longestRun() : 1,
            .width = connection_.dispatcher().local() ? connection_.dispatcher().width() : Width::kMost,
            .is_local = connection_.dispatcher().local()};
+  info_.root_ctime = timeOf(first_->root().status.stx_ctime);
   if (options.cross_mounts) info_.mounts = first_->crossings().marks();
   const std::optional<ViewFacts>& view = first_->parts().view;
   if (view) info_.made = view->making.ended.value_or(view->making.began);
