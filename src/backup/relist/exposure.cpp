@@ -78,8 +78,8 @@ class LiveWays {
     if (walk_.state.logged && seen.doubt == kNone) return;
     ClosedWay guards = guardsSeen(seen.places, seen.doubt);
     if (seen.doubt != kNone && entry.type != FileType::kDirectory && livesElsewhere(id, seen)) guards.push_back(unknownGuard());
-    // Then no name is taken for another that it has had.
-    const bool are_links = seen.doubt != kWithoutAnswer && seen.places.size() == seen.saved.size();
+    // Where nothing can be asked, the names of an older file are taken for links that it has had all along.
+    const bool are_links = !walk_.source.allows(ClosingSource::Calls::kNames) && seen.doubt != kWithoutAnswer && seen.places.size() == seen.saved.size();
     ClosedWay lacking;
     for (const Place& place : seen.saved) {
       const std::optional<ClosedWay> saved = saved_guards_.of(walk_.catalog, place.parent);

@@ -27,7 +27,7 @@ bool OldCopies::closeIfUnguarded(ObjectId id, const ObjectRecord& record, Step& 
   const ClosedWay lost = type == FileType::kDirectory ? guardsLostBy(id) : ClosedWay{};
   closed.attributes = closedTo(closingFor(record.attributes, lost), record.attributes);
   if (closed.attributes == record.attributes || record.data == ObjectRecord::kMissing) return false;
-  if (lost.empty() && !(type == FileType::kRegular && hasLostGuard(id))) return false;
+  if (lost.empty() && !(type == FileType::kRegular && (hasLostGuard(id) || hasUnequalNames(id, record)))) return false;
   // Or an equal status would confirm these rights.
   closed.settled &= record.old || type == FileType::kDirectory;
   step.put(kObjectsTable, recordKey(id), encodeRecord(closed));
@@ -40,6 +40,18 @@ ClosedWay OldCopies::guardsLostBy(ObjectId directory) {
   if (!last || last->empty() || !walk_.last().names.scan(prefixRange(idKey(former))).row()) return {};
   const std::optional<ClosedWay> guards = present_.of(walk_.catalog, directory);
   return guards ? lackingIn(*guards, *last) : ClosedWay{};
+}
+
+// A file that keeps more names than links may have been read tonight, under any of them.
+bool OldCopies::hasUnequalNames(ObjectId id, const ObjectRecord& record) {
+  if (record.attributes.links > 0) return false;
+  const std::optional<ObjectRecord> last = walk_.last().record(id);
+  if (last && last->version == record.version && admitsNoMore(record.attributes, last->attributes)) return false;
+  std::vector<ClosedWay> ways;
+  for (const Place& place : walk_.catalog.places(id, kMostLinks)) {
+    if (auto guards = present_.of(walk_.catalog, place.parent)) ways.push_back(std::move(*guards));
+  }
+  return std::ranges::any_of(ways, [&](const ClosedWay& way) { return !guardAsWell(way, ways[0]) || !guardAsWell(ways[0], way); });
 }
 
 bool OldCopies::hasLostGuard(ObjectId id) {

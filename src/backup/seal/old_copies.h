@@ -18,6 +18,7 @@ class OldCopies {
   ClosedWay guardsLostBy(ObjectId directory);
 
  private:
+  bool hasUnequalNames(ObjectId id, const ObjectRecord& record);
   bool hasLostGuard(ObjectId id);
 
   Walk& walk_;

@@ -3,11 +3,12 @@
 #include <ranges>
 
 #include "backup/walk/guards.h"
+#include "model/rights.h"
 
 namespace sheaf {
 
 PathFinder::PathFinder(Walk& walk, Memory memory) : walk_(walk), memory_(memory) {
-  levels_.push_back({.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()}, .ctime = walk.source.info().root_ctime});
+  levels_.push_back({.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()}});
 }
 
 Outcome PathFinder::noted(Outcome outcome) {
@@ -84,7 +85,9 @@ std::vector<Handle> PathFinder::way() const {
 }
 
 void PathFinder::heedWay(Step& step, ObjectId except) {
-  for (const Level& level : levels_) {
+  const Attributes saved_root = walk_.catalog.record(walk_.catalog.root).value_or(ObjectRecord{}).attributes;
+  const bool knows_root = admitsNoMore(saved_root, walk_.source.info().root_rights);
+  for (const Level& level : levels_ | std::views::drop(knows_root ? 1 : 0)) {
     if (level.node.handle.id != except) heedNarrowedRights(walk_, level.node.handle, step, level.ctime);
   }
 }

@@ -7,6 +7,7 @@
 #include "base/warnings.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
+#include "source/parents.h"
 #include "source/posix/automounter.h"
 #include "source/posix/capture.h"
 #include "source/posix/connection.h"
@@ -332,7 +333,7 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .run_length = connection_.dispatcher().local() ? longestRun() : 1,
            .width = connection_.dispatcher().local() ? connection_.dispatcher().width() : Width::kMost,
            .is_local = connection_.dispatcher().local()};
-  info_.root_ctime = timeOf(first_->root().status.stx_ctime);
+  std::ignore = Dispatcher::guarded([&] { info_.root_rights = rightsOf(first_->root().node); });
   if (options.cross_mounts) info_.mounts = first_->crossings().marks();
   const std::optional<ViewFacts>& view = first_->parts().view;
   if (view) info_.made = view->making.ended.value_or(view->making.began);
