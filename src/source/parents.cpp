@@ -25,7 +25,8 @@ Attributes permissionsOf(const Attributes& all) {
 Attributes examine(const fs::path& path) {
   Attributes found;
   const Outcome outcome = posix::Dispatcher::runOnPool([&] {
-    found = posix::rightsOf(posix::checked(posix::Node(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH)));
+    found =
+        posix::rightsOf(posix::checked(posix::Node(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH)));
   });
   return outcome.ok() ? found : Attributes{};
 }

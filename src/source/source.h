@@ -202,7 +202,7 @@ struct SourceInfo {
   // By how much the ctime of a change may be behind this machine's clock, apart from rounding to whole seconds.
   int64_t clock_lag_ms = 10'000;
   bool root_is_frozen = false;  // all is but the mounts that are crossed, which keep `trust` from saying so
-  Attributes root_rights;  // its owner, mode and ACL when it was opened; of no type if they are not known
+  Attributes root_rights;       // its owner, mode and ACL when it was opened; of no type if they are not known
 };
 
 // Whether the view may be older than the command that printed its path.

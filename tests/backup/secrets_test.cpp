@@ -1,5 +1,5 @@
-// Several users, in several groups, change names, bytes, owners, modes and ACLs during nights of every kind. No snapshot
-// lets any of them read a version that the source never did.
+// Several users, in several groups, change names, bytes, owners, modes and ACLs during nights of every kind. No
+// snapshot lets any of them read a version that the source never did.
 
 #include "backup/night.h"
 #include "support/memory_lustre.h"
@@ -36,8 +36,14 @@ void play(Kind kind, Trouble trouble, MemorySite& site, MemoryFilesystem& filesy
   }
   if (kind > Kind::kFanotify) mount(site, kind == Kind::kStableIds ? Trust::Ids::kStable : Trust::Ids::kOpenable);
   site.parameters.patience_ms = 1000;
-  const ChurnMix mix{
-      .create = 3, .mkdir = 1, .rename = 5, .link = 1, .remove = 2, .write = 4, .hold = kind == Kind::kLogs ? 1. : 0, .rights = 3};
+  const ChurnMix mix{.create = 3,
+                     .mkdir = 1,
+                     .rename = 5,
+                     .link = 1,
+                     .remove = 2,
+                     .write = 4,
+                     .hold = kind == Kind::kLogs ? 1. : 0,
+                     .rights = 3};
   change(filesystem, kGrowingMix, 20 + static_cast<int>(random() % 100));
   for (int night = 0; night < kNights; ++night) {
     if (lustre) lustre->mark();
@@ -80,14 +86,16 @@ TEST_P(Secrets, NobodyReadsAVersionThatTheSourceKeptFromThem) {
 
 std::string nameOf(const testing::TestParamInfo<Secrets::ParamType>& test) {
   const auto [kind, trouble] = test.param;
-  return fmt::format("{}{}", std::array{"Logs", "Lustre", "Fanotify", "OpenableIds", "StableIds"}[static_cast<int>(kind)],
+  return fmt::format("{}{}",
+                     std::array{"Logs", "Lustre", "Fanotify", "OpenableIds", "StableIds"}[static_cast<int>(kind)],
                      std::array{"", "Deadlines", "Errors", "AServerDown", "LostSource"}[static_cast<int>(trouble)]);
 }
 
-INSTANTIATE_TEST_SUITE_P(Nights, Secrets,
-                         testing::Combine(testing::Values(Kind::kLogs, Kind::kLustre, Kind::kFanotify, Kind::kOpenableIds, Kind::kStableIds),
-                                          testing::Values(Trouble::kNone, Trouble::kDeadlines, Trouble::kErrors, Trouble::kLostSource)),
-                         nameOf);
+INSTANTIATE_TEST_SUITE_P(
+    Nights, Secrets,
+    testing::Combine(testing::Values(Kind::kLogs, Kind::kLustre, Kind::kFanotify, Kind::kOpenableIds, Kind::kStableIds),
+                     testing::Values(Trouble::kNone, Trouble::kDeadlines, Trouble::kErrors, Trouble::kLostSource)),
+    nameOf);
 INSTANTIATE_TEST_SUITE_P(Outages, Secrets, testing::Values(std::tuple(Kind::kLogs, Trouble::kAServerDown)), nameOf);
 
 }  // namespace

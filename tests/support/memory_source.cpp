@@ -102,7 +102,7 @@ class MemorySource : public Source {
               .lists_ids = filesystem.options.lists_ids,
               .listings_may_be_short = filesystem.options.stale_for > 0s,
               .width = filesystem.options.width,
-.root_rights = filesystem.find(MemoryFilesystem::kRoot)->attributes},
+              .root_rights = filesystem.find(MemoryFilesystem::kRoot)->attributes},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
   const SourceInfo& info() const override { return info_; }

@@ -20,9 +20,7 @@ class MountedSource : public Source {
   uint64_t operations() const override { return inner->operations(); }
   Throttle& throttle() override { return inner->throttle(); }
 
-  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
-    return inner->parentOf(directory, parent);
-  }
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override { return inner->parentOf(directory, parent); }
 
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
 

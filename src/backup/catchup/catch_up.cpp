@@ -165,7 +165,8 @@ void readToTheCuts(Planner& run) {
   std::optional<Cut> second = run.context.obeys(ChurnRule::kTwoCuts) ? reading.cut() : first;
   // What followed a record between them may lie before the first cut of its own log. So the guard needs one more.
   std::optional<Cut> prelude;
-  if (second && first != second && state.logs.size() > 1) prelude = std::exchange(first, std::exchange(second, reading.cut()));
+  if (second && first != second && state.logs.size() > 1)
+    prelude = std::exchange(first, std::exchange(second, reading.cut()));
   if (!first || !second) return;
   state.first = state.read = *first;
   state.second = *second;

@@ -36,11 +36,10 @@ bool holdsLateXattrs(CatchUpTools& tools, const LateEntry& entry) {
   return (is_new || is_late) && record.attributes.xattrs != lastXattrs(tools, id, record);
 }
 
-// For what has no contents, such as a directory.
+// For what has no contents, such as a directory. The caller stores the record.
 void keepLastXattrs(CatchUpTools& tools, ObjectId id, ObjectRecord& record, Step& step) {
   record.attributes.xattrs = lastXattrs(tools, id, record);
   record.settled = false;
-  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = EBUSY});
   oweVisit(step, id, record.attributes.type);
 }
@@ -99,10 +98,10 @@ void guard(CatchUpTools& tools, Witnesses& witnesses, ObjectId id, Step& step) {
     has_left |= history.at(LateMark::kLeft).contains(place);
     names_seen += !history.at(LateMark::kDoubted).contains(place) && witnesses.isReached(place.parent);
   }
-  if (!all.lacking.empty() && record->data != ObjectRecord::kMissing && holdsLateXattrs(tools, entry)) {
-    if (record->data == ObjectRecord::kNone) keepLastXattrs(tools, id, *record, step);
-    if (record->data != ObjectRecord::kNone && !all.has_witness) return keepLastVersion(tools, id, *record, step);
-  }
+  const bool shows_xattrs = !all.lacking.empty() && record->data != ObjectRecord::kMissing && holdsLateXattrs(tools, entry);
+  const bool keeps_xattrs = shows_xattrs && record->data == ObjectRecord::kNone;
+  if (keeps_xattrs) keepLastXattrs(tools, id, *record, step);
+  if (shows_xattrs && !keeps_xattrs && !all.has_witness) return keepLastVersion(tools, id, *record, step);
   // The seal takes the old name from a file whose links have all been seen.
   const bool has_all = record->data != ObjectRecord::kNone && !record->old && names_seen == record->attributes.links;
   // Without the late records it may have gone anywhere. The run may have acknowledged it, so it stays.
@@ -114,8 +113,9 @@ void guard(CatchUpTools& tools, Witnesses& witnesses, ObjectId id, Step& step) {
     if (!lost.empty()) all = {false, all.has_witness ? lost : joined(all.lacking, lost)};
   }
   if (all.has_witness) all.lacking.clear();
-  if ((is_astray || !all.has_witness) && record->attributes.type != FileType::kSymlink)
-    closeAndList(step, id, *record, closingFor(record->attributes, all.lacking));
+  const bool is_closed = (is_astray || !all.has_witness) && record->attributes.type != FileType::kSymlink &&
+                         closeAndList(step, id, *record, closingFor(record->attributes, all.lacking));
+  if (keeps_xattrs && !is_closed) step.put(kObjectsTable, recordKey(id), encodeRecord(*record));
 }
 
 }  // namespace

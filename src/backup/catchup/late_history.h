@@ -4,7 +4,8 @@
 
 namespace sheaf {
 
-// One object's rows in kLateHistory: what happened to it from just before the first cut to the last reading of the logs.
+// One object's rows in kLateHistory: what happened to it from just before the first cut to the last reading of the
+// logs.
 class LateHistory {
  public:
   LateHistory(CatchUpTools& tools, ObjectId id) {

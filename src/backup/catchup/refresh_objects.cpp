@@ -129,7 +129,7 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
     if (type == FileType::kDirectory && tools.catalog.name(tag)) step.put(kDirtyPlaces, placeKey(tag), {});
   }
   if (type == FileType::kDirectory && (object.changes.flags & ObjectChanges::kSet))
- markIn(step, kFreshTable, object.id, {LateMark::kSetEarly});
+    markIn(step, kFreshTable, object.id, {LateMark::kSetEarly});
   if (hadLinksAtCut(object)) markLate(step, object.id, {LateMark::kLinked});
   if (visitObject(tools.walk, visit, step)) {
     if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());

@@ -72,16 +72,17 @@ const Witnesses::Node& Witnesses::node(ObjectId directory) {
     // Its record stands if the log knows of no new attributes, and no error may have hidden some on earlier nights.
     const bool is_as_saved = record && !has_changed && !node.history.has(LateMark::kSetEarly) &&
                              !tools_.walk.state.lacksALog() && (outcome.gone() || isPostponed(outcome));
-    live = now.attributes.type == FileType::kDirectory && !outcome.gone() ? now.attributes : is_as_saved ? node.saved : unknownGuard();
+    live = now.attributes.type == FileType::kDirectory && !outcome.gone() ? now.attributes
+           : is_as_saved                                                  ? node.saved
+                                                                          : unknownGuard();
   }
   node.rights.fill({is_read ? node.saved : live, live});
-  if (is_read && predatesCatchUp(tools_, directory) && !tools_.walk.state.lacksALog()) {
-    node.rights[kStart] = {node.saved};
-  } else if (has_changed && !is_read) {
+  const bool is_from_before = is_read && predatesCatchUp(tools_, directory) && !tools_.walk.state.lacksALog();
+  if (has_changed && !is_read) {
     node.rights.fill({unknownGuard()});
-  } else if (has_changed && node.history.has(LateMark::kWidened)) {
+  } else if (has_changed && !is_from_before && node.history.has(LateMark::kWidened)) {
     node.rights[kStart] = node.rights[kAny] = {unknownGuard()};
-  } else if (has_changed) {
+  } else if (has_changed || is_from_before) {
     node.rights[kStart] = {node.saved};
   }
   return nodes_.try_emplace(directory, std::move(node)).first->second;
@@ -213,7 +214,8 @@ Testimony Witnesses::hearOutdated(const LateEntry& file, const Place& place, con
   const auto has_stirred = [&](ObjectId id) {
     return node(id).history.has(LateMark::kMovedEarly) || node(id).history.has(LateMark::kWidened);
   };
-  const bool was_read_there = tools_.state.retakes == 0 && !tools_.walk.state.missesRecords() && !file.history.has(LateMark::kMovedEarly) &&
+  const bool was_read_there = tools_.state.retakes == 0 && !tools_.walk.state.missesRecords() &&
+                              !file.history.has(LateMark::kMovedEarly) &&
                               std::ranges::none_of(std::views::keys(way), has_stirred);
   ClosedWay lacking = lackingFor(file.record.attributes, savedGuards(way),
                                  was_read_there ? guardsOf(file, place, kStart, way) : ClosedWay{unknownGuard()});
@@ -222,7 +224,9 @@ Testimony Witnesses::hearOutdated(const LateEntry& file, const Place& place, con
 
 Testimony Witnesses::hear(const LateEntry& entry, const Place& place, const Way& way) {
   const LateHistory& history = entry.history;
-  if (!history.hasMoved() && !mayBeRewritten(history) && !history.has(LateMark::kMovedEarly) && !history.has(LateMark::kWidened)) return {};
+  if (!history.hasMoved() && !mayBeRewritten(history) && !history.has(LateMark::kMovedEarly) &&
+      !history.has(LateMark::kWidened))
+    return {};
   // The moment of its reading, which may be any.
   ClosedWay lacking = lackingFor(entry.record.attributes, savedGuards(way), guardsOf(entry, place, kAny, way));
   return {lacking.empty() || hasOtherWitness(entry, place, way), std::move(lacking)};

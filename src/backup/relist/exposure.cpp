@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "backup/relist/tasks.h"
 #include "backup/night/closing.h"
+#include "backup/relist/tasks.h"
 #include "backup/run/marks.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/evidence.h"
@@ -43,8 +43,8 @@ std::optional<ClosedWay> listedGuardsOf(Walk& walk, ObjectId directory) {
   return GuardFinder().of(walk.catalog, directory);
 }
 
-// When an object's way counts as changed before its reading. Where the source gives no answers, as after `abort --keep`,
-// only what is surely younger than the run is in doubt.
+// When an object's way counts as changed before its reading. Where the source gives no answers, as after `abort
+// --keep`, only what is surely younger than the run is in doubt.
 enum Doubt : uint8_t { kNone, kOnSigns, kWithoutAnswer };
 
 // An object's rows in kFreshTable.
@@ -54,7 +54,8 @@ struct Seen {
       const LateMark mark = parseLateMark(rows.row()->key, rows.row()->value);
       // The catch-up has judged the rest.
       if (walk.state.logged && mark.kind != LateMark::kReadById) continue;
-      if (mark.kind != LateMark::kArrived) doubt = std::max(doubt, mark.kind == LateMark::kHeldOpen ? kOnSigns : kWithoutAnswer);
+      if (mark.kind != LateMark::kArrived)
+        doubt = std::max(doubt, mark.kind == LateMark::kHeldOpen ? kOnSigns : kWithoutAnswer);
       if (mark.kind == LateMark::kArrived) places.insert(mark.place);
     }
     if (places.empty()) places.insert(saved.begin(), saved.end());
@@ -76,15 +77,19 @@ class LiveWays {
     const Attributes& entry = record->attributes;
     const Seen seen(walk_, id);
     if (walk_.state.logged && seen.doubt == kNone) return;
+    if (entry.type == FileType::kDirectory && !mayHaveComeOut(id, entry, seen)) return;
     ClosedWay guards = guardsSeen(seen.places, seen.doubt);
-    if (seen.doubt != kNone && entry.type != FileType::kDirectory && livesElsewhere(id, seen)) guards.push_back(unknownGuard());
+    if (seen.doubt != kNone && entry.type != FileType::kDirectory && livesElsewhere(id, seen))
+      guards.push_back(unknownGuard());
     // Where nothing can be asked, the names of an older file are taken for links that it has had all along.
-    const bool are_links = !walk_.source.allows(ClosingSource::Calls::kNames) && seen.doubt != kWithoutAnswer && seen.places.size() == seen.saved.size();
+    const bool are_links = !walk_.source.allows(ClosingSource::Calls::kNames) && seen.doubt != kWithoutAnswer &&
+                           seen.places.size() == seen.saved.size();
     ClosedWay lacking;
     for (const Place& place : seen.saved) {
       const std::optional<ClosedWay> saved = saved_guards_.of(walk_.catalog, place.parent);
       if (!saved) continue;
-      const ClosedWay own = lackingFor(entry, *saved, are_links && seen.saved.size() > 1 ? guardsSeen({place}, seen.doubt) : guards);
+      const ClosedWay own =
+          lackingFor(entry, *saved, are_links && seen.saved.size() > 1 ? guardsSeen({place}, seen.doubt) : guards);
       if (!own.empty() && !isStillAsOpen(id, seen, entry, *saved)) lacking = joined(std::move(lacking), own);
     }
     if (!lacking.empty()) closeAndList(step, id, *record, closingFor(entry, lacking));
@@ -129,11 +134,13 @@ class LiveWays {
     }
     Capture now;
     Outcome outcome{Outcome::kAbsent};
-    if (handle || opensById()) outcome = walk_.source.capture(handle.value_or(Handle{id}), FileType::kDirectory, {}, now);
+    if (handle || opensById())
+      outcome = walk_.source.capture(handle.value_or(Handle{id}), FileType::kDirectory, {}, now);
     if (outcome.ok()) own.live = std::move(now.attributes);
     own.has_moved = own.seen.places.size() > 1 || (!handle && !own.is_unanswered && !outcome.gone());
     // Without an id that opens, only a proof tells a removal from a move.
-    own.is_unanswered |= outcome.code == Outcome::kFailed || (outcome.gone() && !opensById() && !walk_.state.relist.proved);
+    own.is_unanswered |=
+        outcome.code == Outcome::kFailed || (outcome.gone() && !opensById() && !walk_.state.relist.proved);
     return directories_.try_emplace(id, std::move(own)).first->second;
   }
 
@@ -154,6 +161,13 @@ class LiveWays {
       open.insert(open.end(), own.seen.places.begin(), own.seen.places.end());
     }
     return guards;
+  }
+
+  // Before the run met it. Otherwise what is old in it was as open when the run began, and the rest answers for itself.
+  bool mayHaveComeOut(ObjectId id, const Attributes& directory, const Seen& seen) {
+    if (seen.doubt == kNone) return false;
+    const std::optional<ObjectRecord> last = walk_.base().record(id);
+    return !last || !admitsNoMore(directory, last->attributes) || walk_.base().places(id, kMostPlaces) != seen.saved;
   }
 
   bool livesElsewhere(ObjectId id, const Seen& seen) {
@@ -221,15 +235,17 @@ void noteSightings(ObjectId id, const std::vector<Place>& places, Step& step) {
 
 bool mayHaveExposed(Planner& run) {
   if (run.state.logged) {
-    const bool is_whole = !cutRescanShort(run) && !run.state.missesRecords() &&
-                          !run.has(kUnlistedTable);
-    return !is_whole && hasRescannedById(run.state, run.context.source.info(), run.context.filter) && run.has(kFreshTable);
+    const bool is_whole = !cutRescanShort(run) && !run.state.missesRecords() && !run.has(kUnlistedTable);
+    return !is_whole && hasRescannedById(run.state, run.context.source.info(), run.context.filter) &&
+           run.has(kFreshTable);
   }
   const bool was_still = run.state.relist.proved && counter(run.stage.counters, kChangesCounter) == 0;
   return !was_still && run.has(kFreshTable);
 }
 
-void planFindingExposed(Planner& run) { run.partition(inputOf(kFreshTable), partitioningOf(BackupTask::kFindExposed, run.width)); }
+void planFindingExposed(Planner& run) {
+  run.partition(inputOf(kFreshTable), partitioningOf(BackupTask::kFindExposed, run.width));
+}
 
 void addExposureTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kFindExposed, walk, findExposed); }
 

@@ -95,7 +95,6 @@ void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
   markIn(step, mark.kind < LateMark::kChanged ? kLateMarks : kLateHistory, id, mark, origin);
 }
 
-
 LateMark parseLateMark(ByteView key, ByteView value) {
   Decoder in(value);
   const auto seconds = static_cast<int64_t>(in.fixed64() ^ kSecondsMask);

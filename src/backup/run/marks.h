@@ -67,17 +67,17 @@ struct LateMark {
     kUnlinked,  // it departed for no other place
     kFallback,  // by a log that hides victims: it arrived there, or may have been replaced there
     // These go to kLateHistory alone.
-    kChanged,    // in place, by a record
-    kWritten,    // it may have been, by a record
-    kDatedLate,  // its mtime may be later than the first cut
-    kHeldOpen,   // for writing, since before the first cut; or it may be, for all that the log knows
-    kLeft,       // as kDoubted, and an earlier record says that it has moved, or a silent log may
-    kWidened,    // a directory that the catch-up has found more open than its record, or with none
-    kLinked,     // a file that may have had a link which no late record names
-    kMovedEarly, // it took a name before the cuts, and may have been read at another
-    kSetEarly,   // a directory that has got new attributes before the cuts
-    kUnread,     // a file whose record is out of date, and may be of this run
-    kReadById,  // by a rescan in the order of the catalog, which may never come to its way
+    kChanged,     // in place, by a record
+    kWritten,     // it may have been, by a record
+    kDatedLate,   // its mtime may be later than the first cut
+    kHeldOpen,    // for writing, since before the first cut; or it may be, for all that the log knows
+    kLeft,        // as kDoubted, and an earlier record says that it has moved, or a silent log may
+    kWidened,     // a directory that the catch-up has found more open than its record, or with none
+    kLinked,      // a file that may have had a link which no late record names
+    kMovedEarly,  // it took a name before the cuts, and may have been read at another
+    kSetEarly,    // a directory that has got new attributes before the cuts
+    kUnread,      // a file whose record is out of date, and may be of this run
+    kReadById,    // by a rescan in the order of the catalog, which may never come to its way
     kKinds,
   };
   Kind kind = kNewborn;

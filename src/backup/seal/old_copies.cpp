@@ -51,7 +51,8 @@ bool OldCopies::hasUnequalNames(ObjectId id, const ObjectRecord& record) {
   for (const Place& place : walk_.catalog.places(id, kMostLinks)) {
     if (auto guards = present_.of(walk_.catalog, place.parent)) ways.push_back(std::move(*guards));
   }
-  return std::ranges::any_of(ways, [&](const ClosedWay& way) { return !guardAsWell(way, ways[0]) || !guardAsWell(ways[0], way); });
+  return std::ranges::any_of(
+      ways, [&](const ClosedWay& way) { return !guardAsWell(way, ways[0]) || !guardAsWell(ways[0], way); });
 }
 
 bool OldCopies::hasLostGuard(ObjectId id) {

@@ -25,9 +25,9 @@
 #include "base/fiber.h"
 #include "browse/projects.h"
 #include "engine/partition.h"
+#include "model/rights.h"
 #include "repository/damage.h"
 #include "table/lists.h"
-#include "model/rights.h"
 
 namespace sheaf {
 namespace {
@@ -76,7 +76,8 @@ bool isStillClosed(Walk& walk, ObjectId id, const ObjectRecord& record) {
   const Attributes last = walk.base().record(id).value_or(ObjectRecord{}).attributes;
   // A file that has been read since is settled, or will be.
   const bool may_be_unread = record.old || !record.settled || record.attributes.type == FileType::kDirectory;
-  return may_be_unread && closedTo(ClosedTo::kOthers, last) == last && admitTheSame(record.attributes, last) && record.attributes.ctime == last.ctime;
+  return may_be_unread && closedTo(ClosedTo::kOthers, last) == last && admitTheSame(record.attributes, last) &&
+         record.attributes.ctime == last.ctime;
 }
 
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {

@@ -32,11 +32,10 @@ void noteIfFresh(const Walk& walk, ObjectId id, const Capture& capture, Step& st
   const bool may_be_younger = now.ctime.seconds + lag_seconds >= began.seconds;
   const bool is_sure = now.ctime >= began && now.ctime.seconds <= wallClock().seconds + lag_seconds;
   if (is_sure) markIn(step, kFreshTable, id, {LateMark::kDatedLate});
+  if (now.type == FileType::kDirectory) return;
   const bool by_id = state.in("walk") && hasRescannedById(state, source, walk.filter);
   if (by_id) markIn(step, kFreshTable, id, {LateMark::kReadById});
-  if (may_be_younger ||
-      state.in("catch-up") || state.in("relist") || by_id ||
-      (!state.logged && !capture.settled))
+  if (may_be_younger || state.in("catch-up") || state.in("relist") || by_id || (!state.logged && !capture.settled && !source.trust.exactVersions()))
     markIn(step, kFreshTable, id, {LateMark::kHeldOpen});
 }
 
@@ -55,10 +54,12 @@ void noteEvidence(const Walk& walk, ObjectId id, const std::optional<Previous>& 
                   Step& step) {
   const Attributes& now = capture.attributes;
   if (now.type == FileType::kUnknown) return;
-  const Attributes* last = previous && previous->id == id && !previous->record.old ? &previous->record.attributes : nullptr;
+  const Attributes* last =
+      previous && previous->id == id && !previous->record.old ? &previous->record.attributes : nullptr;
   // With a log, a directory holds nothing that has no record of its own.
   const bool counts = now.type == FileType::kRegular || (now.type == FileType::kDirectory && !walk.state.logged);
-  const bool is_as_saved = last != nullptr && *last == now && (now.type == FileType::kDirectory || previous->record.version == capture.version);
+  const bool is_as_saved = last != nullptr && *last == now &&
+                           (now.type == FileType::kDirectory || previous->record.version == capture.version);
   if (counts && !is_as_saved && !walk.source.info().trust.frozen()) noteIfFresh(walk, id, capture, step);
   const bool catches_up = walk.state.in("catch-up");
   if (now.type == FileType::kDirectory) {

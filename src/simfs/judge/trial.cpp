@@ -51,7 +51,10 @@ Gaps gapsBefore(const Testimony& testimony, SnapshotFacts facts) {
   Gaps gaps{.began = facts.window.from};
   while (!facts.predecessor.empty()) {
     facts = testimony.facts(facts.predecessor);
-    if (facts.verdict == "complete") break;
+    if (facts.verdict == "complete") {
+ gaps.last_complete = facts.window.from;
+ break;
+}
     gaps.began = facts.window.from;
     for (const Skip& skip : testimony.skipped(facts.id)) {
       if (skip.error || skip.reason == "pending") gaps.unread.insert(skip.id);
@@ -118,7 +121,7 @@ bool Trial::wasTrue(const Skip& skip) const {
   }
   if (skip.reason == "lacks_attributes") return skip.error_number == EBUSY && mayHideXattrs(skip.id);
   if (skip.reason == "closed")
-    return cameLate(skip.id) || mayHoldSecrets(skip.id) || leftAGuard(skip.id) || mayBeMisplaced(skip.id);
+    return cameLate(skip.id) || mayHoldSecrets(skip.id) || leftAGuard(skip.id) || mayBeMisplaced(skip.id) || lacksWitness(skip.id);
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" && mayBeHeldBack(skip.id)) return true;
@@ -216,6 +219,31 @@ bool Trial::leftAGuard(Id id) const {
     const auto is_less_guarded = [&](const Tenure& other) { return hasFurtherGuard(left.parent, other.parent); };
     return left.until <= window.to && (std::ranges::any_of(tenures, is_less_guarded) ||
                                        history.anyAbove(left.parent, root, lately, may_have_opened));
+  });
+}
+
+// It has changed, and the run could not tell who had a way to it at the time.
+bool Trial::lacksWitness(Id id) const {
+  constexpr Stamp kClockSlack = 15'000'000'000;
+  const auto has_changed = [&](Stamp since) {
+    const Window then{since, window.to};
+    const auto has_come_or_gone = [&](const Tenure& tenure) { return tenure.from > since || tenure.until <= then.to; };
+    return statesOf(history, id, then).size() > 1 || history.hadWriter(id, then) ||
+           std::ranges::any_of(history.tenures(id, then), has_come_or_gone);
+  };
+  const Window lately{std::min(predecessor_began, gaps.last_complete), window.to};
+  const auto was_unreadable = [&](Id above) {
+    return failed_.contains(above) || history.wasFailing(above, window) || lackedAServer(history, above, window);
+  };
+  if (has_changed(lately.from) && history.anyAbove(id, root, lately, was_unreadable)) return true;
+  if (!has_changed(window.from - (logged ? 0 : std::min(window.from, kClockSlack)))) return false;
+  // No record tells where a directory was between two looks, or when an outdated copy was read.
+  const bool is_untraced = !logged || skipped(id);
+  return (!logged && mayBeHidden(id)) || history.anyAbove(id, root, window, [&](Id above) {
+    if (above != root && is_untraced && !unmoved(history.tenures(above, window))) return true;
+    const States states = statesOf(history, above, window);
+    const bool is_new = history.tenures(above, {lately.from, lately.from}).empty();
+    return above != id && wasSet(states) && (is_new || wasClosedAndChanged(statesOf(history, above, lately)));
   });
 }
 
