@@ -20,22 +20,17 @@ bool hasEntriesOrBytes(CatalogView& catalog, ObjectId id) {
   return record.data != ObjectRecord::kMissing && record.attributes.size > 0;
 }
 
-// Nothing else at its place tells what has become of its files. But whoever removes the mount point is done with it.
+// Nothing that happens to its mount point tells what has become of a mount's files. Only a rule gives them up.
 void addGoneMounts(CatalogView& last, CatalogView& tonight, std::set<ObjectId>& tops) {
   const std::map<uint32_t, ObjectId> present = mountsIn(tonight.objects);
+  const auto isExcluded = [&](const Place& place) { return tonight.name(place).value_or(NameRow{}).excluded; };
   for (auto [mount, top] : mountsIn(last.objects)) {
     if (present.contains(mount)) continue;
-    for (const Place& place : last.wayUp(top).value_or(std::vector<Place>())) {
-      if (mountOfId(place.parent) == mount) {
-        top = place.parent;
-        continue;
-      }
-      const std::optional<NameRow> now = tonight.name(place);
-      const bool was_away = last.record(top).value_or(ObjectRecord{}).old;
-      if ((now ? !now->excluded : was_away && !tonight.record(place.parent)) && hasEntriesOrBytes(last, top))
-        tops.insert(top);
-      break;
-    }
+    const std::vector<Place> way = last.wayUp(top).value_or(std::vector<Place>());
+    if (way.empty() || std::ranges::any_of(way, isExcluded)) continue;
+    for (auto place = way.begin(); place != way.end() && mountOfId(place->parent) == mount; ++place)
+      top = place->parent;
+    if (hasEntriesOrBytes(last, top)) tops.insert(top);
   }
 }
 
@@ -77,7 +72,7 @@ void updateUnprovedDrops(Planner& run, const Snapshot& last, const SnapshotInfo&
   }
   if (tops.size() > kMostAwaited) tops = {kLostId};
   const std::optional<Time> let_go = lostFilesLetGoSince(run);
-  // Only a night with a base carries `~lost` on.
+  // A night without a base may not have carried `~lost` on.
   if (let_go || !tops.empty() || (!run.state.base && hasRows(last.tables, kLostObjectsTable))) {
     doubts.push_back({.snapshot = last.info.id,
                       .since = tops.empty() ? let_go.value_or(tonight.nightTime()) : tonight.nightTime(),

@@ -100,8 +100,7 @@ def test_a_copy_at_the_same_path_is_noticed_without_birth_times(owned, tree, tmp
 
 
 @needs_root
-@pytest.mark.parametrize("kind, size", [("ext4", "32M"), pytest.param("btrfs", "128M", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a btrfs shows no device, so its clone is not noticed"))])
+@pytest.mark.parametrize("kind, size", [("ext4", "32M"), ("btrfs", "128M")])
 def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path, kind, size):
     disk = owned(Local, kind, size=size)
     repo = owned(Sheaf, disk.path / "repo")
@@ -185,8 +184,9 @@ def test_a_store_that_goes_while_a_password_is_checked_is_not_called_replaced(sh
 
 
 @needs_root
-def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, tree, tmp_path):
-    disk = owned(Local, "ext4", size="32M")
+@pytest.mark.parametrize("kind, size", [("ext4", "32M"), ("btrfs", "128M")])
+def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, tree, tmp_path, kind, size):
+    disk = owned(Local, kind, size=size)
     repo = owned(Sheaf, disk.path / "repo")
     repo("init")
     repo.backup(tree, *SMALL)
@@ -195,6 +195,9 @@ def test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original(owned, 
         repo("check", "--read-data", *SMALL, "--stop-at", "0s", code=4)
         return repo("status", "--json").lines("status")[0]["run"]
     first = stopped_check()
+    unmount(disk.path)
+    disk.mount()
+    assert stopped_check() == first
     unmount(disk.path)
     shutil.copy(disk.image.rename(tmp_path / "original"), disk.image)
     disk.mount()
