@@ -322,8 +322,9 @@ const Row kStages[] = {
                                 .plan = planListingRestless, .finish = endListingRestless},
   {.id = "relist/unproved root", .shown = "settling", .due = namedNoRestless, .plan = planListingRoot},
 
-  {.id = "exposure",            .shown = "settling", .due = mayHaveExposed, .reads = {kCatalog, kVisitsTable},
-                                .drains = {kFreshTable}, .plan = planFindingExposed},
+  {.id = "exposure",            .shown = "settling", .due = mayHaveExposed,
+                                .reads = {kCatalog, kVisitsTable, kUnlistedTable}, .drains = {kFreshTable},
+                                .plan = planFindingExposed},
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
                                 .chores = kReadingAndTidying, .finish = endFollowingChanges},
   {.id = "writers/copied",      .shown = "reading logs", .due = leftCopiesUnread, .plan = planCountingCopiedWriters,

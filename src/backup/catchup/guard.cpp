@@ -98,7 +98,8 @@ void guard(CatchUpTools& tools, Witnesses& witnesses, ObjectId id, Step& step) {
     has_left |= history.at(LateMark::kLeft).contains(place);
     names_seen += !history.at(LateMark::kDoubted).contains(place) && witnesses.isReached(place.parent);
   }
-  const bool shows_xattrs = !all.lacking.empty() && record->data != ObjectRecord::kMissing && holdsLateXattrs(tools, entry);
+  const bool shows_xattrs =
+      !all.lacking.empty() && record->data != ObjectRecord::kMissing && holdsLateXattrs(tools, entry);
   const bool keeps_xattrs = shows_xattrs && record->data == ObjectRecord::kNone;
   if (keeps_xattrs) keepLastXattrs(tools, id, *record, step);
   if (shows_xattrs && !keeps_xattrs && !all.has_witness) return keepLastVersion(tools, id, *record, step);

@@ -69,6 +69,7 @@ const Witnesses::Node& Witnesses::node(ObjectId directory) {
   if (has_changed || tools_.walk.state.lacksALog() || (!is_read && (record || node.history.hasMoved()))) {
     Capture now;
     const Outcome outcome = captureById(tools_.walk, {directory}, FileType::kUnknown, {}, now);
+    node.is_unread = !is_read && !outcome.gone();
     // Its record stands if the log knows of no new attributes, and no error may have hidden some on earlier nights.
     const bool is_as_saved = record && !has_changed && !node.history.has(LateMark::kSetEarly) &&
                              !tools_.walk.state.lacksALog() && (outcome.gone() || isPostponed(outcome));
@@ -107,6 +108,12 @@ std::vector<Witnesses::Way> Witnesses::waysTo(ObjectId directory) {
     if (id == tools_.catalog.root) ways.push_back(std::move(way));
   }
   return ways;
+}
+
+bool Witnesses::isUnsure(const Way& way) {
+  return tools_.walk.state.lacksALog() || std::ranges::any_of(std::views::keys(way), [&](ObjectId id) {
+    return node(id).is_unread || node(id).history.has(LateMark::kLeft);
+  });
 }
 
 ClosedWay Witnesses::savedGuards(const Way& way) {
@@ -153,11 +160,16 @@ bool Witnesses::mayHaveUnknownName(const LateEntry& file, const Place& place, Mo
       history.has(LateMark::kNewborn) || !parentsOnlyAt(history, LateMark::kDeparted, LateMark::kArrived).empty();
   if (moment != kEnd && history.cameTo(place) && !has_origin) return true;
   if (moment == kStart) return false;
-  const size_t lost =
-      history.at(LateMark::kUnlinked).size() + parentsOnlyAt(history, LateMark::kFallback, LateMark::kArrived).size();
-  const bool may_be_victim = !tools_.state.traits.names_victims && history.has(LateMark::kChanged);
-  if (history.has(LateMark::kLinked)) return lost > 0 || may_be_victim;
-  return lost > 1 || (lost == 1 && tools_.probe(file.id));
+  const size_t lost = history.at(LateMark::kUnlinked).size();
+  if (lost > 0) return lost > 1 || history.has(LateMark::kLinked) || tools_.probe(file.id);
+  // A log that hides victims shows the loss of a name only as a change.
+  if (tools_.state.traits.names_victims || !history.has(LateMark::kChanged)) return false;
+  const auto is_there = [&](const Place& each) {
+    NameRow now;
+    return tools_.lookUp(each, now).ok() && now.id == file.id;
+  };
+  if (history.has(LateMark::kLinked)) return std::ranges::none_of(history.at(LateMark::kArrived), is_there);
+  return !history.left(place) && !is_there(place) && tools_.probe(file.id);
 }
 
 ClosedWay Witnesses::guardsOf(const LateEntry& entry, const Place& place, Moment moment, const Way& way) {
@@ -196,7 +208,7 @@ bool Witnesses::hasOtherWitness(const LateEntry& entry, const Place& place, cons
     return guardAsWell(joined(saved, {own.saved}), joined(guards, own.rights[moment]));
   };
   const auto holds_at = [&](Moment moment) { return covers(guardsOf(entry, place, moment, way), moment); };
-  const bool is_constant = is_directory || !mayBeRewritten(entry.history);
+  const bool is_constant = is_directory || !(mayBeRewritten(entry.history) || (entry.history.has(LateMark::kFresh) && isUnsure(way)));
   if ((is_constant || predatesCatchUp(tools_, entry.id)) && holds_at(kStart)) return true;
   // Whenever it had this name.
   if (is_constant && covers(guardsAt(kAny, {place.parent}, way), kAny)) return true;
@@ -224,9 +236,8 @@ Testimony Witnesses::hearOutdated(const LateEntry& file, const Place& place, con
 
 Testimony Witnesses::hear(const LateEntry& entry, const Place& place, const Way& way) {
   const LateHistory& history = entry.history;
-  if (!history.hasMoved() && !mayBeRewritten(history) && !history.has(LateMark::kMovedEarly) &&
-      !history.has(LateMark::kWidened))
-    return {};
+  const bool is_unsure = history.has(LateMark::kFresh) && isUnsure(way);
+  if (!history.hasMoved() && !mayBeRewritten(history) && !is_unsure) return {};
   // The moment of its reading, which may be any.
   ClosedWay lacking = lackingFor(entry.record.attributes, savedGuards(way), guardsOf(entry, place, kAny, way));
   return {lacking.empty() || hasOtherWitness(entry, place, way), std::move(lacking)};

@@ -41,12 +41,15 @@ class Witnesses {
     std::vector<Place> places;  // in the catalog
     Attributes saved;
     std::array<ClosedWay, kMoments> rights;  // all that it may have had then
+    bool is_unread = false;
   };
   // The directories of one saved way, each with its place on it.
   using Way = std::map<ObjectId, Place>;
 
   const Node& node(ObjectId directory);
   std::vector<Way> waysTo(ObjectId directory);
+  // Whether it may have changed before the history began, and after the run last saw it.
+  bool isUnsure(const Way& way);
   ClosedWay savedGuards(const Way& way);
   // All that may have stood at or above these directories.
   ClosedWay guardsAt(Moment moment, std::vector<ObjectId> directories, const Way& way);

@@ -7,7 +7,6 @@
 #include "backup/night/reread.h"
 #include "backup/night/unconfirmed.h"
 #include "backup/walk/guards.h"
-#include "model/rights.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/predecessors.h"
@@ -15,6 +14,7 @@
 #include "backup/walk/waiting.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
+#include "model/rights.h"
 
 namespace sheaf {
 namespace {
@@ -30,7 +30,8 @@ Partitioning findingSlipped(size_t width) { return {BackupTask::kFindSlipped, 40
 // What the look has read there may have been removed since, in order to open the directory up.
 bool keepsFirstRights(Walk& walk, const DirectoryTask& task, const ObjectRecord& saved, const Attributes& now) {
   return task.takes != Node::kAll && !saved.old && !admitsNoMore(now, saved.attributes) &&
-         walk.catalog.objects.scan(partRange(task.id, ObjectPart::kRecord)).row()->stamp > walk.state.closing.look.stamp &&
+         walk.catalog.objects.scan(partRange(task.id, ObjectPart::kRecord)).row()->stamp >
+             walk.state.closing.look.stamp &&
          !hasRow(walk, kLastNotesTable, noteKey({.reason = Note::kClosed, .id = task.id}));
 }
 

@@ -55,7 +55,7 @@ struct Seen {
       // The catch-up has judged the rest.
       if (walk.state.logged && mark.kind != LateMark::kReadById) continue;
       if (mark.kind != LateMark::kArrived)
-        doubt = std::max(doubt, mark.kind == LateMark::kHeldOpen ? kOnSigns : kWithoutAnswer);
+        doubt = std::max(doubt, mark.kind == LateMark::kFresh ? kOnSigns : kWithoutAnswer);
       if (mark.kind == LateMark::kArrived) places.insert(mark.place);
     }
     if (places.empty()) places.insert(saved.begin(), saved.end());
@@ -76,7 +76,7 @@ class LiveWays {
     if (!record || record->data == ObjectRecord::kMissing || record->attributes.type == FileType::kSymlink) return;
     const Attributes& entry = record->attributes;
     const Seen seen(walk_, id);
-    if (walk_.state.logged && seen.doubt == kNone) return;
+    if (walk_.state.logged && (seen.doubt == kNone || wasListedAbove(seen))) return;
     if (entry.type == FileType::kDirectory && !mayHaveComeOut(id, entry, seen)) return;
     ClosedWay guards = guardsSeen(seen.places, seen.doubt);
     if (seen.doubt != kNone && entry.type != FileType::kDirectory && livesElsewhere(id, seen))
@@ -170,6 +170,16 @@ class LiveWays {
     return !last || !admitsNoMore(directory, last->attributes) || walk_.base().places(id, kMostPlaces) != seen.saved;
   }
 
+  // Then the rescan and the log have shown its whole way.
+  bool wasListedAbove(const Seen& seen) {
+    if (walk_.state.rolling.rescan_was_cut || walk_.state.missesRecords()) return false;
+    const auto is_unlisted = [&](const Place& place) { return walk_.table(kUnlistedTable).get(idKey(place.parent)).has_value(); };
+    return std::ranges::none_of(seen.saved, [&](const Place& place) {
+      return is_unlisted(place) ||
+             std::ranges::any_of(walk_.catalog.wayUp(place.parent).value_or(std::vector<Place>{}), is_unlisted);
+    });
+  }
+
   bool livesElsewhere(ObjectId id, const Seen& seen) {
     const auto has_left = [&](const Place& place) {
       const Found found = find(id, place);
@@ -244,6 +254,7 @@ bool mayHaveExposed(Planner& run) {
 }
 
 void planFindingExposed(Planner& run) {
+  run.state.rolling.rescan_was_cut = run.state.base && cutRescanShort(run);
   run.partition(inputOf(kFreshTable), partitioningOf(BackupTask::kFindExposed, run.width));
 }
 

@@ -35,8 +35,9 @@ void noteIfFresh(const Walk& walk, ObjectId id, const Capture& capture, Step& st
   if (now.type == FileType::kDirectory) return;
   const bool by_id = state.in("walk") && hasRescannedById(state, source, walk.filter);
   if (by_id) markIn(step, kFreshTable, id, {LateMark::kReadById});
-  if (may_be_younger || state.in("catch-up") || state.in("relist") || by_id || (!state.logged && !capture.settled && !source.trust.exactVersions()))
-    markIn(step, kFreshTable, id, {LateMark::kHeldOpen});
+  if (may_be_younger || state.in("catch-up") || by_id ||
+      (!state.logged && !capture.settled && !source.trust.exactVersions()))
+    markIn(step, kFreshTable, id, {LateMark::kFresh});
 }
 
 }  // namespace
@@ -58,8 +59,8 @@ void noteEvidence(const Walk& walk, ObjectId id, const std::optional<Previous>& 
       previous && previous->id == id && !previous->record.old ? &previous->record.attributes : nullptr;
   // With a log, a directory holds nothing that has no record of its own.
   const bool counts = now.type == FileType::kRegular || (now.type == FileType::kDirectory && !walk.state.logged);
-  const bool is_as_saved = last != nullptr && *last == now &&
-                           (now.type == FileType::kDirectory || previous->record.version == capture.version);
+  const bool is_as_saved = previous && previous->id == id && previous->record.attributes == now &&
+                           (now.type == FileType::kDirectory ? last != nullptr : previous->record.data != ObjectRecord::kMissing && previous->record.version == capture.version);
   if (counts && !is_as_saved && !walk.source.info().trust.frozen()) noteIfFresh(walk, id, capture, step);
   const bool catches_up = walk.state.in("catch-up");
   if (now.type == FileType::kDirectory) {

@@ -53,7 +53,8 @@ void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step, Time ct
     Capture now;
     if (!walk.source.capture(directory, FileType::kDirectory, {}, now).ok() || now.handle.id != directory.id) return;
     if (!admitsNoMore(record->attributes, now.attributes) &&
-        closeAndList(step, directory.id, *record, closingFor(record->attributes, {now.attributes}))) return;
+        closeAndList(step, directory.id, *record, closingFor(record->attributes, {now.attributes})))
+      return;
   }
   if (walk.not_narrowed.size() > kMostKnown) walk.not_narrowed.clear();
   walk.not_narrowed.insert(directory.id);
