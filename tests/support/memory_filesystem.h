@@ -64,6 +64,7 @@ class MemoryFilesystem {
     uint32_t owners = 1;             // the users who make its objects, by turns
     bool opening_is_a_call = false;  // of a directory, so that it can fail
     bool draws_rights = false;       // of what random changes make
+    const char* cookie_salt = "";    // another gives all listings a new order, as a repair may
   };
 
   struct Object {

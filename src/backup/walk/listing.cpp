@@ -6,6 +6,7 @@
 #include "backup/walk/debts.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/deferred.h"
+#include "backup/walk/kept_pages.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
@@ -52,9 +53,12 @@ class Listing {
   void run() {
     if (task_.part == ListTask::kNothing) return deliver();
     const Time began = wallClock();
-    Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
+    // A part whose pages are all kept costs no call.
+    Outcome outcome = isWhole() ? open() : Outcome{};
+    if (outcome.ok() && isWhole()) task_.kept_under = checkKeptPages(walk_, task_, *directory_, step_);
     if (outcome.ok()) outcome = read();
-    if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, began, step_);
+    if (outcome.ok() && directory_ && !left_alone_)
+      outcome = checkStillness(walk_, task_.directory.handle, began, step_);
     if (left_alone_ || isCutReview(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
@@ -75,6 +79,7 @@ class Listing {
     } else if (!outcome.ok()) {
       failure_ = outcome;
     }
+    if (failure_ && isPostponed(*failure_)) keepPagesFromNowOn(task_, cookie_, step_);
     if (failure_ && isPostponed(*failure_) && policy() == kRescan) entries_.clear();
     deliver();
   }
@@ -84,6 +89,8 @@ class Listing {
   const Policy& policy() const { return task_.directory.policy; }
   // Only a directory's whole listing shows which names it has lost.
   bool wantsWhole() const { return policy().remove_missing && !task_.spill; }
+
+  Outcome open() { return directory_ ? Outcome{} : openDirectoryById(walk_, task_.directory.handle, directory_); }
 
   Outcome read() {
     if (isWhole()) {
@@ -97,8 +104,10 @@ class Listing {
     }
     size_t most = task_.part == ListTask::kRange ? pageFor(task_.expected) : isWhole() ? kFirstPage : kPage;
     for (int restarts = 0;; most = kPage) {
-      DirectoryPage page;
-      const Outcome outcome = readPage(most, page);
+      std::optional<KeptPage> kept = findKeptPage(walk_, task_, cookie_);
+      if (const Outcome opened = kept ? Outcome{} : open(); !opened.ok()) return opened;
+      DirectoryPage page = kept ? std::move(kept->page) : DirectoryPage{};
+      const Outcome outcome = kept ? Outcome{} : readPage(most, page);
       if (outcome.code == Outcome::kStaleCookie && task_.part == ListTask::kStream && ++restarts <= kRestarts) {
         cookie_ = 0;
         continue;
@@ -112,7 +121,8 @@ class Listing {
       }
       if (task_.part == ListTask::kWhole && cookie_ == 0) left_alone_ = !takeOnListing(walk_, task_, page, step_);
       if (left_alone_) return {};
-      cookies_ = directory_->cookies();
+      cookies_ = kept ? kept->cookies : directory_->cookies();
+      if (!kept && !failure_) keepPage(task_, cookie_, page, cookies_, step_);
       if (task_.part == ListTask::kRange && cookies_.kind != Cookies::kComputed) return {Outcome::kStaleCookie};
       if (task_.part == ListTask::kStream) cookies_.kind = Cookies::kStream;
       if (keep(page)) return {};

@@ -12,6 +12,7 @@
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "backup/walk/write.h"
+#include "model/unfinished.h"
 #include "repository/content_digest.h"
 
 namespace sheaf {
@@ -64,7 +65,7 @@ ObjectRecord recordOf(const FileTask& file, Capture& capture) {
 
 // A file whose version has moved, as with chmod, or that an equal copy has replaced, keeps its stored contents.
 void storeWhole(Walk& walk, ByteView bytes, const std::optional<Previous>& previous, ObjectRecord& record) {
-  if (bytes.size() >= kLeastBytesWithDigest) {
+  if (!bytes.empty()) {
     record.digest = digestOf(walk.sealer, record.spans, bytes);
     record.digest.bytes.resize(kFileDigestBytes);
   }
@@ -212,8 +213,9 @@ void keepHiddenXattrs(const ObjectRecord& previous, Attributes& attributes) {
 }
 
 void listIfLacking(ObjectId id, FileType type, const Capture& capture, Step& step) {
-  if (capture.lacks == 0) return;
-  putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
+  const int lacks = isBeingRestored(capture.attributes) ? EINPROGRESS : capture.lacks;
+  if (lacks == 0) return;
+  putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = lacks});
   oweVisit(step, id, type);
 }
 
