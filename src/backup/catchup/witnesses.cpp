@@ -112,8 +112,8 @@ std::vector<Witnesses::Way> Witnesses::waysTo(ObjectId directory) {
 
 bool Witnesses::isUnsure(const Way& way) {
   return tools_.walk.state.lacksALog() || std::ranges::any_of(std::views::keys(way), [&](ObjectId id) {
-    return node(id).is_unread || node(id).history.has(LateMark::kLeft);
-  });
+           return node(id).is_unread || node(id).history.has(LateMark::kLeft);
+         });
 }
 
 ClosedWay Witnesses::savedGuards(const Way& way) {
@@ -208,7 +208,8 @@ bool Witnesses::hasOtherWitness(const LateEntry& entry, const Place& place, cons
     return guardAsWell(joined(saved, {own.saved}), joined(guards, own.rights[moment]));
   };
   const auto holds_at = [&](Moment moment) { return covers(guardsOf(entry, place, moment, way), moment); };
-  const bool is_constant = is_directory || !(mayBeRewritten(entry.history) || (entry.history.has(LateMark::kFresh) && isUnsure(way)));
+  const bool is_constant =
+      is_directory || !(mayBeRewritten(entry.history) || (entry.history.has(LateMark::kFresh) && isUnsure(way)));
   if ((is_constant || predatesCatchUp(tools_, entry.id)) && holds_at(kStart)) return true;
   // Whenever it had this name.
   if (is_constant && covers(guardsAt(kAny, {place.parent}, way), kAny)) return true;

@@ -173,7 +173,9 @@ class LiveWays {
   // Then the rescan and the log have shown its whole way.
   bool wasListedAbove(const Seen& seen) {
     if (walk_.state.rolling.rescan_was_cut || walk_.state.missesRecords()) return false;
-    const auto is_unlisted = [&](const Place& place) { return walk_.table(kUnlistedTable).get(idKey(place.parent)).has_value(); };
+    const auto is_unlisted = [&](const Place& place) {
+      return walk_.table(kUnlistedTable).get(idKey(place.parent)).has_value();
+    };
     return std::ranges::none_of(seen.saved, [&](const Place& place) {
       return is_unlisted(place) ||
              std::ranges::any_of(walk_.catalog.wayUp(place.parent).value_or(std::vector<Place>{}), is_unlisted);

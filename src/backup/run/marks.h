@@ -78,7 +78,7 @@ struct LateMark {
     kSetEarly,    // a directory that has got new attributes before the cuts
     kUnread,      // a file whose record is out of date, and may be of this run
     kReadById,    // by a rescan in the order of the catalog, which may never come to its way
-    kFresh,  // it may be younger than the run's look at its way
+    kFresh,       // it may be younger than the run's look at its way
     kKinds,
   };
   Kind kind = kNewborn;

@@ -60,7 +60,9 @@ void noteEvidence(const Walk& walk, ObjectId id, const std::optional<Previous>& 
   // With a log, a directory holds nothing that has no record of its own.
   const bool counts = now.type == FileType::kRegular || (now.type == FileType::kDirectory && !walk.state.logged);
   const bool is_as_saved = previous && previous->id == id && previous->record.attributes == now &&
-                           (now.type == FileType::kDirectory ? last != nullptr : previous->record.data != ObjectRecord::kMissing && previous->record.version == capture.version);
+                           (now.type == FileType::kDirectory ? last != nullptr
+                                                             : previous->record.data != ObjectRecord::kMissing &&
+                                                                   previous->record.version == capture.version);
   if (counts && !is_as_saved && !walk.source.info().trust.frozen()) noteIfFresh(walk, id, capture, step);
   const bool catches_up = walk.state.in("catch-up");
   if (now.type == FileType::kDirectory) {

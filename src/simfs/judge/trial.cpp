@@ -236,12 +236,14 @@ bool Trial::lacksWitness(Id id) const {
   const auto has_changed = [&](Stamp since) {
     const Window then{since, window.to};
     const auto has_come_or_gone = [&](const Tenure& tenure) { return tenure.from > since || tenure.until <= then.to; };
-    return statesOf(history, id, then).size() > 1 || history.hadWriter(id, then) || (!logged && hasNewEntries(history, id, then)) ||
+    return statesOf(history, id, then).size() > 1 || history.hadWriter(id, then) ||
+           (!logged && hasNewEntries(history, id, then)) ||
            std::ranges::any_of(history.tenures(id, then), has_come_or_gone);
   };
   const Window lately{std::min(predecessor_began, gaps.last_complete), window.to};
   const auto was_unreadable = [&](Id above) {
-    return failed_.contains(above) || gaps.unread.contains(above) || history.wasFailing(above, window) || lackedAServer(history, above, window);
+    return failed_.contains(above) || gaps.unread.contains(above) || history.wasFailing(above, window) ||
+           lackedAServer(history, above, window);
   };
   const bool is_unsaved = gaps.last_complete == 0 || gaps.listed.contains(id) || has_changed(lately.from);
   if (is_unsaved && history.anyAbove(id, root, lately, was_unreadable)) return true;

@@ -32,7 +32,7 @@ struct Gaps {
   Stamp began = 0;  // the first of them, or else this one
   absl::flat_hash_set<Id> unread;
   absl::flat_hash_set<Id> listed;  // by the one just before this, whatever its verdict
-  Stamp last_complete = 0;  // when that began
+  Stamp last_complete = 0;         // when that began
 };
 Gaps gapsBefore(const Testimony& testimony, SnapshotFacts facts);
 
