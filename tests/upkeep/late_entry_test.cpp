@@ -1,6 +1,7 @@
 // A lead is paused while it publishes, at each of its requests in turn. The ledger goes back, and others go on.
 
 #include "base/retry.h"
+#include "engine/records.h"
 #include "upkeep/site.h"
 #include "upkeep/writing.h"
 
@@ -149,6 +150,25 @@ TEST(Publishing, NeitherJunkNorAVoteForADamagedManifestStopsIt) {
     EXPECT_EQ(site.repository.snapshots().size(), sequence);
     site.prune();
     EXPECT_TRUE(listKeys(site.store, "ballots/").empty());
+  });
+}
+
+TEST(Publishing, AnExtractOwesNoTwinBeforeItsRunHasEnded) {
+  simulate(1, [] {
+    Paused site;
+    site.amend = [](Snapshot& snapshot) { snapshot.info.bytes_added = 0; };
+    site.publish();
+    site.store.remove({twinKey(readListing(site.repository).at(1).entries.at(0))});
+    const auto isMissed = [&] {
+      return std::ranges::any_of(site.problemsOfRecords(), [](const Problem& problem) {
+        return !problem.harmless && problem.message.starts_with("twin/snapshots/");
+      });
+    };
+    EXPECT_TRUE(isMissed());
+    sheaf::Run run = openRun(site.workspace, "extract", "extract", {});
+    run.state = sheaf::Run::kDecided;
+    prepareSwap(site.workspace, runKey(run.name), site.ledger->get(runKey(run.name)).version, run)();
+    EXPECT_FALSE(isMissed());
   });
 }
 

@@ -4,6 +4,7 @@
 #include "store/listing_lag.h"
 #include "store/paths.h"
 #include "upkeep/copy/copy.h"
+#include "upkeep/extract/extract.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf::check {
@@ -43,7 +44,7 @@ class LedgerCheck {
       heads = repository_.heads();
       for (const Run& run : listRuns(workspace)) {
         if (run.live()) runs_.live.insert(run.id);
-        runs_.copy_publishes |= run.kind == kCopyKind && run.state == Run::kDecided;
+        runs_.copy_publishes |= (run.kind == kCopyKind || run.kind == kExtractKind) && run.state == Run::kDecided;
       }
       runs_.are_known = true;
     } catch (const Error& error) {
@@ -57,7 +58,7 @@ class LedgerCheck {
     checkListed(heads);
   }
 
-  // A run ends only after it has listed its snapshot. Those of a copy have other ids than its run.
+  // A run ends only after it has listed its snapshot. Those of a copy or an extract have other ids than its run.
   void checkListed(const std::vector<SnapshotInfo>& heads) {
     std::vector<Listed> unlisted;
     const auto look = [&] {
