@@ -12,7 +12,8 @@ const std::string kFailures = "failures/";
 constexpr size_t kLongestMessage = 2000;
 constexpr Duration kPatienceWithStore = 1s;
 
-// The id of the source's newest snapshot at that time, if any; the time; and the message, or its key (repository/asides.h).
+// The id of the source's newest snapshot at that time, if any; the time; and the message, or its key
+// (repository/asides.h).
 using FailureRecord = std::pair<std::string, std::pair<Time, std::string>>;
 
 std::string idOf(const std::optional<SnapshotInfo>& head) { return head ? head->id : ""; }

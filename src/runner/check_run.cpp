@@ -18,7 +18,7 @@ CheckParameters parametersFor(Repository& repository, const CheckRequest& reques
                              .repair = request.repair,
                              .copy = request.copy,
                              .started = wallClock(),
-.skip_offline = request.skip_offline};
+                             .skip_offline = request.skip_offline};
   if (request.instalments > 0) {
     parameters.read_from = loadCheckPlace(repository);
     parameters.read_size = (kRingSize + request.instalments - 1) / request.instalments;

@@ -1,12 +1,11 @@
 #include "backup/run/owners.h"
 
-#include "base/retry.h"
-#include "repository/asides.h"
 #include <atomic>
 
 #include "base/blocking.h"
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "repository/asides.h"
 #include "source/statuses.h"
 
 namespace sheaf {
@@ -30,7 +29,7 @@ struct Seen {
 struct Exchange {
   std::vector<Handle> asked;
   std::vector<std::optional<Seen>> seen;  // one for each, once it is answered
-  std::string aside;  // in place of `asked`, whose handles may hold names (repository/asides.h)
+  std::string aside;                      // in place of `asked`, whose handles may hold names (repository/asides.h)
 };
 
 std::string folderOf(const BackupParameters& parameters) { return "owners/" + parameters.name + '/'; }

@@ -117,8 +117,8 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
   fmt::print("Checked {} snapshots, {} catalog objects and {} packs of file contents, and read {} of those packs.\n",
              snapshots, counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
   if (counted(kPacksOffline) > 0)
-    fmt::print("{} packs were not read, since they are offline. Only a recall shows that a tape has them.{}\n", counted(kPacksOffline),
- totals.is_partial ? " --skip-offline checks only the rest." : "");
+    fmt::print("{} packs were not read, since they are offline. Only a recall shows that a tape has them.{}\n",
+               counted(kPacksOffline), totals.is_partial ? " --skip-offline checks only the rest." : "");
   if (counted(kPacksRead) + counted(kPacksOffline) < counted(kPacksChecked))
     fmt::print("The other packs were not read. Only --read-data tells whether they are sound, or archived.\n");
   fmt::print("The check began at {}.\n", started);
