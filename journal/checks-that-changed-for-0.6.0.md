@@ -1,7 +1,7 @@
 # Checks that changed for 0.6.0
 
 A test may be replaced only by one as strict, and no fault test's limits, timing, workload or seed may be eased.
-Models who had not written the changes read those to existing tests and oracles, in two stretches, and ran nothing.
+Models who had not written the changes read those to existing tests and oracles, in three stretches, and ran nothing.
 So "could hide" says what a check would let pass, not that Sheaf does it. A star marks a change that its authors had not listed.
 
 ## From b7fa57a1 to 03ebc63e
@@ -57,20 +57,37 @@ No test was lost: each of the 12 names that are gone has a successor.
 | `simulate old-ledger` | Its operator first finishes a night that the old ledger shows as decided, and repeats a refused `forget` once. | As strict. The second `forget` must pass, and each night is judged as before. |
 | `simulate lost-link`, `test_a_young_file_is_proved_once…`, `ReusedId`, `Lock`, an erased file that is open in a mount, `test_erase_reach.py` *, the units' settings * | Only the machine that is cut off fails, originals get blocks of their own, and other truer fixtures. | As strict. |
 
+## After 4daddcef
+
+| Check | Change | Verdict |
+|---|---|---|
+| `simfs judge`: `lacksWitness` | What has changed may be closed below a directory that was unreadable, or that moved with no record. Until a source's first complete snapshot, so may untouched files, and a pending directory counts as unreadable. Any closed directory may be root's. | **Eased.** Could hide a needless loss of rights and owners in most of a first backup of several nights. |
+| Oracle of mounts: `may_be_closed` * | A listed entry may be closed if it was touched in a cut night, even with a log, or moved in a night without one. | **Eased.** A move among open directories is a cause again. Could hide a needless loss of rights, but not of untouched files. |
+| `Oracle::checkSecrets` | It always runs, for all versions and five users. It excuses a version if the night lacks records, its way has had two changes, and part of that way cannot be asked about. | Much stricter. The excuse is wider than its proof: any two changes count, and it frees the version for all users on all later nights. Could hide a leak that outlasts its night. |
+| `simulate nights`: `rescan_lacked_log_` * | The root may be unproved on each later night of a rescan that lacked a log on one. | **Slightly eased,** with a true cause. Only the root, with no error. Could hide a needless `partial`, but no loss. |
+| Simulator: `keepJob` | A job may fail with the very words with which `heads()` refuses at that moment, once the driver has seen its run end. | **Slightly eased.** Sheaf's own code is the judge, so it could hide a false refusal. |
+| `simulate nights`: `prepared()` | A blackout also ends the preparing of a restore, which is then repeated. | Rightly changed: no command outlives a power cut. |
+| `simulate lost-ledger`, `old-ledger` | No run may begin anew. Acknowledged files are counted, less those withdrawn. Every segment must exist, and later nights must follow the log. | Stricter. The old faults are drawn as before. |
+| `test_hung_calls.py` | It no longer keeps other load away. | Strict again. |
+| The storms' last `check` *, `test_tape.py` * | They pass `--skip-offline`, which was the default. Without it, exit 3 is demanded. | As strict. |
+| `test_a_log_with_opens_spares…`, five tests of "could bring back", `test_a_damaged_entry_stops…`, `test_classes.py`, `test_a_lost_manifest…`, `test_a_sound_version_outlasts…`, `Handover` | They demand a server's restart, a clean pull, the extract, or the bytes in `~lost`. One of the five is gone, and a former expected failure has its scene. | Rightly changed: they demanded the old behaviour. |
+| `test_a_damaged_version_hides…`, `test_damage_that_a_comparison…`, `test_tiny_files…`, `Lock.ItGoesOn…` | Digests now tell equal small files, so the scenes change the bytes or take `--full`. Spent ballots are removed first. | As strict. The assertions are the same. |
+| `NightsThatGain`, `Publishing`, `PrivateBytes`, `UnsureRules`, `test_restore_seeded_users.py` *, other removed expected failures | More scenes and seeds. | Stricter. |
+
 ## What is still eased
 
 Worst first, with the easings from before b7fa57a1.
 
 | Check | What it lets pass | Could hide |
 |---|---|---|
-| Secrets | In CI, the seeded oracle looks only at nights with a whole log, and at writes after the cuts. Mounts and storms have no such check. | Private bytes at an open path. **It does:** a few seeds fail the full check. One of `Churn.KeepsThemWithFanotifysLog` also showed a leak while its draws were shifted; they were shifted back, and no fix is recorded. |
-| `simulate nights`, `EqualNights` | A file is held open while a log has no reader only where the source can tell of it. | A stale file under `complete`. That is a known issue on Lustre, with an expected failure. |
-| Clocks and load | Mounts hold the clock. `MemorySource` has no doubt of a true clock. `test_hung_calls.py` keeps other load away. | An overrun deadline, a long rescan that ends unproved, a sound call taken for a hung one. |
-| Causes of `closed` | Storms take any change or move. Mounts take any `chmod` of a directory above. The judge takes any earlier move of what a short night skipped. Those two also take a lost link. | A needless loss of rights, though listed. |
-| Excuses for errors | A long rescan may repeat an error of one of its own nights. Near a lost ledger, storms take any error with the word "ledger". | A `partial` whose cause has ended, or a false refusal. |
-| `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. A job of an ended run may fail with the very refusal that any command would get. | A count that is slightly too high. |
-| Denied objects, the full btrfs | Neither asserts that its fault struck. | The return of either bug. |
+| Secrets | The seeded oracle frees a version for good after two changes on its way in a night without records. Its seeds change a directory's rights only once. Mounts and storms have no such check. | Private bytes at an open path, as the manual's limits say. Nothing checks that the next whole backup drops them. |
+| `simulate nights`, `EqualNights` | A file is held open while a log has no reader only where the source can tell of it. | A stale file under `complete`. Only fixed scenes on Lustre's mock show that this is mended. |
+| Clocks | Mounts hold the clock. `MemorySource` has no doubt of a true clock. | An overrun deadline, or a long rescan that ends unproved. |
+| Causes of `closed` | Storms take any change or move. Mounts take any `chmod` of a directory above, any change in a cut night, and any move without a log. The judge takes any earlier move of what a short night skipped, and before the first complete snapshot anything below a directory that was pending. Those two also take a lost link. | A needless loss of rights, or of a directory's owner, though listed. |
+| Excuses for errors | A long rescan may repeat an error of one of its own nights, and stay unproved if one of them lacked a log. | A `partial` whose cause has ended. |
+| `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. A job of an ended run may fail with the very refusal that any command would get. | A count that is slightly too high, or a false refusal. |
+| The full btrfs | It does not assert that its fault struck. | The return of that bug. |
 | On purpose | `Guard` closes open files that it saw no write to. A vault's policy alone keeps what 0.4.0 copied. Holds in format 1 show to 0.2.0. | Only what that says. |
 | Costs | `Retention`'s removed assertion, a plain user's mappings, and `forget --source`. | Too many snapshots, mappings or reads, but no loss. |
 
-After that reading, the test of denied objects got its assertion back, and the storms' excuse near a lost ledger was narrowed to the messages for that. Nobody else has read those two changes.
+After the second reading, the test of denied objects got its assertion back, and the storms' excuse near a lost ledger was narrowed to the messages for that. Nobody else has read the first of those changes.

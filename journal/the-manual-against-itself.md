@@ -41,3 +41,20 @@ A known issue is in the README, with a test that is expected to fail.
 | Y19 | A mount kept old rights for ever | Mended. |
 | Y20 | Damage that readers met | Mended: all note it. That `mount` and `diff` reach the verdicts only through a check is a known issue. |
 | Y21 | A copy contacted its origin's servers | Mended. |
+
+## Is each limit one?
+
+A second reader went through [the limits](../docs/limits.md) of 0.6.0, and ran nothing. A loss or a wrong answer is a limit only if no fix is possible.
+
+| Limit | Verdict |
+|---|---|
+| A move beneath an older mount | **A bug.** Root can look beneath, and does for a new mount. It has the cause of [an open one](bugs/moves-beneath-a-mount-that-is-not-new.md). |
+| An access ACL that Lustre does not log | **A bug.** The ctime shows it. Checking every file while the log is not cleared would find it, as for opens without a record. |
+| A joiner that shows two owners as one | **A bug.** No sample can tell, but a second look at each new file can, and costs only speed. |
+| A view of a server that is over a day behind | **Probably a bug.** The day is Sheaf's own bound (`ViewAges`), and a live server that is so far behind is mended. |
+| A listing of several nights, an image that is mounted anew | Bugs, and among the known issues too. |
+| A large file on tmpfs, a deep path in a short night | Dead ends, with no proof that they must be. The verdict is true. |
+| A directory that is closed and opened again, a second move without a log | No fix but closing what changes on every busy tree. No test shows that the next backup drops the leak. |
+| A paused writer, an unchanged status, bytes that change back, a very long write | No fix. Any bound on a write's length has such a case, and only reading everything tells. |
+| False holes, a damaged directory, a plain user's new mount | No fix. The calls answer as for a true hole or deletion. |
+| A locked directory, a replaced root on sshfs, an unreadable directory that keeps changing, a log that keeps losing records, a file that changes faster than it is read | Safe answers to what cannot be known. |
