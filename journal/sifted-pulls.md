@@ -35,3 +35,9 @@ To write every catalog anew after any erasure would never end. So a copy keeps f
 After an erasure in a copy, each pull of that source scans the new catalogs' objects twice more, and their names up to twice. While the origin has any of it, the pull also writes those catalogs whole, once for the filter and once for good, and they share nothing with those of other pulls. That ends when the origin erases the same. It was not measured at scale.
 
 An erasure by release 0.5.0 left no record of what it took. It still refuses the source until the origin has erased the same.
+
+## What was undone
+
+A tester of this change made four finds with `--keep-elsewhere`. Three kept another user's live files out of the copy for good, with exit code 0: if the copy was a night behind, after a late extract, and by owner once pulls were sifted. In the fourth a rename brought erased bytes back. A record of ids and backlinks does not tell which names were meant to stay.
+
+That is worse than the refusal which it replaced. So such an erasure leaves no record, and pulls are refused until the origin has erased the same. The way on is to judge each new snapshot by the path or the owner, and to remember only the contents that no name has kept.

@@ -69,7 +69,9 @@ class Erase final : public filter::Filter {
         if (other.id == listed.id) info->edition = std::max(info->edition, other.edition);
       }
       state.snapshots.push_back({.info = *info, .stays = !listed.holds.empty()});
-      if (info->arrival) state.own_erased = erasedPrefix(parameters_.source, services.run);
+      // A pull could not tell the names that were to stay (journal/sifted-pulls.md).
+      if (info->arrival && selection.elsewhere != Elsewhere::kLeave)
+        state.own_erased = erasedPrefix(parameters_.source, services.run);
     }
     state.names_cold_bundles = true;
     if (selection.elsewhere == Elsewhere::kLeave) return;
