@@ -111,3 +111,14 @@ def test_small_files_count_that_had_the_same_path_and_bytes(plain, tmp_path):
     plain("prune")
     assert holders(plain.path) == []
     assert plain("dump", plain.json("snapshots")[0]["id"], "cy/ssh/key").out == other
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: nothing tells any more whose that name was")
+def test_a_repetition_by_owner_takes_the_pattern_too(plain, home):
+    run("chown", "-R", 1005, home / LEAVER)
+    for patterns in ([], [f"/{LEAVER}"]):
+        back_up(plain, home, *excluding(*patterns))
+        plain(*ERASE, "--owner", 1005)
+    plain("prune")
+    assert holders(plain.path) == []
