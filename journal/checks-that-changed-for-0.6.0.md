@@ -63,7 +63,7 @@ No test was lost: each of the 12 names that are gone has a successor.
 |---|---|---|
 | `simfs judge`: `lacksWitness` | What has changed may be closed below a directory that was unreadable, or that moved with no record. Until a source's first complete snapshot, so may untouched files, and a pending directory counts as unreadable. Any closed directory may be root's. | **Eased.** Could hide a needless loss of rights and owners in most of a first backup of several nights. |
 | Oracle of mounts: `may_be_closed` * | A listed entry may be closed if it was touched in a cut night, even with a log, or moved in a night without one. | **Eased.** A move among open directories is a cause again. Could hide a needless loss of rights, but not of untouched files. |
-| `Oracle::checkSecrets` | It always runs, for all versions and five users. It excuses a version if the night lacks records, its way has had two changes, and part of that way cannot be asked about. | Much stricter. The excuse is wider than its proof: any two changes count, and it frees the version for all users on all later nights. Could hide a leak that outlasts its night. |
+| `Oracle::checkSecrets` | It always runs, for all versions and five users. It excuses a version if the night lacks records, its way has had two changes, and part of that way cannot be asked about. | Much stricter. The excuse is wider than its proof: any two changes count, and it holds on all later nights. Could hide a leak that outlasts its night. |
 | `simulate nights`: `rescan_lacked_log_` * | The root may be unproved on each later night of a rescan that lacked a log on one. | **Slightly eased,** with a true cause. Only the root, with no error. Could hide a needless `partial`, but no loss. |
 | Simulator: `keepJob` | A job may fail with the very words with which `heads()` refuses at that moment, once the driver has seen its run end. | **Slightly eased.** Sheaf's own code is the judge, so it could hide a false refusal. |
 | `simulate nights`: `prepared()` | A blackout also ends the preparing of a restore, which is then repeated. | Rightly changed: no command outlives a power cut. |
@@ -80,7 +80,7 @@ Worst first, with the easings from before b7fa57a1.
 
 | Check | What it lets pass | Could hide |
 |---|---|---|
-| Secrets | The seeded oracle frees a version for good after two changes on its way in a night without records. Its seeds change a directory's rights only once. Mounts and storms have no such check. | Private bytes at an open path, as the manual's limits say. Nothing checks that the next whole backup drops them. |
+| Secrets | The seeded oracle excuses a version for good after two changes on its way in a night without records. Its seeds change a directory's rights only once. Mounts and storms have no such check. | Private bytes at an open path, as the manual's limits say. Nothing checks that the next whole backup drops them. |
 | `simulate nights`, `EqualNights` | A file is held open while a log has no reader only where the source can tell of it. | A stale file under `complete`. Only fixed scenes on Lustre's mock show that this is mended. |
 | Clocks | Mounts hold the clock. `MemorySource` has no doubt of a true clock. | An overrun deadline, or a long rescan that ends unproved. |
 | Causes of `closed` | Storms take any change or move. Mounts take any `chmod` of a directory above, any change in a cut night, and any move without a log. The judge takes any earlier move of what a short night skipped, and before the first complete snapshot anything below a directory that was pending. Those two also take a lost link. | A needless loss of rights, or of a directory's owner, though listed. |
