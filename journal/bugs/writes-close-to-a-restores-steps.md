@@ -9,7 +9,7 @@
 | A write during the last reading of a hard-linked file | No status followed the digest. And a file that was no original any more was still replaced if a status from before the digest equalled the one that it had been judged by. | The digest counts only if the ctime has stood still across it. What goes as an original must still be one at the rename. A data version stands in for the digest on simfs and Lustre. |
 | After a kill, a write that kept size and mtime, to a hard-linked file of over 1 GiB or an unreadable one | Such a file had no digest, and its looks were believed until a note on its new ctime was there | A file of any size has a digest, which skips holes. An unreadable one is replaced only by that note, and waits 5 s for a walker that may be about to write it. |
 | A write just before a file gave way to a directory | It was moved into the staging area and removed unseen | It is looked at there, and moved back. |
-| Nothing, but a kill while the root was taken from its owner left its rights damaged, with exit 3 | The note on that change came after it | It comes before. |
+| Nothing, but a kill while the root was taken from its owner left its rights damaged, with exit 3 | The note on that change came after it | It comes before. So does the first note on the root before the record, for which seed 1398 showed the same in two runs of five. |
 
 **Wrong guesses.** One more status after the digest had been tried before, and still lost writes. It did so again here, in a unit test, which led to the second cause in that row.
 

@@ -167,9 +167,10 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
     record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}, {}), {}))->attributes());
     top->remove(name, FileType::kDirectory);
   }
-  makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
   makePrivate(*top, kNotes);
   note_root();
+  // Only now, since making `top` may have given the root a later ctime than that has.
+  makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
   restoreTime(*root, mtime);
   const Target::Habits habits = target_.habits();
   parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {
