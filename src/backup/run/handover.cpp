@@ -140,15 +140,27 @@ Bytes savedIdentity(const Snapshot& snapshot) { return decode<BackupResume>(snap
 
 Bytes savedRules(const Snapshot& snapshot) { return decode<BackupResume>(snapshot.resume).rules; }
 
+void replaceSavedExcludes(Snapshot& snapshot, const std::vector<Bytes>& excludes) {
+  auto resume = decode<BackupResume>(snapshot.resume);
+  Decoder in(resume.rules);
+  in.get<std::vector<Bytes>>();
+  resume.rules = encode(excludes).append(in.rest());
+  snapshot.resume = encode(resume);
+}
+
 void addToSavedBytes(Snapshot& snapshot, ByteSum more) {
   if (snapshot.handover.empty()) {
     auto resume = decode<BackupResume>(snapshot.resume);
     if (resume.bytes) resume.bytes = *resume.bytes + more;
     snapshot.resume = encode(resume);
-    return;
   }
+  editHandover(snapshot, [&](Handover& handover) { handover.bytes = handover.bytes + more; });
+}
+
+void editHandover(Snapshot& snapshot, const std::function<void(Handover&)>& edit) {
+  if (snapshot.handover.empty()) return;
   Handover handover = storedHandover(snapshot);
-  handover.bytes = handover.bytes + more;
+  edit(handover);
   snapshot.handover.clear();
   Encoder out(snapshot.handover);
   tagged::put(out, handover);

@@ -12,6 +12,7 @@
 #include "upkeep/copy/copy.h"
 #include "upkeep/extract/extract.h"
 #include "upkeep/filter/filter.h"
+#include "upkeep/filter/marks.h"
 #include "upkeep/scratch.h"
 #include "upkeep/writing.h"
 
@@ -69,7 +70,9 @@ class Erase final : public filter::Filter {
         if (other.id == listed.id) info->edition = std::max(info->edition, other.edition);
       }
       state.snapshots.push_back({.info = *info, .stays = !listed.holds.empty()});
-      if (info->arrival) state.own_erased = erasedPrefix(parameters_.source, services.run);
+      // A pull could not tell the names that were to stay (journal/sifted-pulls.md).
+      if (info->arrival && selection.elsewhere != Elsewhere::kLeave)
+        state.own_erased = erasedPrefix(parameters_.source, services.run);
     }
     state.names_cold_bundles = true;
     if (selection.elsewhere == Elsewhere::kLeave) return;
@@ -197,6 +200,15 @@ class Erase final : public filter::Filter {
     return erasure;
   }
 
+  // Of what is excluded, a snapshot has only the name.
+  bool hasFoundAny(const Stage& stage) {
+    TableReader names(services.cache, tableOf(stage.tables, filter::kChosenNames));
+    for (filter::MarkCursor chosen(names, {}); !chosen.ended(); chosen.next()) {
+      if (chosen.key().size() > kIdBytes) return true;
+    }
+    return hasRows(stage.tables, filter::kMet);
+  }
+
   EraseResult judge(const Stage& stage, const State& state) {
     EraseResult result{.erasure = receipt(stage, state)};
     TableReader examples(services.cache, tableOf(stage.tables, filter::kExamples));
@@ -205,7 +217,7 @@ class Erase final : public filter::Filter {
       result.examples.emplace_back(state.snapshots.at(example.place).info, example);
     }
     if (!result.examples.empty() && selection.elsewhere == Elsewhere::kRefuse) result.outcome = EraseResult::kElsewhere;
-    if (!hasRows(stage.tables, filter::kMet) && !parameters_.even_if_absent &&
+    if (!hasFoundAny(stage) && !parameters_.even_if_absent &&
         !hasUnfinishedErasure(repository, parameters_.source, result.erasure.subject))
       result.outcome = EraseResult::kAbsent;
     return result;

@@ -59,10 +59,11 @@ void findOthers(Tools& tools, const Task& task, Step& step) {
     const SnapshotSet& own = directories.at(recordKey(keyId(row.key)));
     if (!own.meets(snapshots)) return;
     const NameRow entry = decodeName(row.value);
+    if (entry.excluded) return mark(step, kChosenNames, row.key, own & snapshots);
     const Bytes backlink = backlinkKey(entry.id, keyId(row.key), row.key.substr(kIdBytes));
     SnapshotSet others = (own & snapshots) - marksAt(owned, recordKey(entry.id));
     if (!others.empty()) others.remove(marksAt(tools.table(kMet), backlink));
-    if (entry.excluded || others.empty()) return;
+    if (others.empty()) return;
     const SnapshotSet bare = others & asBareName(tools.history(), entry.id);
     mark(step, kMet, backlink, bare);
     shared[keyId(row.key)].add(others - bare);
