@@ -30,23 +30,15 @@ Entries had also come back closed with no stated cause. Each now has a note, `cl
 | A file that left late, and was made or deleted on another server while its directory moved between the cuts | That counts as after the move. |
 | Without a log: a file that was redacted and moved after a pass had listed its old directory | The test runs for whichever name the file ends with. |
 
-Two more of the next 10,000 seeds failed, and were mended likewise.
+Two more of the next 10,000 seeds failed, and were mended likewise. With `SHEAF_ALL_SECRETS` set, the seeded oracle holds the strict rule, with a log and without. It is not the default, since what is left below fails a few seeds.
 
 **A second fault of the fix.** A tester's plain `rsync -a` had public files closed in 4 of 6 nights: any late change of a directory's attributes, also of its mtime, counted as an opening. Now the catch-up must have replaced a record that admitted fewer, or else the file must have gone to a closed directory. That first overlooked a directory made during the night, as the next tester found.
 
+**What cannot be told.** Without a log, a directory that is private only between two passes ends with a new ctime, and a secret that was read there and then deleted is a file that has gone. Any temporary file in a public directory leaves the same. With a log, so does a late `chmod` of a directory that no backup saw private, against a `touch`. Closing all of those would break the restores of every busy tree.
+
 The first marks for links were too wide: `simfs judge` found files closed that had only been born that day, or had lost their other link before the run.
 
-**The rest** needed [one rule](../a-witness-for-open-rights.md) in the place of these cases. A tester of short nights found the last four.
-
-| Any user could read | Cause |
-|---|---|
-| A file's earlier bytes, if it was rewritten or deleted just before its directory was opened up late | Nothing asked what the directory had let in when those bytes were there. |
-| What was written below a directory that a silent server had moved | Only an answer could close it. |
-| Some files after several quick moves | What followed a late move lay before the cut of its own log. |
-| What a later night of a long rescan read in a home that had been closed by day | The way to it was followed by names alone. |
-| What an earlier night had read in a directory that was then cleared and opened up | The directory got its new rights, and its files were done. |
-| What a cut rescan by id had read | Its directories' turn never came. |
-| What the walk had read before `abort --keep` | Only the catch-up's reading was marked. |
+**Still open.** A file that is rewritten late, just before a directory above it comes out or is opened up, shows its earlier bytes. Closing each file that had changed since its reading below such a directory passed the seeds, but is held back until the judges know that cause. While a metadata server is down, its log is missing. A file that moves below a directory which that server has moved to a private place shows at the old path, unless the directory itself can be asked for its parent.
 
 **Tests.** `PrivateBytes.*`, `Guard.*`. `simfs judge` and the oracle of mounts now want the note for any closed entry that is not an old copy, and the latter no longer accepts any mode of an old one.
 

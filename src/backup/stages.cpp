@@ -26,7 +26,6 @@
 #include "backup/night/unplaced_mounts.h"
 #include "backup/open.h"
 #include "backup/projects/rows.h"
-#include "backup/relist/exposure.h"
 #include "backup/relist/passes.h"
 #include "backup/relist/project_proofs.h"
 #include "backup/relist/proof.h"
@@ -162,8 +161,8 @@ const Row kStages[] = {
                                 .plan = planRankingUnconfirmed},
   {.id = "confirm/level",       .shown = "list again", .due = confirmsTonight, .reads = {kWaysTable, kUnconfirmedTable},
                                 .plan = planConfirming, .repeats = true, .finish = endConfirming,
-                                .jumps = {{goesOnDisturbed, "relist/unproved"}, {isFrozen, "exposure"},
-                                          {goesOn, "exposure"}, {lacksLog, "relist/owed files"}}},
+                                .jumps = {{goesOnDisturbed, "relist/unproved"}, {isFrozen, "reread"},
+                                          {goesOn, "reread"}, {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
   {.id = "catch-up/new rules",  .shown = "excluding", .due = followsLogWithNewRules, .plan = planNewRules},
@@ -221,11 +220,10 @@ const Row kStages[] = {
   {.id = "catch-up/files",      .shown = "settling", .due = has<kContestedFiles>,
                                 .reads = {kCatalog, kClaims, kLateMarks}, .drains = {kContestedFiles},
                                 .plan = planArbitratingFiles, .repeats = true},
-  {.id = "catch-up/fresh",      .shown = "seal", .due = hasUnsureWays, .plan = planGuardingFresh},
   {.id = "catch-up/guard",      .shown = "seal", .due = has<kLateHistory>, .reads = {kCatalog, kLateHistory},
                                 .plan = planJoin<BackupTask::kGuard>},
   {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
-                                .jumps = {{nullptr, "exposure"}}},
+                                .jumps = {{nullptr, "reread"}}},
 
   // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).
   {.id = "list/carry",          .shown = "walk", .plan = planCarriedHints},
@@ -262,7 +260,7 @@ const Row kStages[] = {
   {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReadingAndTidying, .repeats = true, .finish = endShare},
   {.id = "list/judge share",    .shown = "rolling rescan", .drains = {kDifferencesTable}, .plan = planJudgingShare,
-                                .jumps = {{missedAName, "open/after a miss"}, {isFrozen, "exposure"}}},
+                                .jumps = {{missedAName, "open/after a miss"}, {isFrozen, "reread"}}},
 
   // With neither: passes that list again what has changed.
   {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
@@ -322,9 +320,6 @@ const Row kStages[] = {
                                 .plan = planListingRestless, .finish = endListingRestless},
   {.id = "relist/unproved root", .shown = "settling", .due = namedNoRestless, .plan = planListingRoot},
 
-  {.id = "exposure",            .shown = "settling", .due = mayHaveExposed,
-                                .reads = {kCatalog, kVisitsTable, kUnlistedTable}, .drains = {kFreshTable},
-                                .plan = planFindingExposed},
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
                                 .chores = kReadingAndTidying, .finish = endFollowingChanges},
   {.id = "writers/copied",      .shown = "reading logs", .due = leftCopiesUnread, .plan = planCountingCopiedWriters,

@@ -11,7 +11,6 @@
 #include "backup/night/closing.h"
 #include "backup/night/reread.h"
 #include "backup/night/unplaced_mounts.h"
-#include "backup/relist/exposure.h"
 #include "backup/relist/passes.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/blind_places.h"
@@ -42,7 +41,6 @@ class BackupWorker final : public Worker {
     }
     addWalkTasks(kinds_, walk_);
     addRelistTasks(kinds_, walk_);
-    addExposureTasks(kinds_, walk_);
     addRollingTasks(kinds_, walk_);
     addListTasks(kinds_, walk_);
     addClosingTasks(kinds_, walk_);

@@ -66,6 +66,7 @@ class Night final : public Program {
     after_stage();
     if (++stages_ > 5000) fail(Fault::kFailed, "the run does not end");
     backup(stage).advance(stage);
+    noteIfCutsAreTaken(stage, site_.filesystem);
   }
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     std::unique_ptr<Worker> worker = backup(stage).makeWorker(stage, sink);

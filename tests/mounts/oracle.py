@@ -435,9 +435,6 @@ class Judgement:
         ways = self.ways_to(node)
         if any(self.night.old_modes.get(each) for each in {node, *ways} if each.kind == "directory"):
             return True
-        # Nothing tells where it was as it changed, if the run has ended unable to ask, or has no record of the moves.
-        if node in self.night.touched and (self.cut_short or not self.logged and self.moments(node)):
-            return True
         if not self.moments(node):
             return False
         places = self.night.places[node]

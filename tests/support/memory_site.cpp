@@ -49,6 +49,7 @@ class WatchedProgram : public Program {
       program_.advance(lost);
     }
     program_.advance(stage);
+    noteIfCutsAreTaken(stage, site_.filesystem);
   }
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     stages_.push_back(stage.name);
@@ -70,6 +71,11 @@ class WatchedProgram : public Program {
 };
 
 }  // namespace
+
+void noteIfCutsAreTaken(const Stage& stage, MemoryFilesystem& filesystem) {
+  if (stage.name == "reading logs" && decode<BackupState>(stage.state).cursor.row == "catch-up/read")
+    filesystem.noteCuts();
+}
 
 MemorySite::MemorySite(uint64_t seed, const MemoryFilesystem::Options& options)
     : filesystem(seed, options),

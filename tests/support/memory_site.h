@@ -40,4 +40,7 @@ class MemorySite {
   std::function<void(const Stage&)> before_stage = [](const Stage&) {};
 };
 
+// After each Program::advance(), for the oracle.
+void noteIfCutsAreTaken(const Stage& stage, MemoryFilesystem& filesystem);
+
 }  // namespace sheaf

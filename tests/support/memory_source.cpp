@@ -101,22 +101,12 @@ class MemorySource : public Source {
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
               .listings_may_be_short = filesystem.options.stale_for > 0s,
-              .width = filesystem.options.width,
-              .root_rights = filesystem.find(MemoryFilesystem::kRoot)->attributes},
+              .width = filesystem.options.width},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
   const SourceInfo& info() const override { return info_; }
   ChangeLog* changeLog() override { return filesystem.options.logged ? log_.get() : nullptr; }
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
-
-  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
-    const MemoryFilesystem::Object* object = nullptr;
-    const Outcome outcome = reach("parentOf", directory.id, object);
-    if (object == nullptr) return outcome;
-    if (object->places.empty()) return {Outcome::kMountPoint};
-    parent = filesystem.currentId(object->places.begin()->parent);
-    return {};
-  }
 
   Outcome capture(const Handle& handle, FileType /*type*/, const CaptureRequest& request, Capture& capture) override {
     const MemoryFilesystem::Object* object = nullptr;
@@ -241,14 +231,13 @@ class MemoryDirectory : public Directory {
     return {};
   }
 
-  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
+  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
     const MemoryFilesystem::Object* directory = nullptr;
     if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok())
       return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
     handle = {source_.filesystem.at({MemoryFilesystem::firstId(id_), Bytes(name)})};
     if (!handle.id) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;
-    ctime = source_.filesystem.find(handle.id)->attributes.ctime;
     handle.id = source_.filesystem.currentId(handle.id);
     return {};
   }

@@ -20,7 +20,14 @@ class MountedSource : public Source {
   uint64_t operations() const override { return inner->operations(); }
   Throttle& throttle() override { return inner->throttle(); }
 
-  Outcome parentOf(const Handle& directory, ObjectId& parent) override { return inner->parentOf(directory, parent); }
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
+    filesystem.before_call("parentOf");
+    if (directory.id == MemoryFilesystem::kTop) return {Outcome::kMountPoint};
+    const MemoryFilesystem::Object* object = filesystem.find(directory.id);
+    if (object == nullptr) return {Outcome::kDeleted};
+    parent = object->places.begin()->parent;
+    return {};
+  }
 
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
 
@@ -95,8 +102,8 @@ class MountedDirectory : public Directory {
     return outcome.gone() ? source_.missing() : outcome;
   }
 
-  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
-    const Outcome outcome = inner_->lookUpDated(name, handle, type, ctime);
+  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
+    const Outcome outcome = inner_->lookUp(name, handle, type);
     if (outcome.ok()) handle = source_.handleOf(handle.id, path_ + '/' + Bytes(name));
     return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
   }

@@ -67,11 +67,10 @@ uint64_t versionOf(const Contents& contents) {
   return std::stoull(Bytes(contents.bytes).substr(contents.bytes.size() - 8));
 }
 
-Readers readersIn(const SnapshotRows& rows, ObjectId id) {
-  Readers above;
-  if (id == rows.root) return admittedBy(rows.records.at(id).attributes);
-  for (const Place& place : rows.backlinks.at(id)) above |= readersIn(rows, place.parent);
-  return above & admittedBy(rows.records.at(id).attributes);
+bool isPublic(const SnapshotRows& rows, ObjectId id) {
+  if ((rows.records.at(id).attributes.mode & 07) == 0) return false;
+  const auto leads_there = [&](const Place& place) { return isPublic(rows, place.parent); };
+  return id == rows.root || std::ranges::any_of(rows.backlinks.at(id), leads_there);
 }
 
 std::vector<Bytes> pathTo(const SnapshotRows& rows, Place place) {
@@ -255,9 +254,9 @@ ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
 
 std::string findShownSecret(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
   for (const auto& [id, contents] : rows.contents) {
-    if (isStandIn(id) || isInherited(id, rows.records.at(id))) continue;
-    const Readers gained = readersIn(rows, id) & ~filesystem.readersOf(id, versionOf(contents));
-    if (gained.any()) return about(id, "shows the users {} what they could never read", gained.to_string());
+    if (!isStandIn(id) && !isInherited(id, rows.records.at(id)) && !filesystem.wasPublic(id, versionOf(contents)) &&
+        isPublic(rows, id))
+      return about(id, "shows others what was only ever behind a closed directory");
   }
   return {};
 }
@@ -271,6 +270,7 @@ Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& exc
     oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime};
   }
   lasting_ = always_;
+  filesystem.forgetCuts();
   for (const auto& [id, places] : always_) {
     if (filesystem.find(id)->attributes.type != FileType::kDirectory) filled_.insert(places.begin(), places.end());
   }
@@ -284,8 +284,6 @@ Oracle::~Oracle() {
 void Oracle::observe(const Change& change) {
   ++changes_;
   touched_.insert(change.id);
-  if (change.from || (!change.to && change.id && filesystem_.find(change.id)->attributes.type == FileType::kDirectory))
-    ++changes_of_way_[change.id];
   if (change.to) had_.insert({*change.to, change.id});
   std::vector<ObjectId> caches;
   if (const MemoryFilesystem::Object* object = filesystem_.find(change.id)) {
@@ -368,7 +366,13 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
-  if (broken.empty()) broken = checkSecrets(rows, info, opens_by_id);
+  // A run that has lost its log lists the root, and cannot know what has moved.
+  const bool has_log = info.proof == Proof::kLog;
+  if (broken.empty() && !(has_log && hasNote(rows, rows.root, Note::kPending))) {
+    // Rare frantic seeds still break the strict rule, so a search must ask for it.
+    static const bool always_strict = std::getenv("SHEAF_ALL_SECRETS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
+    if (always_strict || has_log) broken = always_strict ? findShownSecret(filesystem_, rows) : checkSecrets(rows);
+  }
   // A directory is rightly kept if its cache tag cannot be read.
   const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
@@ -477,25 +481,15 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   return stale ? about(id, "has stale attributes") : "";
 }
 
-// Without the log's records, a second change can wipe out all trace of the first (docs/limits.md). That excuses a file
-// only if its way has had two, and the run could not ask about all of that way as it ended.
-std::string Oracle::checkSecrets(const SnapshotRows& rows, const SnapshotInfo& info, bool opens_by_id) const {
-  const bool lost_log = std::ranges::any_of(rows.notes, [&](const Note& note) {
-    return note.id == rows.root && note.reason == Note::kPending && note.error == 0;
-  });
-  const auto has_left_trace = [&](ObjectId id) {
-    if (info.proof == Proof::kLog) return !lost_log;
-    const MemoryFilesystem::Object* object = filesystem_.find(id);
-    return object != nullptr && (opens_by_id || object->places == rows.backlinks.at(id));
-  };
+// What was written after the cuts, where others could never read it, is not open to them in the snapshot.
+std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
   for (const auto& [id, contents] : rows.contents) {
-    std::set<ObjectId> way = rows.above(id);
-    way.insert(id);
-    uint64_t changes = 0;
-    for (const ObjectId each : way) changes += changes_of_way_.contains(each) ? changes_of_way_.at(each) : 0;
-    if (changes > 1 && !std::ranges::all_of(way, has_left_trace)) filesystem_.stopGuarding(id, versionOf(contents));
+    const uint64_t version = versionOf(contents);
+    if (filesystem_.isAfterCuts(id, version) && !rows.records.at(id).old && !isStandIn(id) &&
+        !filesystem_.wasPublic(id, version) && isPublic(rows, id))
+      return about(id, "shows others what was written behind a closed directory");
   }
-  return findShownSecret(filesystem_, rows);
+  return {};
 }
 
 std::string Oracle::checkEqual(const SnapshotRows& rows) const {

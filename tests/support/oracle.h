@@ -58,8 +58,6 @@ class Oracle {
   // ones, so the caller must know whether to accept that verdict. If nothing changed during the run,
   // a complete one must equal the filesystem.
   std::string check(Repository& repository, const SnapshotInfo& info) const;
-  // One part of that.
-  std::string checkSecrets(const SnapshotRows& rows, const SnapshotInfo& info, bool opens_by_id) const;
 
   uint64_t changes() const { return changes_; }
   bool stayedInside(ObjectId id) const { return always_.contains(id); }
@@ -82,13 +80,13 @@ class Oracle {
   std::string checkLinks(const SnapshotRows& rows, ObjectId id) const;
   std::string checkNames(const SnapshotRows& rows) const;
   std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete, bool opens_by_id) const;
+  std::string checkSecrets(const SnapshotRows& rows) const;
   std::string checkEqual(const SnapshotRows& rows) const;
 
   MemoryFilesystem& filesystem_;
   ExcludeRules rules_;
   Time began_;
   uint64_t changes_ = 0;
-  std::map<ObjectId, uint64_t> changes_of_way_;  // lost names, and new attributes of directories
   uint64_t failures_before_ = filesystem_.failures;
   size_t tags_closed_before_ = filesystem_.tags_closed.size();
   // What was inside at every moment, each with those of its names that were.

@@ -2,7 +2,6 @@
 
 #include "backup/catchup/writers.h"
 #include "backup/night/closing.h"
-#include "backup/walk/evidence.h"
 #include "backup/walk/scans.h"
 #include "base/retry.h"
 #include "engine/partition.h"
@@ -161,18 +160,13 @@ void readToTheCuts(Planner& run) {
   }
   reading.check(copied.end);
   // Some real instant lies between the two cuts.
-  std::optional<Cut> first = reading.cut();
-  std::optional<Cut> second = run.context.obeys(ChurnRule::kTwoCuts) ? reading.cut() : first;
-  // What followed a record between them may lie before the first cut of its own log. So the guard needs one more.
-  std::optional<Cut> prelude;
-  if (second && first != second && state.logs.size() > 1)
-    prelude = std::exchange(first, std::exchange(second, reading.cut()));
+  const std::optional<Cut> first = reading.cut();
+  const std::optional<Cut> second = run.context.obeys(ChurnRule::kTwoCuts) ? reading.cut() : first;
   if (!first || !second) return;
   state.first = state.read = *first;
   state.second = *second;
   reading.read(from, copied.end, copied.stretches, LogRead::kChanges | LogRead::kWriters);
-  reading.read(copied.end, prelude.value_or(*first), LogRead::kChanges | LogRead::kWriters);
-  if (prelude) reading.read(*prelude, *first, LogRead::kChanges | LogRead::kWriters | LogRead::kPrelude);
+  reading.read(copied.end, *first, LogRead::kChanges | LogRead::kWriters);
   reading.read(*first, *second, LogRead::kChanges);
   if (state.retakes == 0) carryIn(run);
 }
@@ -297,14 +291,6 @@ void planArbitratingDirectories(Planner& run) {
 void planArbitratingFiles(Planner& run) {
   ++run.state.catch_up.claim_rounds;
   planJoin(run, BackupTask::kArbitrateFiles);
-}
-
-bool hasUnsureWays(Planner& run) {
-  return counter(run.stage.counters, kUnsureWaysCounter) > 0 || run.state.missesRecords();
-}
-
-void planGuardingFresh(Planner& run) {
-  addTables(run.stage.tables, {{kLateHistory, tableOf(run.stage.tables, kFreshTable)}});
 }
 
 void endCatchUp(Planner& run) {

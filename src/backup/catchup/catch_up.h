@@ -54,8 +54,6 @@ void planGivingFirstPlaces(Planner& run);
 void planPlacingHanging(Planner& run);
 void planArbitratingDirectories(Planner& run);
 void planArbitratingFiles(Planner& run);
-bool hasUnsureWays(Planner& run);
-void planGuardingFresh(Planner& run);
 // The catalog is a tree, once the orphans have been dropped.
 void endCatchUp(Planner& run);
 

@@ -30,7 +30,7 @@ void noteChanges(const Change& change, ChangesById& by_object, Step& step) {
   if (change.from) own.flags |= ObjectChanges::kLostName;
   if (change.to) own.flags |= ObjectChanges::kTookName;
   if (change.kind == Change::kBorn) own.flags |= ObjectChanges::kBorn;
-  if (!change.from && !change.to) own.flags |= ObjectChanges::kChanged | ObjectChanges::kSet;
+  if (!change.from && !change.to) own.flags |= ObjectChanges::kChanged;
 }
 
 void noteWriters(const Change& change, ChangesById& by_object) {
@@ -93,17 +93,10 @@ void noteMoveBeforeMigration(CatchUpTools& tools, const Change& change, Step& st
 
 void noteNewBytes(const Change& change, const LogTraits& traits, Step& step) {
   if (change.kind == Change::kOther && !change.from && !change.to) markLate(step, change.id, {LateMark::kChanged});
-  if (change.kind == Change::kBorn) markIn(step, kLateHistory, change.id, {LateMark::kNewborn});
   if (change.kind == Change::kBorn || change.kind == Change::kOpenedForWriting)
     markLate(step, change.id, {LateMark::kWritten});
   if (change.kind == Change::kClosedAfterWriting)
     markLate(step, change.id, {traits.logs_opens ? LateMark::kHeldOpen : LateMark::kWritten});
-}
-
-void noteEarlierMove(const Change& change, Step& step) {
-  if (change.from) markIn(step, kLateHistory, change.id, {LateMark::kDeparted, *change.from});
-  if (change.to) markIn(step, kLateHistory, change.id, {LateMark::kArrived, *change.to});
-  if (change.from && !change.to) markIn(step, kLateHistory, change.id, {LateMark::kUnlinked, *change.from});
 }
 
 // Only cache tags and the rolling rescan ask for these.
@@ -189,8 +182,6 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
       ++order.nanoseconds;
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
       if (hides_victims && (read.uses & LogRead::kWriters)) noteEarlyNames(change, order, step);
-      if (read.uses & LogRead::kPrelude) noteEarlierMove(change, step);
-      if (read.uses & (LogRead::kPrelude | LogRead::kMoves)) noteNewBytes(change, tools.state.traits, step);
       if (read.uses & LogRead::kMoves) {
         noteMoves(change, time, read.uses & LogRead::kBirths, moves, step);
         // It may lose its earlier places unseen, so the new one is its last choice.
@@ -198,6 +189,7 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
           markLate(step, change.id, {LateMark::kFallback, *change.to});
         }
         if (hides_victims && !change.from && !change.to) changed.insert(change.id);
+        noteNewBytes(change, tools.state.traits, step);
         noteReplacement(tools, change, freed, step);
         noteWrites(tools, change, step);
         noteTags(tools, change, step);

@@ -3,7 +3,6 @@
 #include "backup/catchup/worker.h"
 #include "backup/night/order.h"
 #include "backup/walk/by_place.h"
-#include "backup/walk/evidence.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/write.h"
@@ -146,7 +145,6 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   } else if (!outcome.gone()) {
     failLookup(step, tools.walk.state, dirty.place, dirty.old, outcome);
     row = dirty.old;
-    if (row && row->type == FileType::kDirectory) step.count(kUnsureWaysCounter);
     if (row && !row->excluded && std::ranges::count(dirty.claimants, row->id) > 0) {
       markLate(step, row->id, {LateMark::kLeft, dirty.place});
       // The next run will not read that record again.

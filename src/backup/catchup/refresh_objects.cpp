@@ -2,7 +2,6 @@
 
 #include "backup/catchup/worker.h"
 #include "backup/keep/tidy.h"
-#include "backup/walk/evidence.h"
 
 namespace sheaf {
 namespace {
@@ -77,10 +76,6 @@ void markMoved(const CatchUpTools& tools, const DirtyObject& object, const Objec
     const Bytes claim = hasOnlyGainedLinks(tools, object) ? Bytes() : idKey(object.id);
     for (const Place& place : summary.places) step.put(kDirtyPlaces, placeKey(place) + claim, {});
   }
-  if (object.changes.flags & ObjectChanges::kTookName) {
-    const bool is_needed = hasReadBeforeCuts(tools.walk.state) || tools.walk.state.missesRecords();
-    markIn(step, is_needed ? kLateHistory : kFreshTable, object.id, {LateMark::kMovedEarly});
-  }
   if (object.changes.flags & ObjectChanges::kLostName) noteSummary(step, object.id, summary);
   if (tools.context.parameters.has_deadline && isProvedDeleted(tools, object))
     step.put(kUnnamed, deathKey(object.id), {});
@@ -95,9 +90,8 @@ void markIfCacheTag(const CatchUpTools& tools, const ObjectSummary& summary, Ste
 }
 
 // What the catalog has must not pass for tonight's.
-void markOld(const CatchUpTools& tools, const DirtyObject& object, const Note& why, Step& step) {
+void markOld(const DirtyObject& object, const Note& why, Step& step) {
   ObjectRecord record = *object.record;
-  noteUnread(tools.walk.state, object.id, record.attributes.type, why.reason == Note::kVanished, step);
   record.old = record.data != ObjectRecord::kMissing;
   step.put(kObjectsTable, recordKey(object.id), encodeRecord(record));
   putNote(step, why);
@@ -128,14 +122,12 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
     const Place tag{object.id, name};
     if (type == FileType::kDirectory && tools.catalog.name(tag)) step.put(kDirtyPlaces, placeKey(tag), {});
   }
-  if (type == FileType::kDirectory && (object.changes.flags & ObjectChanges::kSet))
-    markIn(step, kFreshTable, object.id, {LateMark::kSetEarly});
   if (hadLinksAtCut(object)) markLate(step, object.id, {LateMark::kLinked});
   if (visitObject(tools.walk, visit, step)) {
     if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());
   } else if (object.changes.flags & ObjectChanges::kChanged) {
     // If it died late it keeps a name.
-    markOld(tools, object, {.reason = Note::kVanished, .id = object.id}, step);
+    markOld(object, {.reason = Note::kVanished, .id = object.id}, step);
     // Its unfinished listing is no error any more, unless it has entries of which the log cannot tell.
     if (type == FileType::kDirectory && !object.listed && !tools.walk.hasUnseenEntries(object.id))
       putNote(step, {.reason = Note::kUnlisted, .id = object.id, .error = ENOENT, .is_error = false});
@@ -193,10 +185,10 @@ void captureAgain(CatchUpTools& tools, const std::vector<DirtyObject>& objects, 
   });
 }
 
-void giveUp(CatchUpTools& tools, const DirtyObject& object, Step& step) {
+void giveUp(CatchUpTools& /*tools*/, const DirtyObject& object, Step& step) {
   if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());
   if (!object.record) return;
-  markOld(tools, object, {.reason = Note::kUnreadable, .id = object.id, .error = kKilledWalker.error}, step);
+  markOld(object, {.reason = Note::kUnreadable, .id = object.id, .error = kKilledWalker.error}, step);
   oweVisit(step, object.id, object.record->attributes.type);
 }
 

@@ -9,11 +9,10 @@ namespace sheaf {
 
 struct LogRead {
   enum Use : uint8_t {
-    kChanges = 1,   // up to the second cut
-    kWriters = 2,   // up to the first, where the next run takes over
-    kMoves = 4,     // after the first
-    kBirths = 8,    // after the second
-    kPrelude = 16,  // just before the first, for the guard alone
+    kChanges = 1,  // up to the second cut
+    kWriters = 2,  // up to the first, where the next run takes over
+    kMoves = 4,    // after the first
+    kBirths = 8,   // after the second
   };
   Stretch stretch;
   uint8_t uses = 0;

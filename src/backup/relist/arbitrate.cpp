@@ -91,7 +91,6 @@ void arbitrateDirectory(Walk& walk, NameJudge& judge, ObjectId id, std::span<con
     const Place place = parseNameKey(ByteView(mark.key).substr(kIdBytes + 1));
     sightings.push_back({place, 0, hasName(walk, place, id)});
   }
-  for (const bool current : {false, true}) noteSightings(id, placesOf(sightings, current), step);
   for (const Sighting& each : sightings) {
     if (sightings.size() > 1 || !each.current) stir(step, each.place.parent, Stir::kMoved);
     if (home != nullptr && each.place == home->place) continue;
@@ -169,7 +168,8 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
-  for (const bool current : {false, true}) noteSightings(id, placesOf(sightings, current), step);
+  std::vector<Place> all(sightings.size());
+  std::ranges::transform(sightings, all.begin(), &Sighting::place);
   if (walk.state.closing.goes_on) giveUpMissedNames(walk, id, links, sightings, step);
   if (sightings.size() > 1 && (links > 1 || isCutShort(walk))) giveUpLostNames(walk, id, sightings, step);
   // No listing tells which of its names has moved, and the others must not suffer for it.
@@ -210,7 +210,8 @@ void arbitrateFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord recor
     }
   }
   const size_t names = std::min<size_t>(links, sightings.size()) + hidden;
-  if (!keeps_all && names > std::max(record.attributes.links, 1U)) raiseCount(id, record, names, step);
+  if (!keeps_all && names > std::max(record.attributes.links, 1U)) return raiseCount(id, record, names, step);
+  if (names == 1 && !sightings.empty()) closeIfChangedBeforeItCameOut(walk, id, all, sightings[0].place, step);
 }
 
 // Where an id stands for a path, what has moved is there anew. Once the last listings are proved, they are the tree.

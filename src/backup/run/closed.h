@@ -10,8 +10,7 @@ namespace sheaf {
 // The second makes it root's.
 enum class ClosedTo : uint8_t { kOthers, kOwnerToo };
 
-Attributes closedTo(ClosedTo whom, Attributes attributes);
-// Also lists it, and has the next night read its true rights. False for an entry that admits no others anyway.
-bool closeAndList(Step& step, ObjectId id, ObjectRecord record, ClosedTo whom = ClosedTo::kOthers);
+// Also lists it, and has the next night read its true rights. Does nothing to an entry that admits no others anyway.
+void closeAndList(Step& step, ObjectId id, ObjectRecord record, ClosedTo whom = ClosedTo::kOthers);
 
 }  // namespace sheaf

@@ -179,9 +179,6 @@ enum class BackupTask : uint8_t {
   kListRestless,
   kListRoot,
 
-  // relist/exposure
-  kFindExposed = 250,
-
   // seal/twins
   kWriteTwins = 216,
 

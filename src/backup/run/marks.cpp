@@ -83,16 +83,13 @@ std::vector<Place> earlyNamesOf(TableReader& early_names, ObjectId id) {
   return held;
 }
 
-void markIn(Step& step, TableId table, ObjectId id, const LateMark& mark, ByteView origin) {
+void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
   Bytes value;
   Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);
   Encoder(value).fixed32(~mark.time.nanoseconds);
   Encoder(value).varint(mark.records);
+  const TableId table = mark.kind < LateMark::kChanged ? kLateMarks : kLateHistory;
   step.put(table, idKey(id) + static_cast<char>(mark.kind) + placeKey(mark.place).append(origin), value);
-}
-
-void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
-  markIn(step, mark.kind < LateMark::kChanged ? kLateMarks : kLateHistory, id, mark, origin);
 }
 
 LateMark parseLateMark(ByteView key, ByteView value) {

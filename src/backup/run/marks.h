@@ -31,7 +31,6 @@ struct ObjectChanges {
     kTookName = 4,
     kRevisited = 8,  // by kRevisitTable, whose rows also count as kChanged
     kBorn = 16,
-    kSet = 32,  // kChanged by a record of its own
   };
   uint8_t flags = 0;
   Writers writers;
@@ -67,18 +66,13 @@ struct LateMark {
     kUnlinked,  // it departed for no other place
     kFallback,  // by a log that hides victims: it arrived there, or may have been replaced there
     // These go to kLateHistory alone.
-    kChanged,     // in place, by a record
-    kWritten,     // it may have been, by a record
-    kDatedLate,   // its mtime may be later than the first cut
-    kHeldOpen,    // for writing, since before the first cut; or it may be, for all that the log knows
-    kLeft,        // as kDoubted, and an earlier record says that it has moved, or a silent log may
-    kWidened,     // a directory that the catch-up has found more open than its record, or with none
-    kLinked,      // a file that may have had a link which no late record names
-    kMovedEarly,  // it took a name before the cuts, and may have been read at another
-    kSetEarly,    // a directory that has got new attributes before the cuts
-    kUnread,      // a file whose record is out of date, and may be of this run
-    kReadById,    // by a rescan in the order of the catalog, which may never come to its way
-    kFresh,       // it may be younger than the run's look at its way
+    kChanged,    // in place, by a record
+    kWritten,    // it may have been, by a record
+    kDatedLate,  // its mtime may be later than the first cut
+    kHeldOpen,   // for writing, since before the first cut; or it may be, for all that the log knows
+    kLeft,       // as kDoubted, and an earlier record says that it has moved, or a silent log may
+    kWidened,    // a directory that the catch-up has found more open than its record
+    kLinked,     // a file that may have had a link which no late record names
     kKinds,
   };
   Kind kind = kNewborn;
@@ -89,7 +83,6 @@ struct LateMark {
 
 // Marks of the same kind and place fall together, unless they differ in `origin`.
 void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin = {});
-void markIn(Step& step, TableId table, ObjectId id, const LateMark& mark, ByteView origin = {});
 LateMark parseLateMark(ByteView key, ByteView value);
 
 // What the catalog says of a place while no directory that moved has one.

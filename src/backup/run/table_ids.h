@@ -201,8 +201,6 @@ enum : TableId {
   kUnsureRulesTable,
   // A nameless directory's id, a key of kContestedDirectories -> (empty): a choice that is free once that has a name.
   kHangingTable,
-  // As kLateMarks: what may be younger than the run's look at its way (walk/evidence.h).
-  kFreshTable,
   kEndOfTables,
 };
 

@@ -14,12 +14,10 @@ class OldCopies {
 
   // For an object that may be as an earlier run left it. Returns whether it has closed it.
   bool closeIfUnguarded(ObjectId id, const ObjectRecord& record, Step& step);
-  // Since the last snapshot, if it had entries there.
-  ClosedWay guardsLostBy(ObjectId directory);
 
  private:
-  bool hasUnequalNames(ObjectId id, const ObjectRecord& record);
   bool hasLostGuard(ObjectId id);
+  bool hasOpenedUp(ObjectId directory);
 
   Walk& walk_;
   GuardFinder earlier_;

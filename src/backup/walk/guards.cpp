@@ -13,51 +13,11 @@ constexpr size_t kMostKnown = 4096;
 
 }  // namespace
 
-ClosedWay lackingIn(const ClosedWay& present, ClosedWay earlier) {
-  std::erase_if(earlier, [&](const Attributes& guard) {
-    return isOpenToAll(guard) ||
-           std::ranges::any_of(present, [&](const Attributes& each) { return admitsNoMore(each, guard); });
+bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier) {
+  return std::ranges::all_of(earlier, [&](const Attributes& guard) {
+    return std::ranges::any_of(
+        present, [&](const Attributes& each) { return admitTheSame(each, guard) || admitsNoMore(each, guard); });
   });
-  return earlier;
-}
-
-ClosedWay joined(ClosedWay one, const ClosedWay& other) {
-  one.insert(one.end(), other.begin(), other.end());
-  return one;
-}
-
-ClosedWay lackingFor(const Attributes& entry, const ClosedWay& saved, ClosedWay guards) {
-  // Whatever only its owner can have written is no secret from that owner.
-  if (entry.type != FileType::kDirectory && (entry.mode & 022) == 0 && guardAsWell(saved, {openOnlyTo(entry.uid)}))
-    return {};
-  return lackingIn(saved, std::move(guards));
-}
-
-ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking) {
-  const auto shuts_owner_out = [&](const Attributes& guard) {
-    if (entry.type == FileType::kDirectory) return !admitsNoMore(openOnlyTo(entry.uid), guard, kRightToSearch);
-    // A file can hold a secret from its owner only if others write to it.
-    return (entry.mode & 022) != 0 && guard.type == FileType::kDirectory && guard.uid != entry.uid &&
-           (guard.mode & 011) == 0;
-  };
-  return entry.uid != 0 && std::ranges::any_of(lacking, shuts_owner_out) ? ClosedTo::kOwnerToo : ClosedTo::kOthers;
-}
-
-bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier) { return lackingIn(present, earlier).empty(); }
-
-void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step, Time ctime) {
-  if (walk.not_narrowed.contains(directory.id)) return;
-  const std::optional<ObjectRecord> record = walk.catalog.record(directory.id);
-  if (!record) return;
-  if (!record->settled || ctime == Time{} || record->attributes.ctime != ctime) {
-    Capture now;
-    if (!walk.source.capture(directory, FileType::kDirectory, {}, now).ok() || now.handle.id != directory.id) return;
-    if (!admitsNoMore(record->attributes, now.attributes) &&
-        closeAndList(step, directory.id, *record, closingFor(record->attributes, {now.attributes})))
-      return;
-  }
-  if (walk.not_narrowed.size() > kMostKnown) walk.not_narrowed.clear();
-  walk.not_narrowed.insert(directory.id);
 }
 
 std::optional<ClosedWay> GuardFinder::of(CatalogView& catalog, ObjectId directory) {

@@ -2,29 +2,14 @@
 
 // The closed directories on the way to a place, which keep what lies there from others.
 
-#include "backup/run/closed.h"
 #include "backup/walk/walk.h"
 
 namespace sheaf {
 
 using ClosedWay = std::vector<Attributes>;
 
-inline Attributes openOnlyTo(uint32_t owner) { return {.type = FileType::kDirectory, .mode = 0700, .uid = owner}; }
-// Stands for a directory whose rights or place are not known.
-inline Attributes unknownGuard() { return {}; }
-
-// Those of `earlier` that shut out somebody whom `present` may let in.
-ClosedWay lackingIn(const ClosedWay& present, ClosedWay earlier);
-// The same for the way to one entry.
-ClosedWay lackingFor(const Attributes& entry, const ClosedWay& saved, ClosedWay guards);
-ClosedWay joined(ClosedWay one, const ClosedWay& other);
-// What makes up for the guards that an entry lacks.
-ClosedTo closingFor(const Attributes& entry, const ClosedWay& lacking);
 // Whether `present` shuts out all whom `earlier` did.
 bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier);
-
-// Closes a directory whose record stays as it is, if that lets in more than it does now. Before anything is read below.
-void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step, Time ctime = {});
 
 class GuardFinder {
  public:

@@ -2,16 +2,17 @@
 
 #include <algorithm>
 
+#include "backup/run/marks.h"
 #include "backup/run/mount_kinds.h"
 #include "backup/walk/chunks.h"
 #include "backup/walk/deferred.h"
-#include "backup/walk/evidence.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/postpone.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "backup/walk/write.h"
+#include "model/rights.h"
 #include "model/unfinished.h"
 #include "repository/content_digest.h"
 
@@ -116,6 +117,33 @@ void confirmOwner(Walk& walk, const Handle& handle, const std::optional<Previous
   const bool is_as_saved = last != nullptr && last->uid == shown.uid && last->gid == shown.gid &&
                            !walk.table(kNotesTable).get(noteKey({.reason = Note::kLacksAttributes, .id = handle.id}));
   if (!is_as_saved) walk.source.owners->ask(capture.handle.id ? capture.handle : handle, capture);
+}
+
+bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
+  constexpr int64_t kClockSlackSeconds = 10;
+  const Time since = std::max(state.walk_began, Time{state.catch_up_began.seconds - kClockSlackSeconds});
+  return state.in("catch-up") && std::min(attributes.mtime, attributes.ctime) >= since;
+}
+
+// Where the log does not know every handle. On a server, the writer's clock may be behind ours by any amount.
+bool mayBeWrittenUnlogged(const Walk& walk, const Attributes& attributes) {
+  constexpr int64_t kWorstClockStepSeconds = 86400;
+  const BackupState& state = walk.state;
+  if (!state.in("catch-up") || state.catch_up.knowsHandles()) return false;
+  return !walk.source.info().is_local ||
+         attributes.ctime.seconds >= state.catch_up_began.seconds - kWorstClockStepSeconds;
+}
+
+// What the guard must know of the record that this capture replaces (backup/catchup/guard.cpp).
+void markForGuard(const BackupState& state, ObjectId id, const std::optional<Previous>& previous, const Attributes& now,
+                  Step& step) {
+  if (!state.in("catch-up") || now.type == FileType::kUnknown) return;
+  const Attributes& last = previous && previous->id == id ? previous->record.attributes : now;
+  if (now.type == FileType::kDirectory) {
+    if (!admitTheSame(now, last) && !admitsNoMore(now, last)) markLate(step, id, {LateMark::kWidened});
+  } else if (now.links > 1) {
+    markLate(step, id, {LateMark::kLinked});
+  }
 }
 
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
@@ -287,7 +315,6 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
     putRecord(id, record, previous, step);
     if (!isPostponed(outcome)) countSaved(file, step);
   }
-  noteUnread(walk.state, id, file.type, outcome.gone(), step);
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
   oweVisit(step, id, file.type);
   if (outcome.gone()) noteDisturbed(walk, id, step);
@@ -350,7 +377,11 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     attributes.project = previous->record.attributes.project;
   listIfLacking(id, file.type, capture, step);
   if (capture.watched && walk.state.logged) oweVisit(step, id, file.type);
-  noteEvidence(walk, id, previous, capture, step);
+  if (file.type == FileType::kRegular && mayBeWrittenLate(walk.state, attributes))
+    markLate(step, id, {LateMark::kDatedLate});
+  if (file.type == FileType::kRegular && mayBeWrittenUnlogged(walk, attributes))
+    markLate(step, id, {LateMark::kHeldOpen});
+  markForGuard(walk.state, id, previous, attributes, step);
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   noteKindOfMount(capture, step);
   const ObjectAction action = decideObject(file, outcome, capture, previous);

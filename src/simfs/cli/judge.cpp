@@ -68,8 +68,7 @@ int judge(Options options) {
       .predecessor_began = facts.predecessor_began,
       .gaps = gapsBefore(testimony, facts),
       .proved = facts.proved_by_log || facts.verdict == "complete",
-      .threads = options.threads > 0 ? options.threads : wanted_threads,
-      .logged = facts.proved_by_log};
+      .threads = options.threads > 0 ? options.threads : wanted_threads};
   Findings findings;
   const Trial trial(history, circumstances, skips, findings);
   if (facts.verdict == "complete" && std::ranges::any_of(skips, &Skip::error)) {

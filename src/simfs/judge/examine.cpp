@@ -59,9 +59,9 @@ class Examination {
   bool had(Field field) const {
     if (field == Field::kXattrs && claim_.earlier_xattrs) return hadXattrsEarlier();
     const bool closed = claim_.may_be_closed && (claim_.attributes.mode & 077) == 0;
-    // Only a directory, or a file that others may write to, can hold what its owner must not read.
+    // Only a file that others may write to can hold what its owner must not read.
     const auto went_to_root = [&](const Attributes& state) {
-      return (state.type == FileType::kDirectory || (state.mode & 022) != 0) && claim_.attributes.uid == 0 &&
+      return state.type == FileType::kRegular && (state.mode & 022) != 0 && claim_.attributes.uid == 0 &&
              claim_.attributes.mode == (state.mode & 0700);
     };
     if (closed && (field == Field::kOwner || field == Field::kMode) && std::ranges::any_of(states_, went_to_root))

@@ -31,12 +31,6 @@ bool hadXattrs(const History& history, Id id, Window window) {
                              [](const Attributes& state) { return !state.xattrs.empty(); });
 }
 
-bool hasNewEntries(const History& history, Id directory, Window window) {
-  const Trail* trail = history.trail(directory);
-  const auto is_then = [&](const Trail::Mtime& time) { return window.meets(time.stamp, time.stamp); };
-  return trail != nullptr && std::ranges::any_of(trail->mtimes, is_then);
-}
-
 bool lackedAServer(const History& history, Id id, Window window) {
   if (id == 0) return false;
   const uint32_t metadata_servers = history.generator().shape().metadata_servers;
@@ -55,15 +49,9 @@ bool lackedAServer(const History& history, Id id, Window window) {
 
 Gaps gapsBefore(const Testimony& testimony, SnapshotFacts facts) {
   Gaps gaps{.began = facts.window.from};
-  for (const Skip& skip : facts.predecessor.empty() ? std::vector<Skip>{} : testimony.skipped(facts.predecessor)) {
-    if (skip.id != 0) gaps.listed.insert(skip.id);
-  }
   while (!facts.predecessor.empty()) {
     facts = testimony.facts(facts.predecessor);
-    if (facts.verdict == "complete") {
-      gaps.last_complete = facts.window.from;
-      break;
-    }
+    if (facts.verdict == "complete") break;
     gaps.began = facts.window.from;
     for (const Skip& skip : testimony.skipped(facts.id)) {
       if (skip.error || skip.reason == "pending") gaps.unread.insert(skip.id);
@@ -130,8 +118,7 @@ bool Trial::wasTrue(const Skip& skip) const {
   }
   if (skip.reason == "lacks_attributes") return skip.error_number == EBUSY && mayHideXattrs(skip.id);
   if (skip.reason == "closed")
-    return cameLate(skip.id) || mayHoldSecrets(skip.id) || leftAGuard(skip.id) || mayBeMisplaced(skip.id) ||
-           lacksWitness(skip.id);
+    return cameLate(skip.id) || mayHoldSecrets(skip.id) || leftAGuard(skip.id) || mayBeMisplaced(skip.id);
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" && mayBeHeldBack(skip.id)) return true;
@@ -151,7 +138,9 @@ bool Trial::stirred(Id directory) const {
   constexpr Stamp kJustBefore = 60'000'000'000;
   const Window lately{window.from - std::min(window.from, kJustBefore), window.to};
   if (directory == 0) return false;
-  if (hasNewEntries(history, directory, lately)) return true;
+  const Trail* trail = history.trail(directory);
+  const auto recent = [&](const Trail::Mtime& time) { return lately.meets(time.stamp, time.stamp); };
+  if (trail != nullptr && std::ranges::any_of(trail->mtimes, recent)) return true;
   return history.anyAbove(directory, root, window, [&](Id above) {
     const Tenures tenures = history.tenures(above, window);
     return above != root && (tenures.empty() || !unmoved(tenures));
@@ -227,34 +216,6 @@ bool Trial::leftAGuard(Id id) const {
     const auto is_less_guarded = [&](const Tenure& other) { return hasFurtherGuard(left.parent, other.parent); };
     return left.until <= window.to && (std::ranges::any_of(tenures, is_less_guarded) ||
                                        history.anyAbove(left.parent, root, lately, may_have_opened));
-  });
-}
-
-// It has changed, and the run could not tell who had a way to it at the time.
-bool Trial::lacksWitness(Id id) const {
-  constexpr Stamp kClockSlack = 15'000'000'000;
-  const auto has_changed = [&](Stamp since) {
-    const Window then{since, window.to};
-    const auto has_come_or_gone = [&](const Tenure& tenure) { return tenure.from > since || tenure.until <= then.to; };
-    return statesOf(history, id, then).size() > 1 || history.hadWriter(id, then) ||
-           (!logged && hasNewEntries(history, id, then)) ||
-           std::ranges::any_of(history.tenures(id, then), has_come_or_gone);
-  };
-  const Window lately{std::min(predecessor_began, gaps.last_complete), window.to};
-  const auto was_unreadable = [&](Id above) {
-    return failed_.contains(above) || gaps.unread.contains(above) || history.wasFailing(above, window) ||
-           lackedAServer(history, above, window);
-  };
-  const bool is_unsaved = gaps.last_complete == 0 || gaps.listed.contains(id) || has_changed(lately.from);
-  if (is_unsaved && history.anyAbove(id, root, lately, was_unreadable)) return true;
-  if (!has_changed(window.from - (logged ? 0 : std::min(window.from, kClockSlack)))) return false;
-  // No record tells where a directory was between two looks, or when an outdated copy was read.
-  const bool is_untraced = !logged || skipped(id);
-  return (!logged && mayBeHidden(id)) || history.anyAbove(id, root, window, [&](Id above) {
-    if (above != root && is_untraced && !unmoved(history.tenures(above, window))) return true;
-    const States states = statesOf(history, above, window);
-    const bool is_new = history.tenures(above, {lately.from, lately.from}).empty();
-    return above != id && wasSet(states) && (is_new || wasClosedAndChanged(statesOf(history, above, lately)));
   });
 }
 

@@ -31,8 +31,6 @@ class Census {
 struct Gaps {
   Stamp began = 0;  // the first of them, or else this one
   absl::flat_hash_set<Id> unread;
-  absl::flat_hash_set<Id> listed;  // by the one just before this, whatever its verdict
-  Stamp last_complete = 0;         // when that began
 };
 Gaps gapsBefore(const Testimony& testimony, SnapshotFacts facts);
 
@@ -44,7 +42,6 @@ struct Circumstances {
   Gaps gaps;
   bool proved = true;  // by a log, or by its verdict
   unsigned threads = 1;
-  bool logged = true;
 };
 
 // Safe to use from many threads.
@@ -107,7 +104,6 @@ class Trial : public Circumstances {
   bool mayBeHidden(Id id) const;
   bool mayHoldSecrets(Id file) const;
   bool leftAGuard(Id id) const;
-  bool lacksWitness(Id id) const;
   bool mayBeMisplaced(Id id) const;
   bool mayBeHeldBack(Id file) const;
   bool mayHideXattrs(Id id) const;
