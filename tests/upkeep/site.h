@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/run/filter.h"
 #include "backup/run/handover.h"
 #include "engine/local.h"
 #include "engine/run.h"
@@ -85,7 +86,7 @@ class Site {
     bundled.value_or(randomNumber() % 2 == 0) ? storeBundled() : sink_->storeIn(store);
     next_.root = kRoot;
     ++next_.stamp;
-    writeHandover({.identity = filesystem}, next_);
+    writeHandover({.identity = filesystem, .rules = describeRules({})}, next_);
     next_.info = {.id = run,
                   .source = "home",
                   .sequence = next_.stamp,
