@@ -8,6 +8,10 @@
 
 **Fix.** A lost piece costs a snapshot only if that has it as saved. If it is the last copy of a listed file, [the pull](../sifted-pulls.md) records the file as never read, warns, and exits with 3. A lost chunk of an unfinished file is left out too. Once the origin is mended, the next night brings the contents.
 
+**A wrong step.** The copy's `forget` then removed its own older, sound version of the file, as a tester of this fix found. The pull now holds the snapshot before, and again whenever the number of such files changes. It misses one that is damaged just as another is mended.
+
+**Still open.** Below a directory that cannot be listed, no file is marked as a last copy, so damage there still stops the pulls.
+
 **Not chosen.** The backup could drop such a copy. But it may be mended, and one bad chunk would cost all others of a file that nobody can read.
 
 **What it costs.** While the damage lasts, each pull plans twice, and writes that source's catalog whole. The copy's new snapshots lack the file's sound chunks too.

@@ -54,6 +54,17 @@ void copyHolds(Repository& origin, Repository& destination) {
   }
 }
 
+// `before` may have the only sound version of a file that the next snapshot lacks. One hold serves all later pulls that
+// lack as many.
+void holdBeforeSpoilt(Repository& copy, const SnapshotInfo& before, uint64_t files) {
+  const std::string reason = fmt::format("later snapshots lack {} files whose last copies are damaged", files);
+  for (const Listed& listed : readListing(copy, before.source)) {
+    const bool may_serve = listed.id == before.id || before.arrival.value_or(PullDates()).is_sifted;
+    if (may_serve && std::ranges::count(readHolds(copy, listed), reason, &Hold::reason) > 0) return;
+  }
+  placeHold(copy, before, reason);
+}
+
 // By an erasure in the origin, so what has been fetched may hold more than it should.
 bool hasNewEditions(const State& state, const DueSnapshots& due) {
   return std::ranges::any_of(state.snapshots, [&](const SnapshotInfo& info) {
@@ -186,6 +197,9 @@ class CopyProgram final : public Program {
           raiseAlarm(destination_, before, alarms.before.at(original.id));
         if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
           holdBaseline(state.baselines.at(original.source), before, alarms.baselines.at(original.source));
+        if (state.sifted.contains(original.id) && state.sifted[original.id].spoilt > 0 && !before.id.empty() &&
+            !before.removed)
+          holdBeforeSpoilt(destination_, before, state.sifted[original.id].spoilt);
         auto snapshot = decode<Snapshot>(*manifest);
         snapshot.info = arrived(state.offered(original), state.newestFor(state.bases[original.source]), now,
                                 parameters_.guards.vault);

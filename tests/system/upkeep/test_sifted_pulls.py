@@ -172,7 +172,9 @@ def test_an_erasure_does_not_keep_out_the_extract_of_a_pruned_night(site, leaver
 @pytest.mark.parametrize("size", [99_999, 9 << 20])
 def test_a_damaged_last_copy_is_left_out_until_it_is_mended(site, size):
     site.repo.prefix = PLAIN_USER
-    site.next_day()
+    write(site.home / "file", b"sound", 0o600)
+    first = site.night()
+    site.pull()
     file = write(site.home / "file", contents := os.urandom(size), 0o600)
     flip(bundle := max((site.repo.path / "packs" / site.night()).iterdir(), key=os.path.getsize))
     os.chown(file, NOBODY, 0)
@@ -182,7 +184,31 @@ def test_a_damaged_last_copy_is_left_out_until_it_is_mended(site, size):
         assert "the last copies of 1 skipped files" in site.pull(code=3).stderr
         assert site.there("dump", "latest", "other/notes").out == day
     assert "file" in site.there("skipped", "latest", code=None).stdout and site.is_sound_and_clean()
+    site.there("forget", first, code=None)
+    assert site.there("dump", first, "file").out == b"sound" and len(site.repo.json("-r", site.copy, "hold")) == 1
     flip(bundle)
     site.night(code=3)
     assert "last copies" not in site.pull(code=3).stderr
     assert site.there("dump", "latest", "file", code=None).out == contents
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a listed file counts as a last copy")
+def test_a_damaged_last_copy_below_an_unreadable_directory_stops_no_pull(site):
+    site.repo.prefix = PLAIN_USER
+    closed = write(site.home / "closed/file", os.urandom(99_999)).parent
+    flip(max((site.repo.path / "packs" / site.night()).iterdir(), key=os.path.getsize))
+    closed.chmod(0o700)
+    os.chown(closed, NOBODY, 0)
+    write(site.home / "other/notes", b"new work")
+    site.night(code=None)
+    site.pull(code=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: --full stores no names anew")
+def test_a_full_backup_brings_back_all_that_only_the_copy_has_erased(site, leaver):
+    site.next_day()
+    whole = site.paths()
+    site.erase("--path", "leaver", "--everywhere")
+    site.next_day("--full")
+    assert site.paths() == whole
