@@ -91,3 +91,5 @@ Worst first, with the easings from before b7fa57a1.
 | Costs | `Retention`'s removed assertion, a plain user's mappings, and `forget --source`. | Too many snapshots, mappings or reads, but no loss. |
 
 After the second reading, the test of denied objects got its assertion back, and the storms' excuse near a lost ledger was narrowed to the messages for that. Nobody else has read the first of those changes.
+
+The [rule of witnesses](a-witness-for-open-rights.md) was undone after the last reading. With it went the new causes of `closed` in the judge and in the oracle of mounts, and the stricter `checkSecrets`. So item 49 is as eased as it was before.
