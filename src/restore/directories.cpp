@@ -6,6 +6,7 @@
 #include <span>
 
 #include "restore/entering.h"
+#include "restore/replacing.h"
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
@@ -66,24 +67,6 @@ class NameSorter {
   std::vector<DirectoryTask> below_;
   size_t bytes_ = 0;
 };
-
-// Removing it could come late, and hit the directory that has taken its name. A move onto a file cannot.
-int removeFile(OpenDirectory& parent, const Bytes& name, const TargetObject& file, const LastLook& seen) {
-  const Staging::Slot slot = parent.stage(name);
-  slot.directory().create(slot.name(), {.type = FileType::kRegular}, parent.destination(name));
-  parent.requireReplaceable();
-  if (parent.object().holdsAnother(name, file, seen)) return ENOENT;
-  int error = parent.object().move(name, slot.directory(), slot.name(), TargetObject::IfTaken::kReplace);
-  if (error == 0 && slot.directory().holdsAnother(slot.name(), file, seen)) {
-    slot.directory().move(slot.name(), parent.object(), name, TargetObject::IfTaken::kFail);
-    error = ENOENT;
-  }
-  slot.discard();
-  // Only a mounted target has such borders, and there removing a file leaves a directory alone.
-  if (error == EXDEV) return parent.object().remove(name, FileType::kRegular);
-  if (error != ENOENT && error != ENOTDIR) requireSuccess(error);
-  return error;
-}
 
 // Where to make it: in its parent, or in the veil if it is new in the root.
 TargetDirectory homeOf(Context& context, const DirectoryTask& task) {
@@ -150,7 +133,7 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
       return std::nullopt;
     }
     context.originals.unlink(parent.directory(), name, *directory, found,
-                             [&] { return removeFile(parent, name, *directory, seen); });
+                             [&] { return removeUnlessWritten(context, parent, {name, *directory, seen}); });
   }
   throw TargetError{EBUSY};
 }

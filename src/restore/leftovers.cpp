@@ -10,6 +10,7 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
+#include "restore/limbo.h"
 #include "restore/staging.h"
 
 namespace sheaf::restoring {
@@ -83,8 +84,9 @@ std::vector<Handle> Staging::claimedIn(TargetObject& area) {
 std::map<Bytes, Staging::Temporary> Staging::temporaries(Area area, std::vector<Handle> directories) {
   std::map<Bytes, Temporary> found;
   std::map<Bytes, std::pair<Time, Temporary>> newest;  // by the saved file
-  const auto add = [&](TargetObject& directory, const Bytes& name, const Attributes& status) {
-    std::pair<Time, Temporary> file{status.ctime, {directory.handle(), name}};
+  const auto add = [&](TargetObject& directory, const Bytes& name, const Attributes& status,
+                       const std::optional<Handle>& home) {
+    std::pair<Time, Temporary> file{status.ctime, {directory.handle(), name, home}};
     if (const size_t infix = name.find(kFilledInfix); infix != Bytes::npos) {
       if (newest.size() == kMostNames) return;
       const auto [other, is_first] = newest.try_emplace(name.substr(infix), file);
@@ -93,10 +95,10 @@ std::map<Bytes, Staging::Temporary> Staging::temporaries(Area area, std::vector<
     }
     if (found.size() < kMostNames) found.emplace(file.second.name, file.second);
   };
-  const auto add_all = [&](TargetObject* directory) {
+  const auto add_all = [&](TargetObject* directory, const std::optional<Handle>& home = {}) {
     for (const Bytes& name : namesIn(directory)) {
       const std::optional<Attributes> status = directory->statusOf(name);
-      if (status && status->type != FileType::kDirectory) add(*directory, name, *status);
+      if (status && status->type != FileType::kDirectory) add(*directory, name, *status, home);
     }
   };
   asFarAsItGoes([&] {
@@ -112,7 +114,7 @@ std::map<Bytes, Staging::Temporary> Staging::temporaries(Area area, std::vector<
   for (const Handle& handle : directories) {
     asFarAsItGoes([&] {
       const auto directory = seen.insert(handle.id).second ? target_.open(handle, FileType::kDirectory) : nullptr;
-      if (directory) add_all(directory->lookUp(localName(area.use)).get());
+      if (directory) add_all(directory->lookUp(localName(area.use)).get(), handle);
     });
   }
   return found;
@@ -129,6 +131,12 @@ bool Staging::makeRoom(Area area, const std::vector<Handle>& directories) {
   for (const Temporary& file : after | std::views::values) {
     asFarAsItGoes([&] {
       const std::unique_ptr<TargetObject> directory = target_.open(file.directory, FileType::kDirectory);
+      if (const std::optional<LimboName> limbo = directory ? LimboName::named(file.name) : std::nullopt) {
+        const auto home = file.home ? target_.open(*file.home, FileType::kDirectory) : nullptr;
+        limbo->settle(target_, *directory, file.name, home.get());
+        removed = true;
+        return;
+      }
       const int error = directory ? directory->remove(file.name, FileType::kRegular) : ENOENT;
       removed |= error == 0 || error == ENOENT;
     });

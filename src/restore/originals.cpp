@@ -296,14 +296,18 @@ void Originals::noteQuiet(const TargetDirectory& in, TargetObject& directory) {
 
 void Originals::note(const TargetObject& object, const Attributes& attributes) { addNote(noteOn(object, attributes)); }
 
-// False if it has changed while it was read.
-bool Originals::noteFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes) {
+// None if it has changed while it was read.
+std::vector<Bytes> Originals::notesOnFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes) {
   const Bytes looks = noteOn(file, attributes);
   const std::optional<Bytes> digest = digestOf(file, attributes);
-  if (file.status().ctime != attributes.ctime || !isUnchanged(in, file, attributes)) return false;
-  if (digest) addNote(noteOnContents(looks, *digest));
-  addNote(digest ? noteOnContents(looks) : looks);
-  return true;
+  if (file.status().ctime != attributes.ctime || !isUnchanged(in, file, attributes)) return {};
+  return digest ? std::vector{noteOnContents(looks, *digest), noteOnContents(looks)} : std::vector{looks};
+}
+
+bool Originals::noteFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes) {
+  const std::vector<Bytes> notes = notesOnFile(in, file, attributes);
+  for (const Bytes& note : notes) addNote(note);
+  return !notes.empty();
 }
 
 // One of its other names may have yet to be replaced.
@@ -332,6 +336,30 @@ int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& fi
   if (is_read_again && hasNote(noteOnContents(looks))) return 0;
   // Another walker may have taken its last name.
   unlessGone([&] { addNote(noteOnNamesLeft(looks, file.status())); });
+  return 0;
+}
+
+// After a kill between the two, its ctime has moved. For one with several names, unlink() has seen to that.
+int Originals::linkIntoLimbo(const TargetDirectory& in, TargetObject& file, const Attributes& status,
+                             absl::FunctionRef<int()> call) {
+  if (status.links > 1) return call();
+  std::vector<Bytes> notes;
+  if (parameters_.overwrite != Overwrite::kNever && isAsAtFirst(in, file, status)) {
+    Attributes attributes = file.attributes();
+    attributes.ctime = status.ctime;
+    notes = notesOnFile(in, file, attributes);
+  }
+  try {
+    for (const Bytes& note : notes) addNote(note);
+  } catch (const TargetError& failure) {
+    // Replacing it may be what makes room. Without the notes, a kill only keeps it.
+    if (failure.error != ENOSPC && failure.error != EDQUOT) throw;
+  }
+  if (file.status().ctime != status.ctime) return EEXIST;
+  if (const int error = call()) return error;
+  for (const Bytes& note : notes) {
+    if (unwritten_.erase(note) == 0) staging_.removeNote(note);
+  }
   return 0;
 }
 

@@ -1,12 +1,28 @@
 #pragma once
 
+// Taking a name from a file. A write may reach that in the instant before, and is kept (limbo.h). Calls return 0 or an
+// errno, and throw TargetError.
+
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
 
-// Moves `temporary` over `holder`, which was as `seen`. No rename has a condition, so a write may reach the holder
-// in the instant before. Then the name gets that work back, and the result is EEXIST. Throws TargetError.
-int replaceUnlessWritten(Context& context, OpenDirectory& directory, ByteView name, TargetObject& holder,
-                         const LastLook& seen, TargetObject& staging, ByteView temporary);
+struct Holder {
+  ByteView name;
+  TargetObject& object;
+  const LastLook& seen;
+};
+
+// A file that is whole, in a staging directory.
+struct Heir {
+  TargetObject& object;
+  TargetObject& staging;
+  ByteView temporary;
+};
+
+// EEXIST if the name holds anything but `old`, as it was seen. The heir may be gone then.
+int replaceUnlessWritten(Context& context, OpenDirectory& directory, const Holder& old, const Heir& heir);
+// Likewise ENOENT.
+int removeUnlessWritten(Context& context, OpenDirectory& directory, const Holder& old);
 
 }  // namespace sheaf::restoring

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/retry.h"
 #include "restore/entering.h"
+#include "restore/limbo.h"
 #include "restore/worker.h"
 #include "target/xattrs.h"
 
@@ -160,7 +161,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   const Time made = top->status().ctime;
   const Bytes probes = attempt_ + "-clocks";
   const Clocks clocks = measure(top->handle(), probes);
-  if (clocks.areMany()) removeTree(*top, probes, 1);
+  if (clocks.areMany()) removeTree(*top, probes, {});
   if (!record.since) {
     record.since = clocks.areMany() ? clocks.time() : made;
     const Bytes name = attempt_ + "-probe";
@@ -181,14 +182,16 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): at most kMaxDepth deep
-void Staging::removeTree(TargetObject& parent, ByteView name, int depth, TargetObject* outermost) {
+void Staging::removeTree(TargetObject& parent, ByteView name, Removal removal) {
+  if (const std::optional<LimboName> limbo = removal.has_limbo ? LimboName::named(name) : std::nullopt)
+    return void(limbo->settle(target_, parent, name, removal.home));
   for (int round = 0; round < kMaxRounds; ++round) {
     int error = parent.remove(name, FileType::kRegular);
     if (error == EISDIR || error == EPERM) error = parent.remove(name, FileType::kDirectory);
     if (error == 0 || isGone(error)) return;
     if (error != ENOTEMPTY && error != EEXIST) throw TargetError{error};
-    if (depth >= kMaxDepth) {
-      error = parent.move(name, *outermost, freshName(), TargetObject::IfTaken::kFail);
+    if (removal.depth >= kMaxDepth) {
+      error = parent.move(name, *removal.outermost, freshName(), TargetObject::IfTaken::kFail);
       return requireSuccess(isGone(error) ? 0 : error);
     }
     unlessGone([&] {
@@ -198,9 +201,9 @@ void Staging::removeTree(TargetObject& parent, ByteView name, int depth, TargetO
         names.emplace_back(each);
         return names.size() < kRemovedAtOnce;
       });
-      parallelFor(names.size(), target_.habits().width, [&](size_t i) {
-        removeTree(*directory, names[i], depth + 1, outermost != nullptr ? outermost : directory.get());
-      });
+      Removal below = removal;
+      if (below.depth++ == 1) below.outermost = directory.get();
+      parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*directory, names[i], below); });
     });
   }
   throw TargetError{ENOTEMPTY};
@@ -216,7 +219,9 @@ void Staging::removeAreas(const std::function<bool(ByteView)>& doomed) {
       if (doomed(name)) names.emplace_back(name);
       return true;
     });
-    parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*top, names[i], 1); });
+    parallelFor(names.size(), target_.habits().width, [&](size_t i) {
+      removeTree(*top, names[i], {.has_limbo = names[i].ends_with("-files") || names[i].ends_with("-links")});
+    });
     const int error = root->remove(top_name_, FileType::kDirectory);
     if (error == 0) return restoreTime(*root, mtime);
     if (error != ENOTEMPTY && error != EEXIST) throw TargetError{error};
@@ -237,6 +242,12 @@ bool Staging::hasNote(ByteView note) {
   bool has = false;
   unlessGone([&] { has = requireOwn(requireOwn(findNotes())->lookUp(path.directory))->lookUp(path.name) != nullptr; });
   return has;
+}
+
+void Staging::removeNote(ByteView note) {
+  const NotePath path(note);
+  unlessGone(
+      [&] { requireOwn(requireOwn(findNotes())->lookUp(path.directory))->remove(path.name, FileType::kRegular); });
 }
 
 // One that a late walker makes would keep the root from being cleared, so it is made in the area.
@@ -345,7 +356,7 @@ void Staging::discardVeiled(TargetObject& veil, ByteView name, const std::functi
   std::unique_ptr<TargetObject> tree = top().lookUp(doomed);
   if (!tree) return;
   std::ignore = catchTrouble({}, [&] { rescue(*requireOwn(std::move(tree))); });
-  removeTree(top(), doomed, 1);
+  removeTree(top(), doomed, {});
 }
 
 void Staging::clear(Area area) {
@@ -401,7 +412,8 @@ Staging::Slot Staging::take(Area area, const Destination& destination, Tenure te
   }
   if (!own) own = makePrivate(*open.directory, freshName(), layout);
   // In a striped directory the name picks the server.
-  const bool keeps_name = layout.directory_stripes > 0 && tenure == Tenure::kThisCall && !own->lookUp(destination.name);
+  const bool keeps_name = layout.directory_stripes > 0 && tenure == Tenure::kThisCall &&
+                          !LimboName::mayBeOne(destination.name) && !own->lookUp(destination.name);
   return {std::move(own), keeps_name ? Bytes(destination.name) : freshName(filled), &idle};
 }
 
@@ -418,7 +430,8 @@ std::shared_ptr<TargetObject> Staging::makeLocal(Area area, TargetObject& direct
 }
 
 void Staging::removeLocal(Area::Use use, TargetObject& directory) {
-  if (target_.habits().has_borders && directory.lookUp(localName(use))) removeTree(directory, localName(use), 1);
+  if (target_.habits().has_borders && directory.lookUp(localName(use)))
+    removeTree(directory, localName(use), {.has_limbo = true, .home = &directory});
 }
 
 }  // namespace sheaf::restoring

@@ -79,6 +79,7 @@ class Staging {
   // A note is any fact, in bytes. It lasts through all attempts. One that comes after the restore's end is dropped.
   void addNote(ByteView note);
   bool hasNote(ByteView note);
+  void removeNote(ByteView note);
   // The directory of this attempt's census (census.h), which lasts as the notes do; and those of all attempts.
   std::unique_ptr<TargetObject> makeCensus(Area area, uint32_t bits);
   void forEachCensus(const std::function<void(std::unique_ptr<TargetObject>, uint32_t bits)>& visit);
@@ -165,6 +166,7 @@ class Staging {
   struct Temporary {
     Handle directory;
     Bytes name;
+    std::optional<Handle> home;  // if the directory is a local one
   };
   std::vector<Handle> claimedIn(TargetObject& area);
   // By their names. Of a large file's, the newest is in use, and so is left out.
@@ -173,7 +175,13 @@ class Staging {
   TargetObject& top();
   std::unique_ptr<TargetObject> find(Area area);
   std::unique_ptr<TargetObject> findNotes();
-  void removeTree(TargetObject& parent, ByteView name, int depth, TargetObject* outermost = nullptr);
+  struct Removal {
+    bool has_limbo = false;             // (limbo.h) Elsewhere such a name is a user's.
+    TargetObject* home = nullptr;       // of what is in limbo, if the tree is a local staging directory
+    TargetObject* outermost = nullptr;  // takes what lies too deep
+    int depth = 1;
+  };
+  void removeTree(TargetObject& parent, ByteView name, Removal removal);
   void removeAreas(const std::function<bool(ByteView)>& doomed);
   void restoreTime(TargetObject& root, Time mtime) const;
 

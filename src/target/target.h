@@ -115,7 +115,7 @@ class TargetObject {
   virtual void allot(const std::vector<Span>& /*spans*/) {}
   // Ends all changes to a file. Only then are they sure to have worked, and to be covered by Target::sync().
   virtual void close() = 0;
-  // Where moveOver() cannot take its move back: lets the file be read once it has lost its name. False if it does not.
+  // Lets the file be read once it has lost its name. False if it does not.
   virtual bool keepBeyondItsName() { return false; }
   // Whether close() has made its contents durable already.
   virtual bool syncsOnClose() const { return false; }
@@ -155,6 +155,13 @@ class TargetObject {
                        const LastLook& /*seen*/) {
     return move(name, directory, new_name, IfTaken::kReplace);
   }
+  // The same, by exchanging the two. They are exchanged back if what has come out is not as it was seen, and otherwise
+  // that is removed. It may give ENOTSUP even where mayExchange().
+  virtual int exchangeFor(ByteView /*name*/, TargetObject& /*directory*/, ByteView /*new_name*/,
+                          TargetObject& /*holder*/, const LastLook& /*seen*/) {
+    return ENOTSUP;
+  }
+  virtual bool mayExchange() const { return false; }
 
   // With Habits::veils, for a regular file. As create() and remove() in `directory`, but they find their way there from
   // this one in the same call. So they do nothing once it has been moved out. The first gives null for any failure.

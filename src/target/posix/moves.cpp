@@ -32,8 +32,8 @@ int moveOverIf(const Node& from, const char* name, const Node& to, const char* n
     return !may_go(status, was_moved);
   };
   if (must_stay(to, new_name, /*was_moved=*/false)) return EEXIST;
-  const int error = exchanges ? rename(RENAME_EXCHANGE) : EINVAL;
-  if (error != 0) return cannotDo(error) ? rename(0) : error;
+  if (!exchanges) return rename(0);
+  if (const int error = rename(RENAME_EXCHANGE)) return cannotDo(error) ? ENOTSUP : error;
   if (!must_stay(from, name, /*was_moved=*/true)) {
     ::unlinkat(from.fd(), name, 0);
     return 0;

@@ -13,7 +13,8 @@ inline int errorOf(int result) { return result == 0 ? 0 : errno; }
 // EEXIST if the name is taken.
 int moveIfFree(const Node& from, const char* name, const Node& to, const char* new_name);
 
-// EEXIST unless what holds the name may go. With `exchanges` that is asked again once it has been moved out.
+// EEXIST unless what holds the name may go. With `exchanges` that is asked again once it has been moved out,
+// or else the result is ENOTSUP.
 using MayGo = absl::FunctionRef<bool(const Status& holder, bool was_moved)>;
 int moveOverIf(const Node& from, const char* name, const Node& to, const char* new_name, bool exchanges, MayGo may_go);
 

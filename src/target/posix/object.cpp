@@ -165,7 +165,7 @@ class PosixObject final : public TargetObject {
 
   bool keepBeyondItsName() override {
     bool is_open = false;
-    if (!exchanges()) run(1, [&] { is_open = Dispatcher::guarded([&] { readable(); }).ok(); });
+    run(1, [&] { is_open = Dispatcher::guarded([&] { readable(); }).ok(); });
     return is_open;
   }
 
@@ -301,20 +301,15 @@ class PosixObject final : public TargetObject {
 
   int moveOver(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
                const LastLook& seen) override {
-    const Bytes from = plainName(name);
-    const Bytes to = plainName(new_name);
-    auto& other = static_cast<PosixObject&>(directory);
-    auto& held = static_cast<PosixObject&>(holder);
-    const auto is_as_seen = [&](const Status& status, bool was_moved) {
-      LastLook now{.data_version = seen.data_version ? held.askVersion() : std::nullopt};
-      copyStatus(status, now.status);
-      // Another walker may be replacing another of its names.
-      const bool has_its_ctime = was_moved || seen.status.links > 1 || now.status.ctime == seen.status.ctime;
-      return isSameObject(status, held.status_) && now.isLike(seen) && has_its_ctime;
-    };
-    return other.changeNames(
-        [&] { return moveOverIf(node_, from.c_str(), other.node_, to.c_str(), exchanges(), is_as_seen); });
+    return replace(name, directory, new_name, holder, seen, /*exchanges=*/false);
   }
+
+  int exchangeFor(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
+                  const LastLook& seen) override {
+    return replace(name, directory, new_name, holder, seen, /*exchanges=*/true);
+  }
+
+  bool mayExchange() const override { return (hasLastingId() && isLocal()) || isOnSimfs(); }
 
   int remove(ByteView name, FileType type) override {
     const Bytes plain = plainName(name);
@@ -342,7 +337,23 @@ class PosixObject final : public TargetObject {
 
  private:
   bool isOnSimfs() const { return volume_.traits().handles == Traits::kSimfs; }
-  bool exchanges() const { return (hasLastingId() && isLocal()) || isOnSimfs(); }
+
+  int replace(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder, const LastLook& seen,
+              bool exchanges) {
+    const Bytes from = plainName(name);
+    const Bytes to = plainName(new_name);
+    auto& other = static_cast<PosixObject&>(directory);
+    auto& held = static_cast<PosixObject&>(holder);
+    const auto is_as_seen = [&](const Status& status, bool was_moved) {
+      LastLook now{.data_version = seen.data_version ? held.askVersion() : std::nullopt};
+      copyStatus(status, now.status);
+      // Another walker may be replacing another of its names.
+      const bool has_its_ctime = was_moved || seen.status.links > 1 || now.status.ctime == seen.status.ctime;
+      return isSameObject(status, held.status_) && now.isLike(seen) && has_its_ctime;
+    };
+    return other.changeNames(
+        [&] { return moveOverIf(node_, from.c_str(), other.node_, to.c_str(), exchanges, is_as_seen); });
+  }
 
   // Each mirror has a version of its own.
   std::optional<uint64_t> askVersion() {

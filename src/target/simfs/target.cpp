@@ -232,9 +232,10 @@ class SimfsObject final : public TargetObject {
                               if_taken == IfTaken::kReplace);
   }
 
-  // The two are exchanged, and exchanged back if what has come out is not as it was.
-  int moveOver(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
-               const LastLook& seen) override {
+  bool mayExchange() const override { return true; }
+
+  int exchangeFor(ByteView name, TargetObject& directory, ByteView new_name, TargetObject& holder,
+                  const LastLook& seen) override {
     const auto exchange = [&] {
       return connection_.exchange(id_, name, static_cast<SimfsObject&>(directory).id_, new_name);
     };

@@ -15,15 +15,16 @@ ONE = ("--jobs", 1, "--walkers", 1, "--checkpoint-interval", 0.02)
 
 
 class Remote:
-    """A directory as another machine has mounted it. Like sshfs, the mount has no ctime and no lasting ids."""
+    """A directory as another machine has mounted it. Like sshfs, it has no lasting ids, and by default no ctime."""
 
-    def __init__(self, folder: Path, original: Path) -> None:
+    def __init__(self, folder: Path, original: Path, has_ctime: bool = False) -> None:
         if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
             pytest.skip("needs bindfs")
         self.path = folder
         for directory in (folder, original):
             directory.mkdir(parents=True, exist_ok=True)
-        run("bindfs", "--ctime-from-mtime", "-o", "entry_timeout=0,attr_timeout=0", original, folder)
+        times = () if has_ctime else ("--ctime-from-mtime",)
+        run("bindfs", *times, "-o", "entry_timeout=0,attr_timeout=0", original, folder)
 
     def stop(self) -> None:
         unmount(self.path)

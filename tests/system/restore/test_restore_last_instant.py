@@ -1,0 +1,98 @@
+"""A file is written in the instant before it is replaced, and the restore is killed right after that rename."""
+
+import os
+import signal
+
+import pytest
+
+from kernel import needs_strace
+from mounts import SimfsMount, needs_root
+from programs import wait_until
+from restore.scenes import ONE, Remote, remarks
+from restore.test_restore_among_moves import OVER, SAVED, tree
+from restore.test_restore_close_writes import held
+from restore.test_restore_hidden_writes import aged
+from trees import MIB, write
+
+pytestmark = needs_strace
+PLACES = ["local", pytest.param("server", marks=needs_root), pytest.param("simfs", marks=needs_root)]
+
+
+@pytest.fixture
+def top(where, owned, simfs_up, tmp_path):
+    if where == "simfs":
+        return owned(SimfsMount, simfs_up("--preset", "empty", "--mds", 2, "--oss", 1)).path
+    return owned(Remote, tmp_path / "export", True).path if where == "server" else tmp_path / "out"
+
+
+def hold_at_rename(repo, tmp_path, file, *command):
+    """At the first rename to or from that name."""
+    restore = held(repo, log := tmp_path / "trace", "renameat,renameat2", "delay_enter=600s:when=1", *command,
+                   only=("-P", file.name))
+    wait_until(lambda: log.exists() and f'"{file.name}"' in log.read_text(), "the rename")
+    return restore
+
+
+def kill_after_rename(restore, file):
+    """The signal takes effect once the held call has returned."""
+    pids, before = set(restore.pids()) - {restore.process.pid}, file.stat().st_ino
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    restore.process.kill()
+    wait_until(lambda: not file.exists() or file.stat().st_ino != before, "the end of the rename")
+    restore.kill()
+
+
+def files_of(top):
+    return {str(path.relative_to(top)): path.read_bytes() for path in top.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("path, saved", [("file", SAVED), ("a/file", SAVED), ("a/file", b"x" * 5 * MIB)],
+                         ids=["top", "below", "large"])
+@pytest.mark.parametrize("where", PLACES)
+def test_the_write_gets_its_name_back(repo, top, tmp_path, path, saved):
+    repo.backup(aged(tree(tmp_path / "source", saved, path)), *ONE)
+    file = aged(tree(top, b"damaged", path)) / path
+    restore = hold_at_rename(repo, tmp_path, file, *(command := ("restore", "latest", top, *OVER, "--no-layouts")))
+    file.write_bytes(b"new work")
+    kill_after_rename(restore, file)
+    assert file.read_bytes() == saved
+    result = repo(*command, "--json", code=None)
+    assert files_of(top) == {path: b"new work"} and not list(top.rglob(".sheaf-*"))
+    assert ("kept", path) in remarks(result) and result.code == 3
+
+
+@pytest.mark.parametrize("renamed", [True, False])
+@pytest.mark.parametrize("where", PLACES)
+def test_without_a_write_the_kill_costs_nothing(repo, top, tmp_path, renamed):
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "a/file")), *ONE)
+    file = aged(tree(top, b"damaged", "a/file")) / "a/file"
+    restore = hold_at_rename(repo, tmp_path, file, *(command := ("restore", "latest", top, *OVER, "--no-layouts")))
+    if renamed:
+        kill_after_rename(restore, file)
+    else:
+        for pid in set(restore.pids()) - {restore.process.pid}:
+            os.kill(pid, signal.SIGKILL)
+        restore.kill()
+        assert file.read_bytes() == b"damaged"
+    repo(*command)
+    assert files_of(top) == {"a/file": SAVED} and file.stat().st_nlink == 1
+
+
+@pytest.mark.parametrize("then", ["written again", "a directory", "a long name"])
+@pytest.mark.parametrize("where", PLACES[:2])
+def test_a_write_that_cannot_have_its_name_back_goes_beside_it(repo, top, tmp_path, then):
+    name = "n" * 255 if then == "a long name" else "file"
+    saved = f"a/{name}/inner" if then == "a directory" else f"a/{name}"
+    repo.backup(aged(tree(tmp_path / "source", SAVED, saved)), *ONE)
+    file = aged(tree(top, b"damaged", f"a/{name}")) / "a" / name
+    restore = hold_at_rename(repo, tmp_path, file, *(command := ("restore", "latest", top, *OVER, "--no-layouts")))
+    file.write_bytes(b"new work")
+    kill_after_rename(restore, file)
+    if then == "written again":
+        write(file, b"newer work")
+    result = repo(*command, code=None)
+    [beside] = top.glob("a/*.sheaf-kept-*")
+    assert files_of(top) == {saved: b"newer work" if then == "written again" else SAVED,
+                             f"a/{beside.name}": b"new work"}
+    assert beside.name in result.stdout + result.stderr
