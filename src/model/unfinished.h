@@ -21,4 +21,12 @@ inline bool isBeingRestored(const Attributes& is) {
   return is.type == FileType::kDirectory && (is.mode & S_ISVTX) != 0 && isMarked(is);
 }
 
+// Where an open restore keeps its unfinished files (restore/staging.h).
+inline bool isRestoreStaging(ByteView name) {
+  constexpr ByteView kPrefix = ".sheaf-";
+  constexpr size_t kDigits = 16;
+  return name.starts_with(kPrefix) && name.size() >= kPrefix.size() + kDigits &&
+         name.substr(kPrefix.size(), kDigits).find_first_not_of("0123456789abcdef") == ByteView::npos;
+}
+
 }  // namespace sheaf

@@ -30,6 +30,22 @@ Time timeAt(int64_t nanoseconds) {
   return {nanoseconds / kSecond, static_cast<uint32_t>(nanoseconds % kSecond)};
 }
 
+// What the clocks that `stamp` has had a probe stamped by showed at `start`, or a little less. A probe may have waited
+// for a server for any time, before or after its stamp, so a slow one is repeated.
+using Readings = decltype(ChangeTimes::data);
+Readings shownAt(Instant start, const std::function<Readings(int round, Instant& stamped)>& stamp) {
+  constexpr int kMostRounds = 3;
+  constexpr Duration kQuick = 20ms;
+  Readings best;
+  for (int round = 0; round < kMostRounds; ++round) {
+    const Instant asked = now();
+    Instant stamped;
+    for (const auto& [server, time] : stamp(round, stamped)) best[server] = std::max<int64_t>(best[server], time - (stamped - start) / 1ns);
+    if (stamped - asked <= kQuick) break;
+  }
+  return best;
+}
+
 int64_t slowestOf(const ChangeTimes& shown) { return std::ranges::min(shown.metadata | std::views::values); }
 
 }  // namespace
@@ -48,7 +64,7 @@ Time Clocks::lastChange(TargetObject& object, Time ctime) const {
   return timeAt(last);
 }
 
-Clocks measureClocks(const std::string& location, const Handle& directory, ByteView name) {
+Clocks measureClocks(const std::string& location, const Handle& directory, ByteView name, Instant start) {
   // The restore itself may have been told to leave layouts alone.
   const std::unique_ptr<Target> target = openTarget({location});
   const std::unique_ptr<TargetObject> striped =
@@ -62,15 +78,21 @@ Clocks measureClocks(const std::string& location, const Handle& directory, ByteV
   // In a striped directory, the number that a name starts with picks the server.
   parallelFor(stripes, kAllServers, [&](size_t i) {
     const Attributes link{.type = FileType::kSymlink, .mode = 0777, .link_target = "."};
-    shown.metadata.merge(make(striped.get(), std::to_string(i), link)->changeTimes().metadata);
+    shown.metadata.merge(shownAt(start, [&](int round, Instant& stamped) {
+      const auto probe = make(striped.get(), fmt::format("{}-{}", i, round), link);
+      stamped = now();
+      return probe->changeTimes().metadata;
+    }));
   });
   parallelFor(data_servers.size(), kAllServers, [&](size_t i) {
-    const auto probe = [&] {
-      const auto file = make(striped.get(), fmt::format("{}-data", i), probeOn(1, {data_servers[i]}));
+    const auto stamp = [&](int round, Instant& stamped) {
+      const auto file = make(striped.get(), fmt::format("{}-data-{}", i, round), probeOn(1, {data_servers[i]}));
       file->write({{{0, 1}}, Bytes(1, '1')}, 1);
       file->close();
-      shown.data.merge(file->changeTimes().data);
+      stamped = now();
+      return file->changeTimes().data;
     };
+    const auto probe = [&] { shown.data.merge(shownAt(start, stamp)); };
     try {
       within(kPatience, [&] { tolerate(Fault::kUnavailable, probe); });
     } catch (const TargetError&) {  // NOLINT(bugprone-empty-catch)

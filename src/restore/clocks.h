@@ -9,7 +9,7 @@ namespace sheaf::restoring {
 
 struct Clocks {
   bool areMany() const { return !shown.metadata.empty(); }
-  // When they were read, by the target's clock.
+  // The moment of `shown`, by the target's clock.
   Time time() const;
   // An object's last change, by the target's clock. With many clocks it asks, and otherwise that is `ctime`.
   Time lastChange(TargetObject& object, Time ctime) const;
@@ -17,7 +17,8 @@ struct Clocks {
   ChangeTimes shown;  // at about the same moment
 };
 
-// By making a file on each server, below that name in a private directory. The caller removes them. Throws TargetError.
-Clocks measureClocks(const std::string& location, const Handle& directory, ByteView name);
+// As they were at `start`. It makes a file on each server, below that name in a private directory, and the caller
+// removes them. Throws TargetError.
+Clocks measureClocks(const std::string& location, const Handle& directory, ByteView name, Instant start);
 
 }  // namespace sheaf::restoring

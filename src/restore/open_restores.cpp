@@ -178,7 +178,7 @@ void holdForRestore(Repository& repository, const RestoreParameters& parameters,
   // A small one that replaces nothing is no concern of other restores.
   const bool is_told = !is_small || parameters.overwrite != Overwrite::kNever;
   const auto hold = [&](const std::string& holder, Time lapses) {
-    holdForRun(repository, parameters.snapshot, holder, "being restored to " + parameters.target.location,
+    holdForRun(repository, parameters.snapshot, holder, std::string(kHeldForRestore) + parameters.target.location,
                is_told ? encode(restore) : Bytes(), lapses);
   };
   if (!is_small) return hold(parameters.holder, {});

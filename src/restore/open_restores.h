@@ -8,6 +8,8 @@
 namespace sheaf {
 
 constexpr Duration kSmallRestoreLasts = 24h;
+// The reason of its hold, before the target.
+constexpr std::string_view kHeldForRestore = "being restored to ";
 
 // A restore that has neither ended nor been given up. The fields are those of its RestoreParameters.
 struct OpenRestore {

@@ -153,9 +153,9 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
   parameters.staging.attempt = randomName();
   const bool overwrites = parameters.overwrite != Overwrite::kNever;
   parameters.root = {.handle = target.root(), .origin = Origin::kForeign, .came_later = parameters.record.came_later};
-  const auto measure = [&](const Handle& directory, ByteView name) {
+  const auto measure = [&](const Handle& directory, ByteView name, Instant start) {
     const bool matters = overwrites && target.habits().has_many_clocks;
-    return parameters.clocks = matters ? measureClocks(parameters.target.location, directory, name) : Clocks();
+    return parameters.clocks = matters ? measureClocks(parameters.target.location, directory, name, start) : Clocks();
   };
   insist(parameters, "prepare", [&] {
     Staging staging(target, parameters.staging, Staging::RootTime::kKept);
@@ -173,7 +173,10 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
       if (rule != Overwrite::kNever && !hasUnfinishedMode(found)) originals.note(*root, found);
       for (const Bytes& note : ways) staging.addNote(note);
     };
+    const bool began_by_record = parameters.began == record.since;
     std::optional<uint32_t> owner = staging.make(passes, record, measure, note_root);
+    // That may have told it more exactly.
+    if (began_by_record && !first_attempt) parameters.began = record.since;
     parameters.own_user = owner.value_or(::geteuid());
     const std::optional<Origin> origin = enterRoot(*root, saved, parameters, staging, originals, first_attempt, rule);
     if (!origin) {

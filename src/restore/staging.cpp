@@ -26,6 +26,8 @@ constexpr Duration kLookLasts = 100ms;
 constexpr ByteView kRecordInfix = "-record-";
 // Release 0.4.0 left names that start so too, which go with it.
 constexpr ByteView kNotes = "theirs";
+// A symlink whose stamp is the beginning until there is a record. Reading many clocks may wait long for a server.
+constexpr ByteView kFirstStamp = "began";
 constexpr ByteView kCensusPrefix = "theirs-census-";
 
 // There may be millions, so they are spread over 256 directories.
@@ -141,7 +143,7 @@ std::optional<RestoreRecord> Staging::earlierRecord() {
     });
     if (earlier || areas.empty()) return;
     Time since = top->status().ctime;
-    for (const Bytes& name : areas) since = std::min(since, requireOwn(top->lookUp(name))->status().ctime);
+    for (const Bytes& name : areas) since = std::min(since, top->statusOf(name).value_or(Attributes{.ctime = since}).ctime);
     earlier = {.since = since};
   });
   return earlier;
@@ -149,6 +151,7 @@ std::optional<RestoreRecord> Staging::earlierRecord() {
 
 std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, const MeasureClocks& measure,
                                       const std::function<void()>& note_root) {
+  const Instant start = now();
   const std::unique_ptr<TargetObject> root = openRoot();
   const Time mtime = root->status().mtime;
   std::unique_ptr<TargetObject> top;
@@ -160,10 +163,14 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   }
   const Time made = top->status().ctime;
   const Bytes probes = attempt_ + "-clocks";
-  const Clocks clocks = measure(top->handle(), probes);
+  const bool has_many_clocks = target_.habits().has_many_clocks;
+  const std::unique_ptr<TargetObject> earlier_stamp = has_many_clocks ? top->lookUp(kFirstStamp) : nullptr;
+  if (has_many_clocks && !record.since)
+    top->create(kFirstStamp, {.type = FileType::kSymlink, .mode = 0777, .link_target = "."}, {top.get(), kFirstStamp});
+  const Clocks clocks = measure(top->handle(), probes, start);
   if (clocks.areMany()) removeTree(*top, probes, {});
-  if (!record.since) {
-    record.since = clocks.areMany() ? clocks.time() : made;
+  if (!record.since || earlier_stamp) {
+    record.since = earlier_stamp ? clocks.lastChange(*earlier_stamp, earlier_stamp->status().ctime) : clocks.areMany() ? clocks.time() : made;
     const Bytes name = attempt_ + "-probe";
     record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}, {}), {}))->attributes());
     top->remove(name, FileType::kDirectory);
@@ -172,6 +179,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   note_root();
   // Only now, since making `top` may have given the root a later ctime than that has.
   makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
+  if (has_many_clocks) top->remove(kFirstStamp, FileType::kSymlink);
   restoreTime(*root, mtime);
   const Target::Habits habits = target_.habits();
   parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {

@@ -69,7 +69,7 @@ class Staging {
   // Makes the areas of so many passes, and returns the owner that the target shows for them. Nothing if this user
   // cannot write to the root. It completes `record`, and leaves it there. `measure` is given a place for that.
   // `note_root` is called before the root gets a ctime that is later than the beginning.
-  using MeasureClocks = std::function<Clocks(const Handle& directory, ByteView name)>;
+  using MeasureClocks = std::function<Clocks(const Handle& directory, ByteView name, Instant start)>;
   std::optional<uint32_t> make(uint32_t passes, RestoreRecord& record, const MeasureClocks& measure,
                                const std::function<void()>& note_root);
   // In the root, and the start of this restore's names elsewhere.

@@ -3,16 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "model/unfinished.h"
+
 namespace sheaf {
 namespace {
-
-// Where an open restore keeps its unfinished files (restore/staging.h).
-bool isRestoreStaging(ByteView name) {
-  constexpr ByteView kPrefix = ".sheaf-";
-  constexpr size_t kDigits = 16;
-  return name.starts_with(kPrefix) && name.size() >= kPrefix.size() + kDigits &&
-         name.substr(kPrefix.size(), kDigits).find_first_not_of("0123456789abcdef") == ByteView::npos;
-}
 
 // The repository's directories come last, so that no pattern of the user's brings them back.
 std::vector<Bytes> allPatterns(const BackupParameters& parameters) {

@@ -1,5 +1,7 @@
 #include "backup/run/owners.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 
 #include "base/blocking.h"
@@ -19,6 +21,8 @@ constexpr Duration kRest = 1min;
 constexpr size_t kMostBatchBytes = 64 * kKiB;
 constexpr size_t kExchangesAtOnce = 16;
 constexpr long kMostLooksOut = 64;
+// Of the keys of second looks. It sorts behind the others, which are answered first.
+constexpr std::string_view kSecondPrefix = "second-";
 
 struct Seen {
   Ownership owner;
@@ -64,6 +68,8 @@ std::vector<std::optional<Seen>> lookAt(const std::shared_ptr<StatusReader>& rea
 struct OwnerDoubts::Batch : Exchange {
   size_t bytes = 0;
   bool is_over = false;
+
+  std::optional<Seen> at(size_t place) const { return place < seen.size() ? seen[place] : std::nullopt; }
 };
 
 OwnerDoubts::OwnerDoubts(Repository& repository, const BackupParameters& parameters)
@@ -71,7 +77,8 @@ OwnerDoubts::OwnerDoubts(Repository& repository, const BackupParameters& paramet
       source_(parameters.name),
       folder_(folderOf(parameters)),
       has_doubts_(parameters.sure_owners.has_value()),
-      sure_(parameters.sure_owners.value_or(std::set<Ownership>())) {}
+      sure_(parameters.sure_owners.value_or(std::set<Ownership>())),
+ second_looks_{std::string(kSecondPrefix)} {}
 
 bool OwnerDoubts::doubts(const Attributes& shown, const Attributes* last) const {
   if (!has_doubts_) return false;
@@ -79,15 +86,15 @@ bool OwnerDoubts::doubts(const Attributes& shown, const Attributes* last) const 
          (last != nullptr && last->ctime == shown.ctime && ownerOf(*last) != ownerOf(shown));
 }
 
-void OwnerDoubts::exchange(Batch& batch) {
-  if (now() < unanswered_until_) return;
+void OwnerDoubts::exchange(Line& line, Batch& batch) {
+  if (now() < std::max(line.unanswered_until, first_looks_.unanswered_until)) return;
   Ledger& ledger = repository_.ledger();
   Sealer& sealer = repository_.sealer();
-  const std::string key = folder_ + randomName();
+  const std::string key = folder_ + line.prefix + randomName();
   const std::string aside =
       ledger.keepsOldValues() ? persist([&] { return putAside(repository_, source_, encode(batch.asked)); }) : "";
   const Bytes question = sealer.seal(key, encode(aside.empty() ? Exchange{batch.asked} : Exchange{.aside = aside}));
-  for (const Instant end = now() + kPatienceWithCommand; batch.seen.empty() && now() < end;) {
+  for (const Instant began = now(); batch.seen.empty() && now() < began + kPatienceWithCommand;) {
     tolerateLedger([&] {
       const Ledger::Value value = ledger.get(key);
       if (value.version == Ledger::kAbsent) {
@@ -96,30 +103,71 @@ void OwnerDoubts::exchange(Batch& batch) {
         batch.seen = decode<Exchange>(sealer.open(key, value.bytes)).seen;
       }
     });
-    if (batch.seen.empty()) sleepFor(kPoll / 2);
+    if (batch.seen.empty()) sleepFor(std::max<Duration>(kPoll / 2, (now() - began) / 4));
   }
   tolerateLedger([&] {
     ledger.remove(key);
     if (!aside.empty()) repository_.store().remove({aside});
   });
-  if (batch.seen.empty()) unanswered_until_ = now() + kRest;
+  if (batch.seen.empty()) line.unanswered_until = now() + kRest;
+}
+
+OwnerDoubts::Question OwnerDoubts::put(Line& line, const Handle& handle) {
+  if (!line.next || line.next->bytes > kMostBatchBytes) line.next = std::make_shared<Batch>();
+  line.next->asked.push_back(handle);
+  line.next->bytes += sizeof handle + handle.hint.size();
+  return {line.next, line.next->asked.size() - 1};
+}
+
+void OwnerDoubts::await(Line& line, Batch& batch) {
+  if (batch.is_over) return;
+  const Budget::Lease turn = line.turn.take();
+  if (batch.is_over) return;
+  if (line.next.get() == &batch) line.next.reset();
+  exchange(line, batch);
+  batch.is_over = true;
+}
+
+void OwnerDoubts::runChecked(Step& step, Throttle& throttle, absl::FunctionRef<void()> task) {
+  if (!has_doubts_) return task();
+  const Step blank = step;
+  Checked& checked = running_[&step];
+  const absl::Cleanup forget = [&] { running_.erase(&step); };
+  for (task(); findsSuspects(checked, throttle); task()) step = blank;
+}
+
+void OwnerDoubts::wantSecondLook(const Step& step, const Handle& handle, const Attributes& shown) {
+  if (const auto task = running_.find(&step); task != running_.end())
+    task->second.wanted.emplace_back(handle, ownerOf(shown));
+}
+
+bool OwnerDoubts::isSuspect(const Step& step, ObjectId id) const {
+  const auto task = running_.find(&step);
+  return task != running_.end() && task->second.suspects.contains(id);
+}
+
+bool OwnerDoubts::findsSuspects(Checked& task, Throttle& throttle) {
+  const auto wanted = std::exchange(task.wanted, {});
+  std::vector<Question> questions;
+  questions.reserve(wanted.size());
+  for (const auto& [handle, shown] : wanted) questions.push_back(put(second_looks_, handle));
+  bool found = false;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    await(second_looks_, *questions[i].batch);
+    const std::optional<Seen> seen = questions[i].batch->at(questions[i].place);
+    // The command's looks count against the run's cap.
+    if (seen) throttle.settle(meterOfServer(0), 0, 1);
+    if (seen && seen->owner != wanted[i].second) found |= task.suspects.insert(wanted[i].first.id).second;
+  }
+  return found;
 }
 
 void OwnerDoubts::ask(const Handle& handle, Capture& capture) {
-  if (!next_ || next_->bytes > kMostBatchBytes) next_ = std::make_shared<Batch>();
-  const std::shared_ptr<Batch> batch = next_;
-  const size_t place = batch->asked.size();
-  batch->asked.push_back(handle);
-  batch->bytes += sizeof handle + handle.hint.size();
-  if (const Budget::Lease turn = turn_.take(); !batch->is_over) {
-    if (next_ == batch) next_.reset();
-    exchange(*batch);
-    batch->is_over = true;
-  }
-
+  const Question question = put(first_looks_, handle);
+  await(first_looks_, *question.batch);
   Attributes& attributes = capture.attributes;
   const Ownership shown = ownerOf(attributes);
-  const std::optional<Seen> seen = place < batch->seen.size() ? batch->seen[place] : std::nullopt;
+  const std::optional<Seen> seen = question.batch->at(question.place);
   if (seen && seen->owner == shown) {
     if (!refuted_.contains(shown)) sure_.insert(shown);
     return;
@@ -154,8 +202,13 @@ void answerOwnerDoubts(Repository& repository, const BackupParameters& parameter
   for (bool is_first = true;; is_first = false, sleepFor(kPoll)) {
     std::vector<std::pair<std::string, Ledger::Value>> open;
     tolerateLedger([&] { std::ranges::copy(ledger.list(folderOf(parameters)), std::back_inserter(open)); });
-    parallelFor(open.size(), kExchangesAtOnce,
-                [&](size_t i) { tolerateLedger([&] { answer(open[i].first, open[i].second, is_first); }); });
+    // A first look that is not answered costs a remark, so none waits long for second ones.
+    const Instant until = now() + kPatienceWithMount;
+    parallelFor(open.size(), kExchangesAtOnce, [&](size_t i) {
+      const auto& [key, value] = open[i];
+      if (now() < until || !key.starts_with(folderOf(parameters) + std::string(kSecondPrefix)))
+        tolerateLedger([&] { answer(key, value, is_first); });
+    });
   }
 }
 

@@ -110,13 +110,20 @@ void keepHiddenOwner(const Attributes& last, Attributes& attributes) {
   if (attributes.gid == kNobody) attributes.gid = last.gid;
 }
 
-void confirmOwner(Walk& walk, const Handle& handle, const std::optional<Previous>& previous, Capture& capture) {
+void confirmOwner(Walk& walk, const Handle& known, const std::optional<Previous>& previous, Capture& capture,
+                  const Step& step) {
+  OwnerDoubts& owners = *walk.source.owners;
   const Attributes& shown = capture.attributes;
-  const Attributes* last = previous && previous->id == handle.id ? &previous->record.attributes : nullptr;
-  if (shown.type == FileType::kUnknown || !walk.source.owners->doubts(shown, last)) return;
-  const bool is_as_saved = last != nullptr && last->uid == shown.uid && last->gid == shown.gid &&
-                           !walk.table(kNotesTable).get(noteKey({.reason = Note::kLacksAttributes, .id = handle.id}));
-  if (!is_as_saved) walk.source.owners->ask(capture.handle.id ? capture.handle : handle, capture);
+  if (shown.type == FileType::kUnknown) return;
+  const Handle& handle = capture.handle.id ? capture.handle : known;
+  const Attributes* last = previous && previous->id == known.id ? &previous->record.attributes : nullptr;
+  const bool is_as_saved = last != nullptr && last->uid == shown.uid && last->gid == shown.gid;
+  const auto was_listed = [&] {
+    return walk.table(kNotesTable).get(noteKey({.reason = Note::kLacksAttributes, .id = known.id})).has_value();
+  };
+  if (owners.isSuspect(step, handle.id) || (owners.doubts(shown, last) && (!is_as_saved || was_listed())))
+    return owners.ask(handle, capture);
+  if (!is_as_saved || last->ctime != shown.ctime || !previous->record.settled) owners.wantSecondLook(step, handle, shown);
 }
 
 bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
@@ -370,7 +377,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   }
   if (previous && previous->id == id && !walk.source.info().trust.all_xattrs)
     keepHiddenXattrs(previous->record, attributes);
-  confirmOwner(walk, file.node.handle, previous, capture);
+  confirmOwner(walk, file.node.handle, previous, capture, step);
   if (previous && previous->id == id && capture.lacks == EOVERFLOW)
     keepHiddenOwner(previous->record.attributes, attributes);
   if (previous && previous->id == id && capture.project_unread)

@@ -14,7 +14,8 @@
 #include "engine/survey.h"
 #include "monitor/standing.h"
 #include "repository/config.h"
-#include "restore/restore.h"
+#include "repository/holds.h"
+#include "restore/open_restores.h"
 #include "runner/backup_run.h"
 #include "upkeep/copy/alarm.h"
 
@@ -36,6 +37,10 @@ struct Status {
   size_t under_way = 0;      // of those; their number for the rest
 };
 
+std::string subjectOfRestore(const std::string& snapshot, const std::string& target) {
+  return fmt::format("restore of snapshot {} to {}", snapshot, sheaf::quoted(target));
+}
+
 void describe(Workspace& workspace, Status& status) {
   const Run run = withParameters(workspace, status.run);
   if (run.kind == kBackupKind) {
@@ -47,8 +52,7 @@ void describe(Workspace& workspace, Status& status) {
     if (!stage.state.empty()) status.rescan_reason = backupResultOf(stage.state).rescan_reason;
   } else if (run.kind == kRestoreKind) {
     const auto parameters = decode<RestoreParameters>(run.parameters);
-    status.subject =
-        fmt::format("restore of snapshot {} to {}", parameters.snapshot.id, sheaf::quoted(parameters.target.location));
+    status.subject = subjectOfRestore(parameters.snapshot.id, parameters.target.location);
     status.order = parameters.wishes.order;
     if (!status.order.empty()) status.under_way = waveOf(parameters, loadStage(workspace, run));
   }
@@ -213,6 +217,27 @@ void printAlarms(Session& session, const std::string& source) {
   }
 }
 
+// Those that have no run here: a quota has ended it, the restore is small, or its scratch lies elsewhere.
+void printHeldRestores(Session& session, const std::string& source, const std::vector<Status>& runs) {
+  for (const Listed& listed : parseListing(session.repository().store(), source)) {
+    for (const Hold& hold : readHolds(session.repository(), listed)) {
+      const bool stands = hold.of_a_run && (hold.lapses == Time{} || hold.lapses > wallClock());
+      if (!stands || !hold.reason.starts_with(kHeldForRestore)) continue;
+      const std::string target = hold.reason.substr(kHeldForRestore.size());
+      const std::string subject = subjectOfRestore(hold.snapshot.id, target);
+      if (std::ranges::count(runs, subject, &Status::subject) > 0) continue;
+      if (session.json) {
+        Json line{{"type", "unfinished_restore"}, {"source", source}, {"snapshot", hold.snapshot.id}, {"host", hold.host}};
+        setBytes(line, "target", target);
+        printJson(line);
+      } else {
+        fmt::print("  The {} on {} is NOT finished. If it has stopped, the same command resumes it, and `sheaf hold "
+                   "--release {}` gives it up.\n", subject, hold.host, hold.snapshot.id);
+      }
+    }
+  }
+}
+
 void printUnreleasedViews(Session& session, const std::string& source) {
   Repository& repository = session.repository();
   for (const std::string& path :
@@ -231,6 +256,7 @@ void printSources(Session& session, const RunChoice& choice, const std::vector<S
     if (!choice.names({.name = run_name}) && std::ranges::none_of(runs, isItsRun)) continue;
     printStanding(standing, projectsOf(session.repository(), standing), session.json);
     printUnreleasedViews(session, standing.name);
+    printHeldRestores(session, standing.name, runs);
     if (is_vault) printAlarms(session, standing.name);
     if (!standing.newest || standing.newest->pending == 0) continue;
     // Its source may have been removed since.

@@ -12,6 +12,7 @@
 #include "source/posix/holes.h"
 #include "source/posix/subvolumes.h"
 #include "source/posix/tiers.h"
+#include "source/posix/unmarked.h"
 #include "source/versions/mappings.h"
 #include "source/versions/server_clock.h"
 
@@ -125,6 +126,7 @@ Duration takeDirectory(const Tree& tree, Found& found, Moment moment, const Capt
   } else if (!request.status_only) {
     readAttributes(tree, found, capture);
   }
+  if (!request.status_only) markIfBeingRestored(found.node, capture.attributes);
   if (!request.status_only && isAutomounter(tree, found) && mayHideNames(found.node, found.parts->volume.mount()))
     capture.lacks = kUnlistedMounts;
   capture.version = version.number;

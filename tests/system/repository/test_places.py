@@ -7,6 +7,7 @@ import pytest
 
 from mounts import Local, Overlay, needs_root, unmount
 from programs import PASSWORD, Sheaf, run, wait_until
+from restore.scenes import Remote
 from servers import Minio
 from trees import write
 
@@ -114,6 +115,22 @@ def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path, kind, s
     repo("backup", tree, *SMALL, code=1)
     repo("rebuild-ledger")
     repo("backup", tree, *SMALL)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, reason="README: a clone behind the same export answers every call alike")
+def test_a_clone_behind_the_same_export_keeps_off_the_ledger(owned, tree, tmp_path):
+    disk = owned(Local, "ext4")
+    export = owned(Remote, disk.path, True)
+    repo = owned(Sheaf, export.path / "repo")
+    repo("init", "--ledger", tmp_path / "ledger")
+    repo("backup", tree, *SMALL)
+    export.stop()
+    unmount(disk.path)
+    shutil.copy(disk.image.rename(tmp_path / "original"), disk.image)
+    disk.mount()
+    owned(lambda _: Remote(export.path, disk.path, True))
+    repo("backup", tree, *SMALL, code=1)
 
 
 def test_a_wrong_password_is_told_with_its_repository(repo, tmp_path):

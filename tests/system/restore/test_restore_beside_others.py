@@ -39,6 +39,22 @@ def test_a_home_that_was_saved_half_restored_is_not_proved_and_locks_nobody_out(
     repo("projects")
 
 
+@needs_root
+def test_without_xattrs_a_restores_record_tells_its_directories_from_a_users(repo, owned):
+    home = tree(owned(Local, "ramfs").path / "home", SAVED)
+    (home / "bob").chmod(0o1700)
+    assert repo.backup(home, *ONE)["skipped"] == 0
+    shutil.rmtree(home / "ann")
+    command = ("restore", "latest", home, "--project", "ann", *OVER)
+    interrupt(start_until(repo, "files", *command))
+    half = repo.backup(home, *ONE)["snapshot"]
+    listed = {line["path"] for line in repo.json("skipped", half) if line["reason"] == "being_restored"}
+    assert listed - {"bob"} == {"ann", "ann/thesis"}
+    repo(*command, *GO_ON)
+    assert ("inexact", "ann") in remarks(repo("restore", half, home, *OVER, "--json", code=3))
+    assert (home / "ann").stat().st_mode & 0o7777 == 0o755 and repo.backup(home, *ONE)["skipped"] == 0
+
+
 @needs_strace
 @pytest.mark.parametrize("moved", [False, True])
 def test_a_chosen_file_is_replaced_below_directories_that_are_only_busy(repo, tmp_path, moved):

@@ -104,3 +104,27 @@ def test_a_write_just_before_a_file_gives_way_to_a_directory_is_kept(repo, tmp_p
     wait_until(lambda: log.exists() and '"results"' in log.read_text(), "the rename")
     file.write_bytes(b"new work")
     assert let_go(restore)["kept"] == 1 and file.read_bytes() == b"new work"
+
+
+@needs_root
+@pytest.mark.parametrize("killed", [False, True])
+def test_a_server_that_is_away_does_not_put_off_the_beginning(repo, owned, simfs_up, tmp_path, killed):
+    """The new work is a symlink, which needs no data server."""
+    cluster = simfs_up("--preset", "empty", "--mds", 1, "--oss", 2)
+    top, target = owned(SimfsMount, cluster).path, owned(SimfsMount, cluster).path
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "mine", "untouched")), *ONE)
+    tree(top, b"damaged", "untouched")
+    (top / "mine").symlink_to("damaged")
+    simfs("down", cluster.folder, "oss1")
+    restore = repo.start(*(command := ("restore", "latest", target, *OVER, "--no-layouts")))
+    wait_until(lambda: list(top.glob(".sheaf-*/*-clocks")), "the reading of the clocks")
+    (top / "mine").unlink()
+    (top / "mine").symlink_to("new work")
+    if killed:
+        restore.process.kill()
+    simfs("up", cluster.folder)
+    if killed:
+        restore.kill()
+    result = repo(*command, "--json", code=None) if killed else restore.wait(code=None)
+    assert (top / "mine").is_symlink() and (top / "untouched").read_bytes() == SAVED
+    assert remarks(result) == [("kept", "mine")]

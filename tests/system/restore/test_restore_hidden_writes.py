@@ -257,3 +257,17 @@ def test_a_kill_while_the_root_is_taken_from_its_owner_leaves_its_rights_to_be_r
     os.chown(home, 5001, 5001)
     repo.start("restore", "latest", home, *OVER, prefix=(*killed_at("fchownat"), "-P", home)).wait(code=-9)
     repo("restore", "latest", home, *OVER)
+
+
+@needs_strace
+def test_a_kill_right_after_the_record_leaves_the_roots_rights_to_be_repaired(repo, home):
+    """As in seed 1398 of the seeded users, the root gets a ctime just after the one that counts as the beginning."""
+    home.chmod(0o700)
+    hold = ("strace", "-f", "-o", "/dev/null", "-e", "trace=mkdirat", "-e", "inject=mkdirat:delay_exit=500ms")
+    restore = repo.start("restore", "latest", home, *OVER, prefix=hold)
+    wait_until(lambda: list(home.glob(".sheaf-*")), "the staging directory")
+    os.utime(home)
+    wait_until(lambda: list(home.glob(".sheaf-*/*-record-*")), "the record")
+    restore.kill()
+    repo("restore", "latest", home, *OVER)
+    assert home.stat().st_mode & 0o777 == 0o755

@@ -27,11 +27,14 @@ def test_a_restore_that_a_quota_has_stopped_holds_its_snapshot(repo, owned, tmp_
     command = ("restore", "latest", out, *options, *ONE)
     assert "quota" in repo(*command, code=4).stderr
     assert snapshot in repo("hold").stdout
+    assert [line["target"] for line in repo("status", "--json").lines("unfinished_restore")] == [str(out)]
+    assert f"restore of snapshot {snapshot} to {out}" in repo("status").stdout
     repo.backup(write(file, b"later").parent, *ONE)
     run("btrfs", "qgroup", "limit", "none", out)
     repo.prefix = WEEKS_LATER
     repo(*command)
     assert (out / "file").stat().st_size == 3 * MIB and snapshot not in repo("hold").stdout
+    assert "restore" not in repo("status").stdout.replace(str(tmp_path), "")
 
 
 @needs_strace
