@@ -68,3 +68,17 @@ another source's snapshot for the last night's. With `keepWhatShortNightsLack` t
 
 `nights` started a pull and the copy's prune each at a time of its own within 10 s, and counted the prune as seen. But both take far less. A planted bug, by which prune takes the open pull for given up, failed none of 200 seeds.
 Starting both within 0.3 s found it in 2. The prune now waits until the pull has stored a segment, which finds it in 17. Without the bug, 1,500 new seeds passed. An event's count shows that it happened; only a planted bug shows that it mattered.
+
+## Planted bugs
+
+`--plant` puts in a bug for the simulator to find:
+
+| Bug | `tally` seeds that fail, of the first 1,000 |
+|---|---|
+| `ack-before-sync` | 792 |
+| `no-fencing` | 28 |
+| `steal-drops-task` | 729 |
+| `phase-ends-early` | 220 |
+| `list-loses-segment` | 263 |
+
+`bundle-without-rows-goes` makes a prune delete what another has just written. It fails 7 of the first 400 seeds of `nights`.

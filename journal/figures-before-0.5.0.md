@@ -188,3 +188,38 @@ All three runs were `complete` with the right count, and the judge passed the la
 |---|---|---|
 | 40.1, 38.2, 42.0 | 46.6, 46.1, 47.9 | 86%, 83%, 88% |
 
+
+## 0.4.0 beside 0.5.0
+
+These runs took turns. [The manual](../docs/performance.md) has their methods. "Sheaf" is 0.5.0.
+
+| Work | `./dev bench`, `--scale` | Sheaf | 0.4.0 | Bare | Sheaf over bare |
+|---|---|---|---|---|---|
+| 300,000 tiny files, cold: full, s | `cold_tiny`, 0.3 | 4.80 (4.78–4.93) | 7.5 (7.1–7.8) | 4.25 (4.21–4.35) | 1.13 |
+| A rescan, s | | 0.66 (0.64–0.70) | 0.85 (0.84–0.98) | 0.38 (0.37–0.39) | 1.7 |
+| The same, warm: full, s | `warm_tiny`, 0.3 | 0.79 (0.76–0.81) | 0.98 (0.96–1.01) | 0.18 (0.17–0.20) | 4.5 |
+| A rescan, s | | 0.39 (0.39–0.40) | 0.58 (0.56–0.61) | 0.059 (0.055–0.062) | 6.5 |
+| Its CPU, µs a file | | 15.3 (15.2–15.7) | 16.7 (16.5–17.4) | 3.7 (3.5–3.7) | 4.1 |
+| That CPU with 400,000 files on 7 cores | `warm_tiny`, 0.4 | 8.9 | 8.9 | 2.9 | 3.1 |
+| Restore of 300,000 tiny files to ext4, with the sync, s (two runs) | `restore_tiny`, 1.2 | 6.0–6.1 | 8.4 | 4.7 | 1.3 |
+| 15,000 tiny files through the simfs mount at 3 ms a request: full, s | `distant`, 0.3 | 3.7 (3.5–3.9) | 3.8 (3.7–4.3) | 2.5 (2.4–2.7) | 1.48 |
+| A rescan, s | | 2.4 (2.3–2.6) | 5.6 (4.9–5.7) | 2.0 (2.0–2.1) | 1.2 |
+| Two copies of `/usr/share` and `/usr/include`, cold: full, s | `cold_usr`, 0.6 | 13.4 | 16.3 | 7.3 | 1.8 |
+| A rescan, s | | 2.9 | 4.2 | 1.6 | 1.8 |
+
+| Work | Sheaf | 0.4.0 | Bare | Ratio of the medians |
+|---|---|---|---|---|
+| Backup, GB/s | 2.09 (2.03–2.24) | 1.64 (1.53–1.89) | 2.50 (2.44–2.59) | 1.20 of the bare time |
+| Its CPU, s a GB | 1.34 (1.24–1.35) | 2.20 (1.92–2.23) | 0.98 (0.96–1.04) | 0.61 of 0.4.0's |
+| Restore, GB/s | 0.82 (0.76–1.20) | 0.77 (0.60–1.65) | 1.05 (0.77–1.38) | 1.29 of the bare time |
+| Its CPU, s a GB | 1.13 (1.03–1.17) | 2.08 (1.77–4.45) | 0.86 (0.86–0.94) | 0.54 of 0.4.0's |
+| Left in the page cache | 0% | 100% | 0% | |
+
+| Work | Sheaf | 0.4.0 | restic |
+|---|---|---|---|
+| Backup to the distant store, GB/s | 1.92 (1.91–1.93) | 0.95 (0.92–1.04) | |
+| Its CPU, s a GB | 2.6 (2.2–3.3) | 2.5 (2.4–2.9) | |
+| Backup to MinIO, GB/s | 1.01 (0.98–2.93) | 0.94 (0.77–2.18) | 0.35 (0.33–0.56) |
+| Restore from MinIO into memory, GB/s | 1.30 (1.28–3.44) | 1.33 (1.10–3.37) | 1.06 (1.00–2.13) |
+
+With tiny files from `simfs://`, 0.5.0 had 1.08 (0.98–1.14) of 0.4.0's rate, with 1.03 (0.98–1.07) of its CPU.

@@ -19,3 +19,21 @@ In this benchmark `verify` compares nothing with the source, since no version vo
 
 **The release's three runs missed twice restic's rate** for `restore` (1.75) and `dump` (1.7). The machine's cores waited 497 s for their host during them, against 0.6 s during the run above. They were not repeated.
 The restore from MinIO fared alike: 1.71 times restic's rate in one run on the quiet host, and a median of 1.23 on the other, where 1.3 was wanted.
+
+## On an overloaded host
+
+2 GiB in four files that compress 2:1 (`./dev bench commands_large --repeat 3`). The host was overloaded during these runs.
+
+| Command | Sheaf | restic | Ratio |
+|---|---|---|---|
+| `restore` | 1.12 (1.09–1.30) | 1.96 (1.73–2.03) | 1.75 |
+| `copy` | 1.52 (1.42–1.56) | 8.0 (7.6–9.6) | 5.2 |
+| `check` | 0.31 (0.29–0.35) | 0.72 (0.66–0.72) | 2.3 |
+| `check --read-data` | 0.74 (0.73–0.74) | 1.58 (1.37–1.58) | 2.1 |
+| `verify`, which restic lacks | 1.06 (1.00–1.07) | | |
+| `find` | 0.12 (0.12–0.13) | 0.69 (0.58–0.75) | 5.7 |
+| `du`; restic's `stats` | 0.12 (0.12–0.12) | 0.67 (0.65–0.71) | 5.4 |
+| `diff` | 0.14 (0.14–0.16) | 0.74 (0.73–0.76) | 5.3 |
+| `ls -lR` | 0.13 (0.13–0.14) | 0.72 (0.72–0.75) | 5.7 |
+| `dump` | 0.90 (0.85–0.93) | 1.56 (1.44–1.57) | 1.7 |
+| `mount`, then `tar` of all | 6.5 (6.1–7.1) | 13.3 (12.8–13.5) | 2.0 |

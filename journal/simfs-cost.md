@@ -62,3 +62,16 @@ Contents are 64-byte lines, half from a multiply-and-fold generator and half one
 its neighbours, and the profile has 4.3 GB made in 0.27 s. The socket costs eight times that. The client first collected a read's
 parts and then joined them; appending a part that arrives in its turn took a whole backup of one 4 GB file from 25.8 and 23.9 to
 22.0 s of CPU.
+
+## The tools
+
+One run each, on a 32-core AMD EPYC virtual machine that other work kept at a load of 50 to 90.
+
+| Command | On | Result |
+|---|---|---|
+| `judge` | 10 million files | 4 to 5 s, 33 CPU s with Sheaf's listing |
+| `judge --restored --restored-only` | 10 million tiny files | 50 s, 167 CPU s |
+| `judge --part 7/64`, on 8 cores | 1.5 million files, of which 600,000 had changed | 5 s and 0.5 GB, mostly for the history, which every part reads |
+| `diff` | 10 million tiny files, 8 metadata servers on each side | 38 s, 245 CPU s |
+| `churn --files 1000000` | 10 million files, 8 metadata servers | 7 s, 10.0 million log records |
+| `stat` through the mount | one directory, 128 threads | 12,000 and 20,000 a second in two runs |
