@@ -32,10 +32,16 @@ def has_concluded(asked: Line) -> bool:
                                           for line in asked["lines"] if asked["words"][0] == "backup")
 
 
+def has_ended(asked: Line) -> bool:
+    """A deadline can come between a backup's publishing and its end. Its summary then has no stages."""
+    return has_concluded(asked) and all(line.get("stages") != 0 for line in asked["lines"]
+                                        if asked["words"][0] == "backup" and line["type"] == "summary")
+
+
 def may_be_open(attempts: list[Line], during: Line) -> bool:
     """Whether one of these requests for a run was at work, or the last before had left it unfinished."""
     begun = sorted((asked for asked in attempts if asked["began"] < during["ended"]), key=itemgetter("ended"))
-    return bool(begun) and (overlap(begun[-1], during) or not has_concluded(begun[-1]))
+    return bool(begun) and (overlap(begun[-1], during) or not has_ended(begun[-1]))
 
 
 class Checker:

@@ -104,7 +104,7 @@ class Site:
         left = command.running()
         command.kill()
         del self.running[command]
-        lines = [{key: value for key, value in line.items() if key != "stages"}
+        lines = [{key: len(value) if key == "stages" else value for key, value in line.items()}
                  for line in command.lines() if line["type"] not in ("progress", "checkpoint", "steal")]
         asked: Line = dict(
             number=number, repo=repo, host=host, words=list(map(str, words)), began=began, ended=time.time(),
