@@ -30,6 +30,7 @@ struct View {
   // Mounts and subvolumes of the live source that have no place in it, as after a rename above them. True for a
   // subvolume with entries, which counts even if no mounts are crossed.
   std::map<Bytes, bool> unplaced;
+  std::map<Bytes, Bytes> anchors;  // for `mounts`, where inode numbers last: see posix::anchorOf()
   bool operator==(const View&) const = default;
 };
 

@@ -55,8 +55,6 @@ bool lacksMountOf(const MountMark& fewer, const MountMark& more) {
   return fewer.count < more.count && fewer.top != more.top;
 }
 
-bool hasLastingNumbers(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
-
 Node openAbsolute(ByteView path) {
   const Node top = checked(Node(::open("/", O_PATH | O_CLOEXEC), O_PATH));
   return checked(top.openBeneath(path.substr(path.empty() ? 0 : 1), O_PATH));

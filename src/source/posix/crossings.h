@@ -14,6 +14,9 @@ namespace sheaf::posix {
 // The paths from `directory`, an absolute path, of those mounts that lie below it.
 std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mounts);
 
+// Whether a directory keeps its inode number.
+inline bool hasLastingNumbers(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
+
 // A crossed mount that goes during a run is an error: its files are untouched, and cannot be read.
 constexpr int kMountGone = ENODEV;
 // So is one that comes between a file's listing and its reading.

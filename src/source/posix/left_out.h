@@ -9,6 +9,10 @@
 
 namespace sheaf::posix {
 
+// What tells the mount or subvolume that has this name in a live directory from any that may get its path later.
+// It asks nothing of a mount, which may hang.
+Bytes anchorOf(const Node& directory, ByteView name, bool is_subvolume, bool is_local);
+
 // The mounts and subvolumes below a live source that its view lacks. In their places the view shows what they cover.
 // It does not change once made, so any thread may use it.
 class LeftOut {
@@ -19,6 +23,9 @@ class LeftOut {
   bool has(ByteView path) const { return paths_.contains(path); }
   // Whether the path leads to one, or into it.
   bool holds(ByteView path) const;
+  // Opens such a path in the live source. The view cannot show a rename above one, so this refuses if another
+  // directory or subvolume has taken its place.
+  Node open(ByteView path, int flags) const;
   // Whether this is the object that the view shows for one. A file may have other links.
   bool isPlaceholder(const Status& status) const {
     return placeholders_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
@@ -34,7 +41,9 @@ class LeftOut {
   std::set<std::tuple<uint32_t, uint32_t, uint64_t>> placeholders_;
   std::map<Bytes, bool> subvolumes_;
   std::vector<Bytes> snapshots_;
+  std::map<Bytes, Bytes> anchors_;
   Node live_;
+  bool is_local_ = false;
 };
 
 }  // namespace sheaf::posix

@@ -127,7 +127,7 @@ Found Tree::findIn(const Node& directory, const Bytes& name, Trail trail, Openin
   }
   if (!node && errno == ENAMETOOLONG && name.size() > NAME_MAX) refuse(Outcome::kAbsent);
   if (!node && errno == ELOOP) node = ancestorNamed(directory, name);
-  if (node && cross_mounts_ && left_out_->has(trail.path)) node = left_out_->live().openBeneath(trail.path, O_PATH);
+  if (node && cross_mounts_ && left_out_->has(trail.path)) node = left_out_->open(trail.path, O_PATH);
   return describe(checked(std::move(node)), std::move(trail), /*by_name=*/true);
 }
 
@@ -226,7 +226,7 @@ Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
     if (top.node && partsOf(top, /*by_name=*/true) == nullptr && point != trail.path)
       return follow(root_.node, trail, id, opening);
   }
-  Node node = openAs(opening, [&](int flags) { return topFor(trail.path).openBeneath(trail.path, flags); });
+  Node node = openAs(opening, [&](int flags) { return openPath(trail.path, flags); });
   if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
   if (node) {
     Found found = describe(std::move(node), trail, /*by_name=*/true);
@@ -235,8 +235,8 @@ Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
   return follow(root_.node, trail, id, opening);
 }
 
-const Node& Tree::topFor(ByteView path) const {
-  return cross_mounts_ && left_out_->holds(path) ? left_out_->live() : root_.node;
+Node Tree::openPath(ByteView path, int flags) const {
+  return cross_mounts_ && left_out_->holds(path) ? left_out_->open(path, flags) : root_.node.openBeneath(path, flags);
 }
 
 // Name by name, to see where the way ends, and why.
@@ -347,7 +347,7 @@ const Parts* Tree::partsOf(Found& found, bool by_name) const {
   if (found.status.stx_mnt_id != root_.status.stx_mnt_id && !crossings_->isSelfBound(found.status.stx_mnt_id)) {
     if (!cross_mounts_) return nullptr;
     parts = &crossings_->partsOf(found.node, found.status, [&](const Bytes& path) {
-      return describe(checked(topFor(path).openBeneath(path, O_PATH)), {.path = path}, /*by_name=*/false).handle.id;
+      return describe(checked(openPath(path, O_PATH)), {.path = path}, /*by_name=*/false).handle.id;
     });
   }
   return parts->traits().handles == Traits::kBtrfs && found.status.stx_ino == kBtrfsStubInode ? nullptr : parts;

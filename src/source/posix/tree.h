@@ -87,7 +87,7 @@ class Tree {
   Found findMountPoint(ObjectId id) const;
   Found findByHint(const Handle& handle, Opening opening) const;
   Found findByPath(ObjectId id, const Trail& trail, Opening opening) const;
-  const Node& topFor(ByteView path) const;
+  Node openPath(ByteView path, int flags) const;
   Found follow(const Node& start, const Trail& trail, ObjectId id, Opening opening) const;
   Found describe(Node node, Trail trail, bool by_name) const;
   const Parts* partsOf(Found& found, bool by_name) const;

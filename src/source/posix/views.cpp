@@ -14,6 +14,7 @@
 #include "posix/mount_identity.h"
 #include "source/identity/filesystem.h"
 #include "source/posix/crossings.h"
+#include "source/posix/left_out.h"
 #include "source/posix/subvolumes.h"
 #include "source/versions/server_clock.h"
 
@@ -153,16 +154,36 @@ bool lacksPlace(const Node& live, const Node& root, ByteView path) {
   return inode(parent) != inode(checked(live.openBeneath(above, O_PATH)));
 }
 
-// One that lies in another is reached through that.
-void addIfUnplaced(const Node& live, const Node& root, const Bytes& path, bool is_subvolume, View& view) {
+// Such a one is reached through the other.
+bool liesInAnother(ByteView path, const View& view) {
   for (ByteView above = splitPath(path).first; !above.empty(); above = splitPath(above).first) {
     if (std::ranges::binary_search(view.mounts, above) || std::ranges::binary_search(view.snapshots, above) ||
         view.unplaced.contains(Bytes(above)))
-      return;
+      return true;
   }
+  return false;
+}
+
+void addIfUnplaced(const Node& live, const Node& root, const Bytes& path, bool is_subvolume, View& view) {
+  if (liesInAnother(path, view)) return;
   bool lacks = true;
   std::ignore = Dispatcher::guarded([&] { lacks = lacksPlace(live, root, path); });
   if (lacks) view.unplaced[path] = is_subvolume && mayHaveOwnEntries(live, path, view);
+}
+
+// What has just left its path gets an anchor that nothing matches.
+void addAnchors(const Node& live, View& view) {
+  const Traits& traits = traitsOf(mountOf(live).type);
+  if (!hasLastingNumbers(traits)) return;
+  for (const Bytes& path : view.mounts) {
+    if (liesInAnother(path, view)) continue;
+    const auto [above, name] = splitPath(path);
+    const Outcome outcome = Dispatcher::guarded([&] {
+      const Node directory = checked(live.openBeneath(above, O_PATH));
+      view.anchors[path] = anchorOf(directory, name, view.subvolumes.contains(path), traits.local);
+    });
+    if (outcome.error == ENOENT) view.anchors[path] = "";
+  }
 }
 
 // Returns all subvolumes below the source that are no views, in order.
@@ -247,6 +268,8 @@ void describeView(View& view, const std::string& source) {
     if (!root) return;
     const std::vector<Bytes> subvolumes = addLackingSubvolumes(live, root, view);
     std::ranges::sort(view.mounts);
+    // First, so that no rename can come between the check of a place and its anchor.
+    addAnchors(live, view);
     for (const Bytes& path : view.mounts) addIfUnplaced(live, root, path, /*is_subvolume=*/false, view);
     for (const Bytes& path : subvolumes) addIfUnplaced(live, root, path, /*is_subvolume=*/true, view);
     std::erase_if(view.mounts, [&](const Bytes& path) { return view.unplaced.contains(path); });

@@ -155,6 +155,33 @@ def test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over(repo, owne
     assert_restores_as(repo, home)
 
 
+@pytest.mark.parametrize("kind, change", [
+    ("mount", "mv a/b/p t && mkdir -p a/b/p/data"), ("subvolume", "mv a/b/p t && mkdir -p a/b/p/data"),
+    ("mount", "mv a/b/p t && mv a/b/q a/b/p && mv t a/b/q"), ("subvolume", "mv a/b/p t && mv a/b/q a/b/p && mv t a/b/q"),
+    ("subvolume", "mv a/b/p/data t && btrfs subvolume create a/b/p/data")])
+def test_nothing_takes_the_place_of_a_mount_that_moves_while_the_view_is_read(repo, owned, home, kind, change):
+    for folder in "pq":
+        data = home / "a/b" / folder / "data"
+        data.parent.mkdir()
+        if kind == "mount":
+            owned(Local, "tmpfs", data)
+        else:
+            run("btrfs", "subvolume", "create", data)
+        write(data / f"of {folder}", b"text")
+    view = ("--make-view", f"echo {snapshot(home, home.parent / 'view', '-r')}", "--cross-mounts")
+    with held_at(home.parent / "view/a", repo, home, *view) as backup:
+        run("sh", "-c", change, cwd=home)
+    try:
+        backup.wait(3)
+        assert b"a/b/p/data" in listed(repo) and not {b"a/b/p/data/of q", b"a/b/q/data/of p"} & set(repo.paths())
+        run("btrfs", "subvolume", "delete", home.parent / "view")
+        repo.backup(home, *made_by_command(home), "--cross-mounts", *FEW)
+        assert_restores_as(repo, home)
+    finally:
+        if kind == "mount" and (home / "t").exists():
+            unmount(home / "t/data")
+
+
 @pytest.mark.parametrize("options", [[], ["--cross-mounts", "--exclude", "data"]])
 def test_a_mount_that_is_not_to_be_read_may_move_after_the_view_is_made(repo, owned, home, options):
     fill(owned(Local, "tmpfs", home / "a/data").path / "inner")
