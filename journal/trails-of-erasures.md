@@ -14,5 +14,6 @@ A trail has only ids for which the filesystem vouches, with that filesystem's la
 
 **When it counts.** The first idea was that every later erasure of the same path starts from it. But a file that was handed to a colleague after the erasure, and saved again, would then go when somebody repeats the command to see the receipt.
 So a trail counts until one erasure in that repository has followed it and left no snapshot. `--keep-elsewhere` neither writes nor follows one.
+That was not enough: [a copy that is made later](bugs/an-old-trail-took-a-colleagues-file.md) has no such erasure.
 
 **A vault** erases nothing because a trail has come. A hostile origin could forge one that widens the vault's own `erase --everywhere`, but it could as well send a snapshot with those files at that path. Trails count against `--max-new`.

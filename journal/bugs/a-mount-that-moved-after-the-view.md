@@ -12,6 +12,10 @@
 
 **A tester of the fix** swapped two folders that each had a subvolume. I had let an empty directory serve as the place, since nothing is lost then. But each was saved with the other's files, and private ones came out in the open. Another parent now always means no place.
 
+**A tester of connectors** made the same renames while the backup ran. The check had been made once, as the run opened, and later the view's path was simply followed in the live tree. A rotated folder lost its subvolume from a `complete` snapshot, and `forget` then took its last copy. Swapped folders got each other's.
+Now the view notes an *anchor* for each: the inode of its live parent, and a subvolume's own id. Every way into the live tree goes through `LeftOut::open`, which opens the parent, compares, and goes on from that descriptor. A difference is an error of that entry, so it keeps its last version.
+A second check before the seal would have missed a swap that is undone. Where inode numbers do not last, as on FUSE, there is no anchor. That costs three to five more calls for each path that is opened in such a mount.
+
 **Cost.** A mount that is newer than the view also makes one night `partial`.
 
-**Test.** `test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over`, and the one after it.
+**Test.** `test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over`, and the two after it.

@@ -9,6 +9,11 @@ It compares digests, or reads both where one has none. What cannot be read count
 
 Sharing small files in the backup too would be one line. But it would mend no snapshot that exists, and cost every night a search.
 
-**Cost.** `erase --path` makes two more lookups for each small file. This was not measured at scale.
+**A tester of the fix** found three wrong guesses in it.
+- Larger files share their contents only from one night to the next. After `--full`, or a deletion and a restore, they share nothing. So every size is now compared, a large file by the digests of its chunks.
+- An erasure by owner was spared the search. But `--everywhere` also takes a file's versions of later owners, and those have namesakes.
+- Directories counted as one if they had ever had one name. So an equal file in a second folder that was once called `new` went too. Each name now carries the snapshots in which it led there.
 
-**Test.** `test_small_files_count_that_had_the_same_path_and_bytes`.
+**Cost.** `erase --path` makes two more lookups for each file. This was not measured at scale.
+
+**Tests.** `test_files_count_that_had_the_same_path_and_bytes`, and the two after it.

@@ -44,9 +44,9 @@ void noteRows(Tools& tools, Namesakes& namesakes, VersionCursor& objects, Chosen
       const ObjectRecord record = decodeRecord(objects.row()->value);
       const Bytes traits = traitOf(tools, idKey(keyId(key))) + traitOf(tools, encode(record.attributes.uid));
       chosen.traits[traits].add(objects.won() & chosen.snapshots);
-      // By owner, all of those are chosen anyway.
-      if (!tools.selection.path.empty()) {
-        for (const ContentRef& content : namesakes.contentsLike(keyId(key), record))
+      // All that the selected owner has is chosen anyway.
+      if (tools.selection.owner != record.attributes.uid) {
+        for (const ContentRef& content : namesakes.contentsLike(keyId(key), record, objects.won()))
           step.put(kContents, contentKey(content) + traits, {});
       }
     }

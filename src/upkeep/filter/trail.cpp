@@ -12,6 +12,7 @@ struct tagged::Schema<filter::Trail> {
     visit(optional(1), &filter::Trail::filesystems);
     visit(optional(2), &filter::Trail::ids);
     visit(optional(3), &filter::Trail::contents);
+    visit(optional(4), &filter::Trail::until);
   }
 };
 
@@ -34,6 +35,7 @@ void storeIds(Tools& tools, const Task& task, Step& step) {
     std::set<Bytes> labels;
     for (const size_t place : snapshots.places()) labels.insert(tools.state.snapshots[place].label);
     trail.filesystems.assign(labels.begin(), labels.end());
+    for (const Subject& subject : tools.state.snapshots) trail.until = std::max(trail.until, subject.info.started);
     store(tools, trail);
   }
 }
@@ -43,16 +45,23 @@ void storeContents(Tools& tools, const Task& task, Step& step) {
   if (!trail.contents.empty()) store(tools, trail);
 }
 
+// A file that only later snapshots have was saved anew after the erasure, and may be another user's by now.
 void follow(Tools& tools, const std::string& key, Step& step) {
   const auto trail = getSealed<Trail>(tools.repository.store(), tools.repository.sealer(), key);
   SnapshotSet snapshots;
+  SnapshotSet earlier;
   for (size_t place = 0; place < tools.state.snapshots.size(); ++place) {
-    if (std::ranges::count(trail.filesystems, tools.state.snapshots[place].label) > 0) snapshots.add(place);
+    const Subject& subject = tools.state.snapshots[place];
+    if (std::ranges::count(trail.filesystems, subject.label) > 0) snapshots.add(place);
+    if (subject.info.started <= trail.until) earlier.add(place);
   }
   for (const Bytes& each : trail.ids) {
     if (each.size() != kIdBytes) Decoder::malformed();
     const ObjectId id = keyId(each);
-    mark(step, kMet, recordKey(id), tools.kinOf(id, snapshots & tools.whereLasting(id)));
+    const SnapshotSet kin = tools.kinOf(id, snapshots & tools.whereLasting(id));
+    VersionCursor objects = tools.history().objects().scan(prefixRange(idKey(id)));
+    const auto isEarlier = [&](const auto& version) { return version.second.meets(kin & earlier); };
+    if (std::ranges::any_of(ObjectVersions(objects, id).records, isEarlier)) mark(step, kMet, recordKey(id), kin);
   }
   for (const Bytes& content : trail.contents) step.put(kContents, content, {});
 }

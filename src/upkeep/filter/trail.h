@@ -13,6 +13,7 @@ struct Trail {
   std::vector<Bytes> filesystems;  // the Subject::label of those on which the ids were chosen
   std::vector<Bytes> ids;          // idKey()
   std::vector<Bytes> contents;     // keys of kContents
+  Time until;                      // with ids: when the last of the searched snapshots was started
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

@@ -83,6 +83,23 @@ def test_a_copy_that_was_behind_finds_the_names_that_only_the_origin_could_tie(p
     plain("-r", copy, "check")
 
 
+@pytest.mark.parametrize("policy", [1, 9], ids=["forgotten", "kept"])
+def test_the_trail_of_an_earlier_erasure_takes_nothing_that_was_saved_anew_from_a_later_copy(plain, home, tmp_path,
+                                                                                             policy):
+    back_up(plain, home)
+    handed = (home / "leaver/letter").rename(home / "other/handed")
+    shutil.rmtree(home / "leaver")
+    back_up(plain, home)
+    plain(*EVERYWHERE)
+    write(home / "leaver/of the next", b"SECRET")
+    back_up(plain, home)
+    plain("forget", "--keep-last", policy, "--force")
+    plain.new_copy(copy := tmp_path / "copy", *SMALL)
+    plain("-r", copy, *EVERYWHERE)
+    assert plain("-r", copy, "dump", "latest", "other/handed").out == handed.read_bytes()
+    assert b"leaver" not in plain("-r", copy, "ls", "latest").out
+
+
 def stop_at_second_edition(bucket, *command):
     bucket.proxy.held.append("snapshots/home/0000000002-" + bucket.json("snapshots")[1]["id"] + "-v1.")
     erasure = bucket.start(*command)

@@ -1,4 +1,4 @@
-"""An erasure also takes the names that lie outside the catalog's tree, and the small files that had the same bytes."""
+"""An erasure also takes the names that lie outside the catalog's tree, and the files that had the same bytes."""
 
 import os
 import shutil
@@ -7,7 +7,7 @@ import pytest
 
 from mounts import needs_root
 from programs import run
-from trees import write
+from trees import MIB, write
 from upkeep import test_erase
 from upkeep.test_erase import ERASE, LEAVER, SMALL, back_up, holders, text
 
@@ -87,19 +87,20 @@ def test_no_name_ever_reaches_etcd(sheaf, etcd, home, tmp_path):
     assert "an erasure has removed the message" in sheaf("status", code=None).stdout
 
 
-def test_small_files_count_that_had_the_same_path_and_bytes(plain, tmp_path):
-    home, key, other = tmp_path / "home", text(b"SECRET", 400), text(b"public", 400)
+@pytest.mark.parametrize("size, kind", [(400, ()), (30000, ("--full",)), (5 * MIB, ("--full",))])
+def test_files_count_that_had_the_same_path_and_bytes(plain, tmp_path, size, kind):
+    home, key, other = tmp_path / "home", text(b"SECRET", size), text(b"public", size)
 
     def replace(path, contents):
         write(home / "new", contents).rename(home / path)
-        back_up(plain, home)
+        back_up(plain, home, *kind)
 
     write(home / "cy/ssh/key", other)
     back_up(plain, home)
     replace("cy/ssh/key", key)
     # As a restore does, with new ids for the directories too.
     shutil.copytree((home / "cy").rename(tmp_path / "old"), home / "cy")
-    back_up(plain, home)
+    back_up(plain, home, *kind)
     os.rename(home / "cy/ssh/key", home / "cy/moved")
     back_up(plain, home)
     replace("cy/moved", key)
@@ -111,6 +112,31 @@ def test_small_files_count_that_had_the_same_path_and_bytes(plain, tmp_path):
     plain("prune")
     assert holders(plain.path) == []
     assert plain("dump", plain.json("snapshots")[0]["id"], "cy/ssh/key").out == other
+
+
+@needs_root
+def test_they_count_too_for_a_file_that_the_owner_has_handed_over(plain, tmp_path):
+    home = tmp_path / "home"
+    os.chown(key := write(home / "key", text(b"SECRET", 400)), 1005, 0)
+    back_up(plain, home)
+    os.chown(key, 1006, 0)
+    back_up(plain, home)
+    run("sh", "-c", "cp -a key new && mv new key", cwd=home)
+    back_up(plain, home)
+    plain(*ERASE, "--owner", 1005, "--everywhere")
+    plain("prune")
+    assert holders(plain.path) == []
+
+
+def test_an_equal_file_stays_if_only_its_directory_has_had_the_same_path(plain, tmp_path):
+    home = tmp_path / "home"
+    for name in ("trial", "thesis"):
+        (home / "new").mkdir(parents=True)
+        back_up(plain, home)
+        write((home / "new").rename(home / name) / "settings", b"equal")
+    back_up(plain, home)
+    plain(*ERASE, "--path", "trial/settings")
+    assert plain.paths() == [b"thesis", b"thesis/settings", b"trial"]
 
 
 @needs_root
