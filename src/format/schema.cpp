@@ -155,6 +155,7 @@ struct Schema<PullDates> {
     visit(optional(3), &PullDates::counted);
     visit(optional(4), &PullDates::is_first);
     visit(optional(5), &PullDates::is_sifted);
+    visit(optional(6), &PullDates::spoilt);
   }
 };
 
@@ -193,6 +194,7 @@ struct Schema<SnapshotInfo> {
     visit(required(30), &SnapshotInfo::extracted_from);
     visit(optional(31), &SnapshotInfo::quiet_under);
     visit(optional(32), &SnapshotInfo::stepped_back_at);
+    visit(optional(40), &SnapshotInfo::last_full);
   }
 };
 

@@ -34,6 +34,7 @@ struct PullDates {
   Time counted;            // likewise, and not before the pull that came before
   bool is_first = false;   // its pull was the first of its source, so those are its own time
   bool is_sifted = false;  // its pull may have left contents out, which a later one may bring
+  uint64_t spoilt = 0;     // a digest of the damaged last copies among those
 
   bool operator==(const PullDates&) const = default;
 };
@@ -79,6 +80,8 @@ struct SnapshotInfo {
   // The sequence, in its origin, of the last night up to this one that built on an older snapshot than its predecessor.
   // That night may use more of a pack than the predecessor did.
   uint64_t stepped_back_at = 0;
+  // When the last full backup up to this one started. Releases before 0.6.0 noted none.
+  Time last_full;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }

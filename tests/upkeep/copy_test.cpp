@@ -2,6 +2,7 @@
 
 #include "upkeep/copy/copy.h"
 
+#include "backup/run/table_ids.h"
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "repository/holds.h"
@@ -46,6 +47,21 @@ TEST(Copy, ANightsCopyMovesOnlyWhatIsNew) {
     EXPECT_EQ(counter(copy.pull(origin), "bytes_stored"), 0);
     EXPECT_EQ(copy.repository.snapshots().size(), 2);
     EXPECT_EQ(countLastingHolds(copy.repository), 1);
+    copy.expectAllRestore();
+  });
+}
+
+TEST(Copy, TakesNoKeptPagesOfAListing) {
+  simulate(1, [] {
+    Site origin;
+    Site copy;
+    origin.put(kKeptPagesTable, idKey(Site::kRoot), "a name that the copy has erased");
+    begin(origin);
+    copy.pull(origin);
+    for (Site* site : {&origin, &copy}) {
+      const Snapshot snapshot = site->repository.load(site->repository.findSnapshot("latest"));
+      EXPECT_EQ(hasRows(snapshot.tables, kKeptPagesTable), site == &origin);
+    }
     copy.expectAllRestore();
   });
 }

@@ -233,7 +233,8 @@ void stageSnapshot(Planner& run) {
                    .files = base.files + totals.files,
                    .directories = base.directories + totals.directories,
                    .bytes = bytesAfter(run).value(),
-                   .stepped_back_at = state.result.stepped_back_at};
+                   .stepped_back_at = state.result.stepped_back_at,
+                   .last_full = state.mode == BackupMode::kFull ? parameters.started : base.last_full};
   describeLacks(run, snapshot.info);
   snapshot.info.supersedes = snapshot.info.pending > 0 && supersedesBase(run);
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;

@@ -8,6 +8,7 @@
 #include "table/buffered_sink.h"
 #include "table/lists.h"
 #include "table/writer.h"
+#include "upkeep/copy/offer.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf::copy {
@@ -155,7 +156,7 @@ void CatalogCopier::copyList(const ListCopy& copy, Step& step) {
 }
 
 void CatalogCopier::translate(const SnapshotInfo& info, Step& step) {
-  Snapshot snapshot = origin_.load(info);
+  Snapshot snapshot = loadForPull(origin_, info);
   snapshot.info.manifest.clear();
   for (auto& [id, table] : snapshot.tables) table = translated(table);
   step.put(kManifests, info.id, encode(snapshot));

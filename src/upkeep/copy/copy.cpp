@@ -54,13 +54,12 @@ void copyHolds(Repository& origin, Repository& destination) {
   }
 }
 
-// `before` may have the only sound version of a file that the next snapshot lacks. One hold serves all later pulls that
-// lack as many.
-void holdBeforeSpoilt(Repository& copy, const SnapshotInfo& before, uint64_t files) {
-  const std::string reason = fmt::format("later snapshots lack {} files whose last copies are damaged", files);
+// `before` may have the only sound version of a file that the next snapshot lacks, unless it lacks the very same.
+void holdBeforeSpoilt(Repository& copy, const SnapshotInfo& before, const SiftedSnapshot& next) {
+  if (next.spoilt == 0 || before.arrival.value_or(PullDates()).spoilt == next.spoilt_digest) return;
+  const std::string reason = fmt::format("later snapshots lack {} files whose last copies are damaged", next.spoilt);
   for (const Listed& listed : readListing(copy, before.source)) {
-    const bool may_serve = listed.id == before.id || before.arrival.value_or(PullDates()).is_sifted;
-    if (may_serve && std::ranges::count(readHolds(copy, listed), reason, &Hold::reason) > 0) return;
+    if (listed.id == before.id && std::ranges::count(readHolds(copy, listed), reason, &Hold::reason) > 0) return;
   }
   placeHold(copy, before, reason);
 }
@@ -197,14 +196,15 @@ class CopyProgram final : public Program {
           raiseAlarm(destination_, before, alarms.before.at(original.id));
         if (alarms.baselines.contains(original.source) && head.id == state.bases[original.source].id)
           holdBaseline(state.baselines.at(original.source), before, alarms.baselines.at(original.source));
-        if (state.sifted.contains(original.id) && state.sifted[original.id].spoilt > 0 && !before.id.empty() &&
-            !before.removed)
-          holdBeforeSpoilt(destination_, before, state.sifted[original.id].spoilt);
+        const bool is_sifted = state.sifted.contains(original.id);
+        const SiftedSnapshot sifted = is_sifted ? state.sifted.at(original.id) : SiftedSnapshot();
+        if (!before.id.empty() && !before.removed) holdBeforeSpoilt(destination_, before, sifted);
         auto snapshot = decode<Snapshot>(*manifest);
         snapshot.info = arrived(state.offered(original), state.newestFor(state.bases[original.source]), now,
                                 parameters_.guards.vault);
         if (alarms.quiet.contains(original.source)) snapshot.info.quiet_under = parameters_.guards.alarm_percent;
-        snapshot.info.arrival->is_sifted = state.sifted.contains(original.id);
+        snapshot.info.arrival->is_sifted = is_sifted;
+        snapshot.info.arrival->spoilt = sifted.spoilt_digest;
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run), publisher);
       }
@@ -441,7 +441,7 @@ class CopyProgram final : public Program {
     for (size_t place = 0; place < state.snapshots.size(); ++place) {
       const SnapshotInfo& info = state.snapshots[place];
       if (!heads.contains(info.source)) heads[info.source] = loadBase(state, info.source).value_or(Snapshot{}).tables;
-      Snapshot snapshot = offer_.repository().load(state.offered(info));
+      Snapshot snapshot = loadForPull(offer_.repository(), state.offered(info));
       snapshot.info = info;
       visit(place, snapshot, heads[info.source]);
     }

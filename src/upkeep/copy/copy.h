@@ -56,6 +56,7 @@ struct SiftedSnapshot {
   SnapshotInfo info;    // without that
   uint64_t erased = 0;  // names
   uint64_t spoilt = 0;  // likewise, of files that have no contents now
+  uint64_t spoilt_digest = 0;
 };
 std::vector<SiftedSnapshot> siftedSnapshotsIn(ByteView result);
 

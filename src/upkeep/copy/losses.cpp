@@ -35,12 +35,19 @@ struct Blame {
   SnapshotSet spoilt;
 };
 
+std::vector<SnapshotInfo> offeredIn(const State& state) {
+  std::vector<SnapshotInfo> offered = state.snapshots;
+  for (SnapshotInfo& info : offered) info = state.offered(info);
+  return offered;
+}
+
 class BlameWorker final : public Worker {
  public:
   BlameWorker(Repository& origin, Repository& copy, Services& services, const Stage& stage)
       : offer_(origin, copy, services.run),
         cache_(origin_.store(), origin_.sealer(), kCatalogCacheBytes),
-        losses_(services.cache, tableOf(stage.tables, kLosses)) {}
+        losses_(services.cache, tableOf(stage.tables, kLosses)),
+        staleness_(origin_, cache_, offeredIn(decode<State>(stage.state))) {}
 
   size_t width() const override { return kUpkeepWidth; }
 
@@ -58,7 +65,7 @@ class BlameWorker final : public Worker {
     // The next plan meets whatever cannot be read here, if it needs that.
     lossIn([&] {
       task.kind == kBlameSegments ? visitSharedObjects(cache_, task, step, trySegment)
-                                  : filter::scanLostRows(cache_, losses_, task, step, blameRow);
+                                  : filter::scanLostRows(cache_, losses_, staleness_, task, step, blameRow);
     });
     if (!blame.damaged.empty()) step.put(kBlamed, randomName(), encode(blame));
   }
@@ -68,6 +75,7 @@ class BlameWorker final : public Worker {
   Repository& origin_ = offer_.repository();
   SegmentCache cache_;
   TableReader losses_;
+  filter::Staleness staleness_;
 };
 
 bool isDamaged(const State& state, const SnapshotInfo& info) {
@@ -108,7 +116,7 @@ void beginBlame(Repository& origin, Stage& stage, State& state) {
   VersionPlanner pieces;
   for (size_t place = 0; place < state.snapshots.size(); ++place) {
     lossIn([&] {
-      Snapshot snapshot = origin.load(state.snapshots[place]);
+      Snapshot snapshot = loadForPull(origin, state.snapshots[place]);
       snapshot.info = state.snapshots[place];
       for (const auto& [id, table] : snapshot.tables) segments.add(place, snapshot, id);
       if (state.sifted.contains(snapshot.info.id)) snapshot.tables = origin.load(state.offered(snapshot.info)).tables;

@@ -1,5 +1,7 @@
 #include "upkeep/copy/offer.h"
 
+#include "backup/run/table_ids.h"
+
 namespace sheaf::copy {
 namespace {
 
@@ -50,6 +52,12 @@ Offer::Offer(Repository& origin, Repository& copy, const std::string& run)
     : paced_(origin.store()),
       store_(std::make_unique<OfferStore>(paced_, copy.store(), run)),
       repository_(*store_, *no_ledger_, origin.access().key) {}
+
+Snapshot loadForPull(Repository& origin, const SnapshotInfo& info) {
+  Snapshot snapshot = origin.load(info);
+  snapshot.tables.erase(kKeptPagesTable);
+  return snapshot;
+}
 
 void removeSiftedCatalogs(Repository& copy, const std::string& run) {
   std::vector<std::string> keys;

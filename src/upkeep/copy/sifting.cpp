@@ -52,6 +52,7 @@ class PassFilter final : public filter::Filter {
     sifted.info.manifest = key;
     const Sums gone = Sums{} - counts.sums;
     (pass_.mode == Mode::kGiveUpSpoilt ? sifted.spoilt : sifted.erased) += gone.files + gone.directories + counts.lost;
+    sifted.spoilt_digest += counts.spoilt;
     return encode(sifted);
   }
 

@@ -1,5 +1,6 @@
 // Once the names are chosen: an object stays in each snapshot in which one of its names does. That gives the new sums.
 
+#include "table/writer.h"
 #include "upkeep/filter/tasks.h"
 
 namespace sheaf::filter {
@@ -115,17 +116,51 @@ void cut(Tools& tools, const Task& task, Step& step) {
   counting.write(step);
 }
 
+// For the spoilt files whose records were not old, and so have none.
+class NewNotes {
+ public:
+  void add(ObjectId id, const SnapshotSet& snapshots) {
+    const Note note{.reason = Note::kUnreadable, .id = id, .error = Note::kDamagedCopyErrno};
+    for (const size_t place : snapshots.places()) rows_[place].add({noteKey(note), encode(note), /*stamp=*/1});
+  }
+
+  void write(Tools& tools, Step& step) {
+    CatalogSink sink(tools.services.run);
+    for (auto& [place, rows] : rows_)
+      step.put(kEntries, newEntriesKey(place, kNotesTable), encode(rows.drain(tools.repository.sealer(), sink)));
+    sink.storeTwice(tools.repository.store());
+  }
+
+ private:
+  std::map<size_t, RowBuffer> rows_;
+};
+
 void countSpoilt(Tools& tools, const Task& task, Step& step) {
   SumsByDirectory sums;
   Counting counting;
+  NewNotes notes;
   tools.visitObjects(kSpoilt, task, step, [&](ObjectId id, MarkCursor& marks, VersionCursor& objects) {
-    const SnapshotSet spoilt = marks.takeObject()[idKey(id)];
+    SnapshotSet spoilt = marks.takeObject()[idKey(id)];
     ObjectVersions object(objects, id);
-    for (auto& [record, snapshots] : object.records) snapshots.keep(spoilt);
+    // `~lost` has no notes, so there the names go too.
+    SnapshotSet lost;
+    for (const auto& [key, snapshots] : object.backlinks) {
+      if (!namesLost(key)) continue;
+      mark(step, kMet, key, snapshots & spoilt);
+      lost.add(snapshots);
+    }
+    spoilt.remove(lost);
+    for (auto& [record, snapshots] : object.records) {
+      snapshots.keep(spoilt);
+      if (record.old) continue;
+      notes.add(id, snapshots);
+      ++counting.in(snapshots).listed;
+    }
     sums.post(object.records, object.backlinks, /*adds=*/false);
   });
   sums.write(tools.history(), counting, step);
   counting.write(step);
+  notes.write(tools, step);
 }
 
 }  // namespace

@@ -42,7 +42,8 @@ class Sieve {
   // Of those that have lost it: the ones that keep it as the record of a file which was never read.
   SnapshotSet whereUnread(const Row& row, const SnapshotSet& snapshots) {
     if (has_names_ || parseObjectKey(row.key).part != ObjectPart::kRecord) return {};
-    return snapshots & spoilt_.at(row.key.substr(0, kIdBytes));
+    const ByteView id = row.key.substr(0, kIdBytes);
+    return (snapshots & spoilt_.at(id)) - objects_.at(id);
   }
 
  private:

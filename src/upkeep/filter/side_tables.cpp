@@ -133,7 +133,7 @@ void rewriteSide(Tools& tools, const SidePart& part, Step& step) {
   Table written = left.drain(tools.repository.sealer(), sink);
   append(written, moved.drain(tools.repository.sealer(), sink));
   sink.storeTwice(tools.repository.store());
-  step.put(kEntries, placeKey(part.place) + static_cast<char>(part.id) + randomBytes(kIdBytes), encode(written));
+  step.put(kEntries, newEntriesKey(part.place, part.id), encode(written));
   step.put(kCounts, placeKey(part.place) + randomBytes(kIdBytes), encode(counts));
 }
 
@@ -187,6 +187,8 @@ Snapshot filtered(Tools& tools, size_t place, const std::string& new_id) {
   snapshot.info.id = new_id;
   snapshot.info.manifest.clear();
   recount(snapshot.info, counts.sums, tools.selection);
+  snapshot.info.errors += counts.listed;
+  if (counts.listed > 0) snapshot.info.verdict = std::max(snapshot.info.verdict, Verdict::kPartial);
   snapshot.facts.is_filtered |= counts.dropped > 0;
   return snapshot;
 }

@@ -178,7 +178,7 @@ std::span<const StageRow<Lead>> stages() {
       {.id = "recount",
        .shown = "find",
        .plan = [](Lead& run) { run.scan(kSpoilt, kCountSpoilt); },
-       .jumps = {{nullptr, "cut"}}},
+       .jumps = {{nullptr, "lost"}}},
       {.id = "recall", .shown = "find", .plan = planRecalling},
       {.id = "traces", .shown = "find", .plan = planFindingTraces},
       {.id = "carried",

@@ -124,6 +124,8 @@ struct Counts {
   uint64_t lost = 0;       // chosen files in `~lost`, which no sum counts
   uint64_t dropped = 0;    // rows
   std::vector<uint64_t> notes = std::vector<uint64_t>(Lack::kPending + 1);  // that are left, by Lack::Why
+  uint64_t listed = 0;  // new notes, on files that have lost their contents
+  uint64_t spoilt = 0;  // the sum of hashes of all such contents
 
   void add(const Counts& more);
 };
@@ -183,6 +185,10 @@ inline Bytes placeKey(size_t place) {
   Bytes key;
   Encoder(key).fixed32(place);
   return key;
+}
+
+inline Bytes newEntriesKey(size_t place, TableId table) {
+  return placeKey(place) + static_cast<char>(table) + randomBytes(kIdBytes);
 }
 
 // Of one snapshot, from kCounts and from kEntries.

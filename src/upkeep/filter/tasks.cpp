@@ -9,6 +9,12 @@ namespace {
 constexpr uint64_t kMarksInTask = 8192;
 constexpr size_t kFanOut = 64;
 
+std::vector<SnapshotInfo> infosOf(const State& state) {
+  std::vector<SnapshotInfo> infos;
+  std::ranges::transform(state.snapshots, std::back_inserter(infos), &Subject::info);
+  return infos;
+}
+
 }  // namespace
 
 Matcher::Matcher(const Selection& selection, Sealer& sealer)
@@ -59,6 +65,7 @@ Tools::Tools(Repository& repository, const Selection& selection, const Stage& st
       state(decode<State>(stage.state)),
       matcher(selection, repository.sealer()),
       cache(repository.store(), repository.sealer()),
+      staleness(repository, cache, infosOf(state)),
       tables_(stage.tables) {
   for (size_t place = 0; place < state.snapshots.size(); ++place) {
     lineages_[state.snapshots[place].lineage].add(place);
@@ -116,6 +123,8 @@ void Counts::add(const Counts& more) {
   spared += more.spared;
   lost += more.lost;
   dropped += more.dropped;
+  listed += more.listed;
+  spoilt += more.spoilt;
   std::ranges::transform(notes, more.notes, notes.begin(), std::plus());
 }
 

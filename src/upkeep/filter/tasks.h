@@ -9,6 +9,7 @@
 #include "table/buffered_sink.h"
 #include "upkeep/filter/history.h"
 #include "upkeep/filter/marks.h"
+#include "upkeep/filter/stale.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf::filter {
@@ -56,6 +57,7 @@ class Tools {
   const State state;
   const Matcher matcher;
   SegmentCache cache;  // of the repository
+  Staleness staleness;
 
  private:
   const Tables& tables_;

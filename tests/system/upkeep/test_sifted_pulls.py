@@ -192,17 +192,64 @@ def test_a_damaged_last_copy_is_left_out_until_it_is_mended(site, size):
     assert site.there("dump", "latest", "file", code=None).out == contents
 
 
+def rotten_version(site, path, **more):
+    write(site.home / path, os.urandom(99_999), 0o600)
+    flip(bundle := max((site.repo.path / "packs" / site.night(**more)).iterdir(), key=os.path.getsize))
+    return bundle
+
+
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a listed file counts as a last copy")
-def test_a_damaged_last_copy_below_an_unreadable_directory_stops_no_pull(site):
+def test_a_sound_version_is_held_though_another_file_is_mended_as_it_is_damaged(site):
     site.repo.prefix = PLAIN_USER
-    closed = write(site.home / "closed/file", os.urandom(99_999)).parent
-    flip(max((site.repo.path / "packs" / site.night()).iterdir(), key=os.path.getsize))
+    write(site.home / "second", b"early", 0o600)
+    site.next_day()
+    bundle = rotten_version(site, "first")
+    os.chown(site.home / "first", NOBODY, 0)
+    for contents in (b"later", b"sound"):
+        write(site.home / "second", contents, 0o600)
+        last_sound = site.night(code=3)
+        site.pull(code=3)
+    rotten_version(site, "second", code=3)
+    os.chown(site.home / "second", NOBODY, 0)
+    flip(bundle)
+    site.night(code=3)
+    assert "the last copies of 1 skipped files" in site.pull(code=3).stderr
+    site.there("forget", last_sound, code=None)
+    assert site.there("dump", last_sound, "second").out == b"sound"
+    assert len(site.repo.json("-r", site.copy, "hold")) == 2
+
+
+@needs_root
+@pytest.mark.parametrize("where", ["closed/below", "moved"])
+def test_a_damaged_last_copy_below_an_unreadable_directory_stops_no_pull(site, tmp_path, where):
+    """What has moved there is in ~lost."""
+    site.repo.prefix = PLAIN_USER
+    closed = write(site.home / "closed/kept", b"public").parent
+    write(site.home / where / "file", b"sound")
+    first = site.night()
+    site.pull()
+    bundle = rotten_version(site, f"{where}/file")
+    contents = (site.home / where / "file").read_bytes()
+    (site.home / where).rename(closed / "below")
     closed.chmod(0o700)
     os.chown(closed, NOBODY, 0)
-    write(site.home / "other/notes", b"new work")
-    site.night(code=None)
-    site.pull(code=3)
+    for day in (b"monday", b"tuesday"):
+        write(site.home / "other/notes", day)
+        site.night(code=3)
+        assert "the last copies of " in site.pull(code=3).stderr
+        assert site.there("dump", "latest", "other/notes").out == day
+    assert "file" not in site.there("ls", "-R", "--with-lost", "latest").stdout and site.is_sound_and_clean()
+    assert ("closed/below/file" in site.there("skipped", "latest", code=None).stdout) == (where != "moved")
+    site.there("restore", "latest", tmp_path / "out", *SMALL, code=3)
+    assert (tmp_path / "out/closed/kept").read_bytes() == b"public"
+    site.there("forget", first, code=None)
+    assert site.there("dump", first, f"{where}/file").out == b"sound"
+    assert len(site.repo.json("-r", site.copy, "hold")) == 1
+    flip(bundle)
+    site.night(code=3)
+    assert "last copies" not in site.pull(code=3).stderr
+    site.there("restore", "latest", tmp_path / "mended", "--with-lost", *SMALL, code=3)
+    assert [path.read_bytes() for path in (tmp_path / "mended").rglob("file")] == [contents]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: --full stores no names anew")
