@@ -26,6 +26,7 @@
 #include "base/fiber.h"
 #include "browse/projects.h"
 #include "engine/partition.h"
+#include "model/rights.h"
 #include "repository/damage.h"
 #include "table/lists.h"
 
@@ -74,7 +75,7 @@ void weighHidden(CatalogView& catalog, const HiddenNames& part, Step& step) {
 // Whether the run has not read the true rights of what an earlier one has closed.
 bool isStillClosed(Walk& walk, ObjectId id, const ObjectRecord& record) {
   const Attributes last = walk.base().record(id).value_or(ObjectRecord{}).attributes;
-  return record.attributes.mode == last.mode && record.attributes.ctime == last.ctime;
+  return admitTheSame(record.attributes, last) && record.attributes.ctime == last.ctime;
 }
 
 // Whether a mount has come to a directory's name, or has left it, and what had that name is saved under another now.

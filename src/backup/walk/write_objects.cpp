@@ -9,6 +9,7 @@
 #include "backup/walk/look_entries.h"
 #include "backup/walk/postpone.h"
 #include "backup/walk/predecessors.h"
+#include "backup/walk/scans.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "backup/walk/write.h"
@@ -108,6 +109,17 @@ void keepHiddenOwner(const Attributes& last, Attributes& attributes) {
   if (last.ctime != attributes.ctime) return;
   if (attributes.uid == kNobody) attributes.uid = last.uid;
   if (attributes.gid == kNobody) attributes.gid = last.gid;
+}
+
+// The rights with which an earlier night has closed it may be its true ones by now. No record would show that reading.
+void unlistIfTrulyClosed(Walk& walk, const Previous& previous, const Attributes& now, Step& step) {
+  const ObjectRecord& last = previous.record;
+  const bool may_be_listed =
+      (last.attributes.mode & 077) == 0 && (!last.settled || last.old || now.type != FileType::kRegular);
+  if (!may_be_listed || !admitTheSame(now, last.attributes)) return;
+  const Bytes key = noteKey({.reason = Note::kClosed, .id = previous.id});
+  const Cursor rows = walk.table(kNotesTable).scan(prefixRange(key));
+  if (rows.row() && !isTonights(walk, *rows.row())) step.erase(kNotesTable, key);
 }
 
 void confirmOwner(Walk& walk, const Handle& handle, const std::optional<Previous>& previous, Capture& capture) {
@@ -371,6 +383,8 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   if (previous && previous->id == id && !walk.source.info().trust.all_xattrs)
     keepHiddenXattrs(previous->record, attributes);
   confirmOwner(walk, file.node.handle, previous, capture);
+  if (previous && previous->id == id && outcome.ok() && file.reading != FileTask::kSpare)
+    unlistIfTrulyClosed(walk, *previous, attributes, step);
   if (previous && previous->id == id && capture.lacks == EOVERFLOW)
     keepHiddenOwner(previous->record.attributes, attributes);
   if (previous && previous->id == id && capture.project_unread)
