@@ -147,6 +147,16 @@ void recount(auto& counted, const Sums& posted, const Selection& selection) {
   if (selection.extracts() || counted.bytes < INT64_MAX) counted.bytes = sums.bytes.value();
 }
 
+void addErrors(SnapshotInfo& info, uint64_t errors) {
+  Tally tally;
+  tally.add(Lack::kSkipped, info.skipped);
+  tally.add(Lack::kError, info.errors + errors);
+  tally.add(Lack::kOutOfReach, info.out_of_reach);
+  tally.add(Lack::kUnproved, info.unproved);
+  tally.add(Lack::kPending, info.pending);
+  tally.describe(info);
+}
+
 Table rewriteProjects(Tools& tools, size_t place, const Snapshot& snapshot, const std::string& new_id) {
   const bool extracts = tools.selection.extracts();
   Chosen chosen(tools, place);
@@ -187,8 +197,7 @@ Snapshot filtered(Tools& tools, size_t place, const std::string& new_id) {
   snapshot.info.id = new_id;
   snapshot.info.manifest.clear();
   recount(snapshot.info, counts.sums, tools.selection);
-  snapshot.info.errors += counts.listed;
-  if (counts.listed > 0) snapshot.info.verdict = std::max(snapshot.info.verdict, Verdict::kPartial);
+  if (counts.listed > 0) addErrors(snapshot.info, counts.listed);
   snapshot.facts.is_filtered |= counts.dropped > 0;
   return snapshot;
 }
