@@ -14,6 +14,15 @@
 
 **Costs.** On a server's mount the command lists one folder of the ledger five times a second. Each walker of a joiner waits about 0.2 s when it meets new owners, while its other work goes on. After the command's death, files of owners that are new to a walker are listed, and their restore has a remark.
 
-**What no sample can tell.** A mount that shows two pairs as one looks right on each file of the pair that it leaves alone. Only a second look at every file would show the others.
+## Two owners shown as one
 
-**Tests.** `test_joiners_owners.py`.
+Such a mount looks right on each file of the owner that it leaves alone, so no sample can tell. A second reader called that a bug. With 1042 shown as root, files were saved as root's, unlisted.
+
+**Fix.** The command has a second look at every new or changed object. A task asks once, at its end, so that it waits for one round and not for one per file. If an owner differs, the task is run again, and asks about that object as above.
+These questions have a queue and a rest of their own, and are answered after the others, since only those cost a remark if they time out.
+
+**Cost.** On a server's mount, each task of a joiner that meets a change ends 0.1 to 0.4 s later, and the command's machine makes one lookup for each such object, which counts against `--max-ops`. A walker asks about 64 KiB of handles at a time, which by that latency is a few thousand files a second. Without an answer it waits 10 s, and then asks nothing for a minute. None of this was timed at scale.
+
+**Open.** Without an answer a known owner is believed. A run that a joiner finishes alone gets the same answers on a sound site and on this one ([the proof](owners-on-another-mount.md#why-no-check-can-find-every-such-mount)), and to list all that it reads would put a remark on every restored file.
+
+**Tests.** `test_joiners_owners.py`. Its last test failed before, and is expected to fail without the command.

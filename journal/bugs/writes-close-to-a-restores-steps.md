@@ -20,9 +20,9 @@
 | Give all of simfs fine times | Backups would lose their hardest model, Lustre's whole seconds. |
 
 **No fix is possible** for the first second on a filesystem that tells only whole seconds. A write just before the beginning and one just after leave the same state, and the first must be replaced.
-Nor has any rename a condition: a write in the instant before it is lost if the walker is also killed before it has exchanged the two back.
+Nor has any rename a condition: see [a-write-and-a-kill-at-one-rename.md](a-write-and-a-kill-at-one-rename.md).
 
 **Cost.** On simfs, about ten more metadata requests for each replaced file, a few for each directory that is there, and one more record in its log. A rename now always journals its file, and a server keeps 16 bytes for each changed object.
 Without data versions, a damaged hard-linked file of over 1 GiB is read once, within one task. None of this was timed, and the use of Lustre's data version has run only on the mock.
 
-**Tests.** `test_restore_close_writes.py`; in `test_restore_hidden_writes.py`, the write just before the rename on simfs and the kill while the root is taken. All but the control failed before, as did `RestoreMeanwhile.AWriteBehindAnyReadingOfALinkedFileIsKept`.
+**Tests.** `test_restore_close_writes.py`; in `test_restore_hidden_writes.py`, the write just before the rename on simfs and the kill while the root is taken. `test_a_kill_right_after_the_record_*` stands for seed 1398, and fails each time if the record comes first. All but the control failed before, as did `RestoreMeanwhile.AWriteBehindAnyReadingOfALinkedFileIsKept`.

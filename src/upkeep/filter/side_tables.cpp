@@ -133,7 +133,7 @@ void rewriteSide(Tools& tools, const SidePart& part, Step& step) {
   Table written = left.drain(tools.repository.sealer(), sink);
   append(written, moved.drain(tools.repository.sealer(), sink));
   sink.storeTwice(tools.repository.store());
-  step.put(kEntries, placeKey(part.place) + static_cast<char>(part.id) + randomBytes(kIdBytes), encode(written));
+  step.put(kEntries, newEntriesKey(part.place, part.id), encode(written));
   step.put(kCounts, placeKey(part.place) + randomBytes(kIdBytes), encode(counts));
 }
 
@@ -145,6 +145,16 @@ void recount(auto& counted, const Sums& posted, const Selection& selection) {
   counted.directories = sums.directories;
   // A sum that has stopped at its limit tells nothing of what is left.
   if (selection.extracts() || counted.bytes < INT64_MAX) counted.bytes = sums.bytes.value();
+}
+
+void addErrors(SnapshotInfo& info, uint64_t errors) {
+  Tally tally;
+  tally.add(Lack::kSkipped, info.skipped);
+  tally.add(Lack::kError, info.errors + errors);
+  tally.add(Lack::kOutOfReach, info.out_of_reach);
+  tally.add(Lack::kUnproved, info.unproved);
+  tally.add(Lack::kPending, info.pending);
+  tally.describe(info);
 }
 
 Table rewriteProjects(Tools& tools, size_t place, const Snapshot& snapshot, const std::string& new_id) {
@@ -187,6 +197,7 @@ Snapshot filtered(Tools& tools, size_t place, const std::string& new_id) {
   snapshot.info.id = new_id;
   snapshot.info.manifest.clear();
   recount(snapshot.info, counts.sums, tools.selection);
+  if (counts.listed > 0) addErrors(snapshot.info, counts.listed);
   snapshot.facts.is_filtered |= counts.dropped > 0;
   return snapshot;
 }

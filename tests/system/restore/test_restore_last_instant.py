@@ -7,10 +7,10 @@ import pytest
 
 from kernel import needs_strace
 from mounts import SimfsMount, needs_root
-from programs import wait_until
+from programs import BIN, wait_until
 from restore.scenes import ONE, Remote, remarks
 from restore.test_restore_among_moves import OVER, SAVED, tree
-from restore.test_restore_close_writes import held
+from restore.test_restore_close_writes import held, let_go
 from restore.test_restore_hidden_writes import aged
 from trees import MIB, write
 
@@ -96,3 +96,21 @@ def test_a_write_that_cannot_have_its_name_back_goes_beside_it(repo, top, tmp_pa
     assert files_of(top) == {saved: b"newer work" if then == "written again" else SAVED,
                              f"a/{beside.name}": b"new work"}
     assert beside.name in result.stdout + result.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("killed", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, reason="README: without exchanges and links, only the walker keeps the old file"))])
+@pytest.mark.parametrize("where", ["server"])
+def test_without_links_the_write_is_kept(repo, top, tmp_path, killed):
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "a/file")), *ONE)
+    file = aged(tree(top, b"damaged", "a/file")) / "a/file"
+    repo.prefix = [BIN / "without_call", "linkat"]
+    restore = hold_at_rename(repo, tmp_path, file, *(command := ("restore", "latest", top, *OVER)))
+    file.write_bytes(b"new work")
+    if killed:
+        kill_after_rename(restore, file)
+        repo(*command, code=None)
+    else:
+        let_go(restore)
+    assert files_of(top) == {"a/file": b"new work"}
