@@ -40,7 +40,8 @@ Readings shownAt(Instant start, const std::function<Readings(int round, Instant&
   for (int round = 0; round < kMostRounds; ++round) {
     const Instant asked = now();
     Instant stamped;
-    for (const auto& [server, time] : stamp(round, stamped)) best[server] = std::max<int64_t>(best[server], time - (stamped - start) / 1ns);
+    for (const auto& [server, time] : stamp(round, stamped))
+      best[server] = std::max<int64_t>(best[server], time - (stamped - start) / 1ns);
     if (stamped - asked <= kQuick) break;
   }
   return best;

@@ -143,7 +143,8 @@ std::optional<RestoreRecord> Staging::earlierRecord() {
     });
     if (earlier || areas.empty()) return;
     Time since = top->status().ctime;
-    for (const Bytes& name : areas) since = std::min(since, top->statusOf(name).value_or(Attributes{.ctime = since}).ctime);
+    for (const Bytes& name : areas)
+      since = std::min(since, top->statusOf(name).value_or(Attributes{.ctime = since}).ctime);
     earlier = {.since = since};
   });
   return earlier;
@@ -170,7 +171,9 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   const Clocks clocks = measure(top->handle(), probes, start);
   if (clocks.areMany()) removeTree(*top, probes, {});
   if (!record.since || earlier_stamp) {
-    record.since = earlier_stamp ? clocks.lastChange(*earlier_stamp, earlier_stamp->status().ctime) : clocks.areMany() ? clocks.time() : made;
+    record.since = earlier_stamp      ? clocks.lastChange(*earlier_stamp, earlier_stamp->status().ctime)
+                   : clocks.areMany() ? clocks.time()
+                                      : made;
     const Bytes name = attempt_ + "-probe";
     record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}, {}), {}))->attributes());
     top->remove(name, FileType::kDirectory);

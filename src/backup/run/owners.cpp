@@ -78,7 +78,7 @@ OwnerDoubts::OwnerDoubts(Repository& repository, const BackupParameters& paramet
       folder_(folderOf(parameters)),
       has_doubts_(parameters.sure_owners.has_value()),
       sure_(parameters.sure_owners.value_or(std::set<Ownership>())),
- second_looks_{std::string(kSecondPrefix)} {}
+      second_looks_{std::string(kSecondPrefix)} {}
 
 bool OwnerDoubts::doubts(const Attributes& shown, const Attributes* last) const {
   if (!has_doubts_) return false;

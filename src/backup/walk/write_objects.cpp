@@ -135,7 +135,8 @@ void confirmOwner(Walk& walk, const Handle& known, const std::optional<Previous>
   };
   if (owners.isSuspect(step, handle.id) || (owners.doubts(shown, last) && (!is_as_saved || was_listed())))
     return owners.ask(handle, capture);
-  if (!is_as_saved || last->ctime != shown.ctime || !previous->record.settled) owners.wantSecondLook(step, handle, shown);
+  if (!is_as_saved || last->ctime != shown.ctime || !previous->record.settled)
+    owners.wantSecondLook(step, handle, shown);
 }
 
 bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {

@@ -227,12 +227,15 @@ void printHeldRestores(Session& session, const std::string& source, const std::v
       const std::string subject = subjectOfRestore(hold.snapshot.id, target);
       if (std::ranges::count(runs, subject, &Status::subject) > 0) continue;
       if (session.json) {
-        Json line{{"type", "unfinished_restore"}, {"source", source}, {"snapshot", hold.snapshot.id}, {"host", hold.host}};
+        Json line{
+            {"type", "unfinished_restore"}, {"source", source}, {"snapshot", hold.snapshot.id}, {"host", hold.host}};
         setBytes(line, "target", target);
         printJson(line);
       } else {
-        fmt::print("  The {} on {} is NOT finished. If it has stopped, the same command resumes it, and `sheaf hold "
-                   "--release {}` gives it up.\n", subject, hold.host, hold.snapshot.id);
+        fmt::print(
+            "  The {} on {} is NOT finished. If it has stopped, the same command resumes it, and `sheaf hold "
+            "--release {}` gives it up.\n",
+            subject, hold.host, hold.snapshot.id);
       }
     }
   }

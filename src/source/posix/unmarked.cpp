@@ -33,7 +33,9 @@ bool holdsRecord(const Node& directory) {
 
 // Of a chain of unfinished directories, only the first can be a restore's target.
 bool liesInTarget(const Node& directory) {
-  const auto where = [](const Status& s) { return std::tie(s.stx_mnt_id, s.stx_dev_major, s.stx_dev_minor, s.stx_ino); };
+  const auto where = [](const Status& s) {
+    return std::tie(s.stx_mnt_id, s.stx_dev_major, s.stx_dev_minor, s.stx_ino);
+  };
   for (Node at = directory.reopen(O_PATH); at;) {
     Node above(::openat(at.fd(), "..", O_PATH | O_CLOEXEC), O_PATH);
     const Status status = at.status(AT_STATX_DONT_SYNC);

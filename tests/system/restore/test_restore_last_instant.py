@@ -15,6 +15,7 @@ from restore.test_restore_hidden_writes import aged
 from trees import MIB, write
 
 pytestmark = needs_strace
+LINKAT = 37 if os.uname().machine == "aarch64" else 265
 PLACES = ["local", pytest.param("server", marks=needs_root), pytest.param("simfs", marks=needs_root)]
 
 
@@ -105,7 +106,7 @@ def test_a_write_that_cannot_have_its_name_back_goes_beside_it(repo, top, tmp_pa
 def test_without_links_the_write_is_kept(repo, top, tmp_path, killed):
     repo.backup(aged(tree(tmp_path / "source", SAVED, "a/file")), *ONE)
     file = aged(tree(top, b"damaged", "a/file")) / "a/file"
-    repo.prefix = [BIN / "without_call", "linkat"]
+    repo.prefix = [BIN / "without_call", LINKAT]
     restore = hold_at_rename(repo, tmp_path, file, *(command := ("restore", "latest", top, *OVER)))
     file.write_bytes(b"new work")
     if killed:
