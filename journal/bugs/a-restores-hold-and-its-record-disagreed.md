@@ -11,6 +11,15 @@
 **A wrong guess.** At first such a record was dropped, and `latest` restored. A tester of that fix repeated a stopped restore after a weekend, and got the backup of its own half-restored target, with exit 0.
 The two histories look the same, so neither snapshot may be called complete. A refusal would have stood until somebody deleted the record.
 
+**A second tester** found four rests.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A large restore that was given up by `hold --release` went on weeks later, with exit 0. If its snapshot had gone, every repeat failed. | Only a restore without a run was doubted | The same rule holds with a run. One whose snapshot is gone starts anew. |
+| One more stop made a stale record good again | The new attempt's hold made the restore look open, and the doubt lived in its process | The doubt is noted in the target first. |
+| A second stop after a day left no hold, though `sheaf hold` listed one | A hold is written once, and a lapsed one had its key | Each stop replaces it. Lapsed holds are not listed. |
+| "The same command again restores the latest" was false without `--overwrite` | That repeat keeps the old files | The message names the option. |
+
 A restore with checkpoints that cannot write to its repository has no hold. It notes that in the target, and then its record never gets old.
 
 **Cost.** A snapshot stays until the restore is repeated or `hold --release` is given. `sheaf hold` shows such a restore; `status` and `abort` do not, since it has no run.

@@ -7,11 +7,22 @@ namespace sheaf {
 namespace {
 
 constexpr ByteView kUnheld = "its snapshot could not be held";
+constexpr ByteView kInDoubt = "its snapshot is in doubt";
+
+void addNote(Target& target, const RestoreParameters& parameters, ByteView note) {
+  restoring::insist(parameters, "prepare", [&] { restoring::stagingOf(target, parameters).addNote(note); });
+}
 
 }  // namespace
 
-void noteAsUnheld(Target& target, const RestoreParameters& parameters) {
-  restoring::insist(parameters, "prepare", [&] { restoring::stagingOf(target, parameters).addNote(kUnheld); });
+void noteAsUnheld(Target& target, const RestoreParameters& parameters) { addNote(target, parameters, kUnheld); }
+
+void noteAsInDoubt(Target& target, const RestoreParameters& parameters) { addNote(target, parameters, kInDoubt); }
+
+bool isForgotten(Repository& repository, const SnapshotInfo& snapshot) {
+  bool is_gone = false;
+  tolerate(Fault::kDamaged, [&] { is_gone = !tolerate(Fault::kNotFound, [&] { repository.findSnapshot(snapshot.id); }); });
+  return is_gone;
 }
 
 EarlierRun findEarlierRun(Workspace& scratch, const std::string& name) {
@@ -45,7 +56,8 @@ RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* tar
     if (id.empty() || history.snapshots.contains(id)) return;
     tolerate(Fault::kNotFound, [&] { history.snapshots.emplace(id, repository.findSnapshot(id)); });
   };
-  if (open) {
+  history.work_is_gone = open && isForgotten(repository, open->snapshot);
+  if (open && !history.work_is_gone) {
     tolerate(Fault::kDamaged, [&] { find_snapshot(open->snapshot.id); });
     history.snapshots.emplace(open->snapshot.id, open->snapshot);
   }
@@ -53,13 +65,14 @@ RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* tar
     if (held.name == asked.staging.restore) find_snapshot(held.snapshot);
   }
   if (target == nullptr) return history;
-  history.work_is_gone = open && history.run.stage && hasLostItsWork(*open, *history.run.stage, *target);
+  history.work_is_gone |= open && history.run.stage && hasLostItsWork(*open, *history.run.stage, *target);
   history.record = recordInTarget(*target, asked);
   restoring::insist(asked, "examine", [&] {
     history.has_lasting_root = restoring::openObject(*target, target->root(), FileType::kDirectory)->hasLastingId();
     const Time since = history.record.value_or(restoring::RestoreRecord()).since.value_or(wallClock());
     history.record_is_old = since.seconds + kSmallRestoreLasts / 1s < wallClock().seconds &&
                             !restoring::stagingOf(*target, asked).hasNote(kUnheld);
+    history.was_in_doubt = history.record && restoring::stagingOf(*target, asked).hasNote(kInDoubt);
   });
   if (history.record) find_snapshot(history.record->snapshot);
   if (!asked.wishes.order.empty()) history.series = seriesOf(repository, asked);

@@ -23,9 +23,10 @@ EarlierRun findEarlierRun(Workspace& scratch, const std::string& name);
 
 struct RestoreHistory {
   EarlierRun run;
-  bool work_is_gone = false;                       // the target lacks what the open run needs of its own work
+  bool work_is_gone = false;                       // the open run lacks its snapshot, or its work in the target
   std::optional<restoring::RestoreRecord> record;  // in the target
   bool record_is_old = false;                      // by now only a hold could show that its restore is open
+  bool was_in_doubt = false;                       // an earlier attempt could not tell which snapshot was meant
   bool has_lasting_root = true;                    // its id tells it from any other directory at its path
   std::optional<Time> noted_beginning;             // in the cache; the caller adds it
   bool noted_another_root = false;                 // likewise
@@ -39,5 +40,8 @@ struct RestoreHistory {
 RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* target, const RestoreParameters& asked);
 // For a restore with checkpoints that cannot write to the repository. Its record then never gets old.
 void noteAsUnheld(Target& target, const RestoreParameters& parameters);
+// Before a new hold makes the restore look as if it had been open all along.
+void noteAsInDoubt(Target& target, const RestoreParameters& parameters);
+bool isForgotten(Repository& repository, const SnapshotInfo& snapshot);
 
 }  // namespace sheaf

@@ -71,15 +71,20 @@ class Decider {
   std::string doubtOnSnapshot() const {
     const std::string& recorded = resumed_.record.snapshot;
     const std::string& today = parameters_.snapshot.id;
-    if (history_.run.state != EarlierRun::kNone || recorded.empty() || recorded == today) return {};
+    if (history_.run.state == EarlierRun::kAborted || recorded.empty()) return {};
     if (!history_.snapshots.contains(recorded) && parameters_.wishes.order.empty())
       return fmt::format("this command once began to restore snapshot {}, which is gone, so it has restored {}",
                          recorded, resumed_.snapshot.id);
-    const bool is_open =
-        !history_.record_is_old || std::ranges::count(history_.held, own_.name, &OpenRestore::name) > 0;
-    if (is_open || resumed_.snapshot.id != recorded) return {};
-    return fmt::format("this has only finished an old restore of snapshot {}. The same command again restores {}",
-                       recorded, today);
+    if (resumed_.snapshot.id == today) {
+      return history_.was_in_doubt && recorded == today
+                 ? fmt::format("this command once began to restore a snapshot that is gone, so it has restored {}", today)
+                 : "";
+    }
+    const bool is_held = std::ranges::count(history_.held, own_.name, &OpenRestore::name) > 0;
+    const bool has_lapsed = history_.was_in_doubt || (history_.record_is_old && !is_held);
+    if (!has_lapsed || resumed_.snapshot.id != recorded) return {};
+    return fmt::format("this has only finished an old restore of snapshot {}. The same command {} restores {}", recorded,
+                       parameters_.overwrite == Overwrite::kNever ? "with `--overwrite if-changed`" : "again", today);
   }
 
   // The receipts of the last series, if they still count.

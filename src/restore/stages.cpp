@@ -345,6 +345,7 @@ class RestoreProgram final : public Program {
                            .snapshots = {{parameters_.snapshot.id, parameters_.snapshot}}};
     // Another directory at the target's path cannot be opened as this run's.
     history.work_is_gone = begun.root.handle.id == parameters_.root.handle.id && hasLostItsWork(begun, stage, target());
+    history.work_is_gone |= begun.snapshot.id != parameters_.snapshot.id && isForgotten(repository_, begun.snapshot);
     const Resumed resumed = decideResumption({parameters_, /*any_source=*/true}, history);
     if (!resumed.takes_up_run) return {Resumption::kReplace};
     // It has given up what it found offline.

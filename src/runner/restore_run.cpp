@@ -81,6 +81,7 @@ class RestoreRun {
     }
     const bool may_have_hold = parameters_.record.since || !parameters_.record.holder.empty();
     nameHolder();
+    if (!doubt_.empty()) noteAsInDoubt(*target_, parameters_);
     const NotedBeginning beginning(caller_, parameters_);
     beginning.makeRoom();
     ScratchRun scratch(caller_, request_.runner, small_);
@@ -273,9 +274,13 @@ class RestoreRun {
     if (recalls()) recall = [&] { keepRecalling(repository_.store(), scratch.workspace(), name(), request_.recall); };
     const auto work = [&] { report = drive(scratch, *target_, recall); };
     if (scratch.isInMemory()) {
-      holdBriefly(repository_, parameters_.snapshot, "a small restore", work);
-      if (report.exit == Exit::kIncomplete && !overwrites())
+      holdBriefly(repository_, parameters_.snapshot, "a small restore", [&] {
+        work();
+        if (report.exit != Exit::kIncomplete || overwrites()) return;
+        // That of an earlier stop would not be written again, and so would keep its time.
+        releaseForRestore(repository_, parameters_.holder, parameters_.snapshot.source, /*is_small=*/true);
         warnIfItFails("the snapshot is not held", [&] { holdForRestore(repository_, parameters_, /*is_small=*/true); });
+      });
       return report;
     }
     restoring::Pause pause(scratch.workspace(), scratch.run());

@@ -16,8 +16,9 @@ struct Options {
 };
 
 void listHolds(Session& session, const std::string& source) {
-  for (const Listed& listed : session.repository().listing()) {
+  for (Listed& listed : session.repository().listing()) {
     if (!source.empty() && listed.source != source) continue;
+    takeLapsedHolds(session.repository(), listed);
     for (const Hold& hold : readHolds(session.repository(), listed)) {
       if (!session.json) {
         fmt::print("{}  {}  since {}  {}\n", listed.id, listed.source, formatLocalTime(hold.since),

@@ -55,6 +55,44 @@ def test_weeks_after_a_small_restore_was_stopped_no_guess_is_complete(repo, tmp_
     assert (out / "ann/thesis").read_bytes() == b"new"
 
 
+@needs_faketime
+@pytest.mark.parametrize("forgotten", [False, True])
+@pytest.mark.parametrize("stops_again", [False, True])
+def test_nor_is_one_after_a_large_restore_was_given_up_by_its_hold(repo, tmp_path, forgotten, stops_again):
+    file, out = write(tmp_path / "source/file", SAVED), tmp_path / "out"
+    snapshot = repo.backup(file.parent, *ONE)["snapshot"]
+    command = ("restore", "latest", out, "--scratch", tmp_path / "scratch")
+    interrupt(start_until(repo, "files", *command))
+    repo("hold", "--release", snapshot)
+    repo.backup(write(file, SAVED + b"later").parent, *ONE)
+    repo.prefix = WEEKS_LATER
+    if forgotten:
+        repo("forget", snapshot, "--force")
+    if stops_again:
+        repo(*command, "--max-rate", "1k", "--stop-at", "3s", code=4)
+    assert "this " in repo(*command, "--max-rate", "1G", code=3).stderr
+    assert (out / "file").read_bytes() == (SAVED + b"later" if forgotten else SAVED)
+
+
+@needs_root
+@needs_faketime
+def test_each_stop_of_a_small_restore_holds_its_snapshot_for_a_day_and_keeps_its_doubt(repo, owned, tmp_path):
+    file, out = write(tmp_path / "source/file", b"x" * 2 * MIB), owned(Local, "tmpfs").path
+    repo.backup(file.parent, *ONE)
+    run("mount", "-o", "remount,size=1m", out)
+    repo("restore", "latest", out, code=4)
+    repo.backup(write(file, b"later").parent, *ONE)
+    repo.prefix = WEEKS_LATER
+    assert repo.json("hold") == []
+    repo("restore", "latest", out, code=4)
+    repo("forget", "--keep-last", 1, "--prune")
+    run("mount", "-o", "remount,size=8m", out)
+    assert "with `--overwrite if-changed`" in repo("restore", "latest", out, code=3).stderr
+    assert (out / "file").stat().st_size == 2 * MIB
+    repo("restore", "latest", out, "--overwrite", "if-changed")
+    assert (out / "file").read_bytes() == b"later"
+
+
 @needs_root
 @needs_faketime
 @pytest.mark.parametrize("repository", ["writable", "read-only"])

@@ -157,7 +157,7 @@ def test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over(repo, owne
 
 @pytest.mark.parametrize("kind, change", [
     ("mount", "mv a/b/p t && mkdir -p a/b/p/data"), ("subvolume", "mv a/b/p t && mkdir -p a/b/p/data"),
-    ("mount", "mv a/b/p t && mv a/b/q a/b/p && mv t a/b/q"), ("subvolume", "mv a/b/p t && mv a/b/q a/b/p && mv t a/b/q"),
+    ("mount", "cd a/b && mv p t && mv q p && mv t q"), ("subvolume", "cd a/b && mv p t && mv q p && mv t q"),
     ("subvolume", "mv a/b/p/data t && btrfs subvolume create a/b/p/data")])
 def test_nothing_takes_the_place_of_a_mount_that_moves_while_the_view_is_read(repo, owned, home, kind, change):
     for folder in "pq":
