@@ -6,7 +6,7 @@ namespace sheaf {
 namespace {
 
 constexpr const char* kLogLacksOpens =
-    "the change log shows no opens, and so no writes to open files. On each metadata server, run `lctl set_param "
+    "the change log shows no opens, and so no writes to open files. On the MGS, run `lctl set_param -P "
     "mdd.*.changelog_mask=+OPEN`";
 constexpr const char* kOpensUnknown =
     "files may be open that the change log has not shown. Between two backups, restart or fail over each metadata "

@@ -18,6 +18,7 @@
 #include "backup/list/unsaved_links.h"
 #include "backup/list/wrong_root.h"
 #include "backup/night/closing.h"
+#include "backup/night/live_ways.h"
 #include "backup/night/look.h"
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
@@ -329,6 +330,8 @@ const Row kStages[] = {
                                 .plan = planDatingView, .finish = endDatingView},
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
   {.id = "seal/unplaced",       .shown = "seal", .due = hasUnplacedMounts, .plan = planMarkingUnplaced},
+  {.id = "seal/live ways",      .shown = "seal", .due = readsBesideView, .reads = {kCatalog},
+                                .plan = planCheckingLiveWays},
   {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook,
                                 .chores = kListingUnexcluded},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},

@@ -21,7 +21,8 @@ void noteAsInDoubt(Target& target, const RestoreParameters& parameters) { addNot
 
 bool isForgotten(Repository& repository, const SnapshotInfo& snapshot) {
   bool is_gone = false;
-  tolerate(Fault::kDamaged, [&] { is_gone = !tolerate(Fault::kNotFound, [&] { repository.findSnapshot(snapshot.id); }); });
+  tolerate(Fault::kDamaged,
+           [&] { is_gone = !tolerate(Fault::kNotFound, [&] { repository.findSnapshot(snapshot.id); }); });
   return is_gone;
 }
 

@@ -77,14 +77,16 @@ class Decider {
                          recorded, resumed_.snapshot.id);
     if (resumed_.snapshot.id == today) {
       return history_.was_in_doubt && recorded == today
-                 ? fmt::format("this command once began to restore a snapshot that is gone, so it has restored {}", today)
+                 ? fmt::format("this command once began to restore a snapshot that is gone, so it has restored {}",
+                               today)
                  : "";
     }
     const bool is_held = std::ranges::count(history_.held, own_.name, &OpenRestore::name) > 0;
     const bool has_lapsed = history_.was_in_doubt || (history_.record_is_old && !is_held);
     if (!has_lapsed || resumed_.snapshot.id != recorded) return {};
-    return fmt::format("this has only finished an old restore of snapshot {}. The same command {} restores {}", recorded,
-                       parameters_.overwrite == Overwrite::kNever ? "with `--overwrite if-changed`" : "again", today);
+    return fmt::format("this has only finished an old restore of snapshot {}. The same command {} restores {}",
+                       recorded, parameters_.overwrite == Overwrite::kNever ? "with `--overwrite if-changed`" : "again",
+                       today);
   }
 
   // The receipts of the last series, if they still count.

@@ -4,7 +4,8 @@
 //
 // 1. An open run goes on as it began, unless the target is another one, or the run's work or snapshot is gone.
 // 2. With no run, the record in the target names the snapshot. After `abort` it does not. With a run or without: after
-//    a day without a hold, or if that snapshot is gone, nothing tells which one is meant, and the restore is not complete.
+//    a day without a hold, or if that snapshot is gone, nothing tells which one is meant, and the restore is not
+//    complete.
 // 3. Receipts skip their paths and name the snapshot, unless their series has ended, was given up, has a later one, or
 //    has no path left in the target.
 // 4. The restore began at the earliest time that any of these gives, even one that is not gone on with. A series that

@@ -184,6 +184,9 @@ enum class BackupTask : uint8_t {
 
   // night/unplaced_mounts
   kMarkUnplaced = 219,
+
+  // night/live_ways
+  kCheckLiveWays = 245,
 };
 
 }  // namespace sheaf

@@ -13,6 +13,7 @@
 #include "posix/listing.h"
 #include "posix/mount_identity.h"
 #include "source/identity/filesystem.h"
+#include "source/live_rights.h"
 #include "source/posix/crossings.h"
 #include "source/posix/left_out.h"
 #include "source/posix/subvolumes.h"
@@ -152,16 +153,6 @@ bool lacksPlace(const Node& live, const Node& root, ByteView path) {
   // A view that is a copy has inodes of its own.
   if (place.mountId() != root.mountId() || inode(root) != inode(live)) return false;
   return inode(parent) != inode(checked(live.openBeneath(above, O_PATH)));
-}
-
-// Such a one is reached through the other.
-bool liesInAnother(ByteView path, const View& view) {
-  for (ByteView above = splitPath(path).first; !above.empty(); above = splitPath(above).first) {
-    if (std::ranges::binary_search(view.mounts, above) || std::ranges::binary_search(view.snapshots, above) ||
-        view.unplaced.contains(Bytes(above)))
-      return true;
-  }
-  return false;
 }
 
 void addIfUnplaced(const Node& live, const Node& root, const Bytes& path, bool is_subvolume, View& view) {

@@ -147,7 +147,7 @@ def test_an_old_file_that_is_written_and_stays_open_is_saved_by_a_log_without_op
     write(file, b"today")
     night = lustre.night(rolling="7d")
     assert saved(repo, "results") == b"today"
-    assert night["verdict"] == "complete" and "changelog_mask=+OPEN" in night["rescan_reason"]
+    assert night["verdict"] == "complete" and "-P mdd.*.changelog_mask=+OPEN" in night["rescan_reason"]
 
 
 def night_with_opens(lustre, days_old=5):

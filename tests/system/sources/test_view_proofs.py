@@ -182,6 +182,21 @@ def test_nothing_takes_the_place_of_a_mount_that_moves_while_the_view_is_read(re
             unmount(home / "t/data")
 
 
+@pytest.mark.parametrize("change, closed", [("chmod 700 a", {b"a"}), ("setfacl -m u:4242:- a/b", {b"a/b"}),
+                                            ("chmod 777 a && touch a/b/new", set())])
+def test_a_directory_that_has_become_private_above_a_live_mount_is_closed(repo, owned, home, change, closed):
+    data = owned(Local, "tmpfs", home / "a/b/data").path
+    run("setfacl", "-m", "u:4243:-", home)
+    repo.backup(home, *made_by_command(home, after=f"cd {home} && {change} && echo secret >{data}/new"),
+                "--cross-mounts", *FEW)
+    assert listed(repo) == closed and repo("dump", "latest", "a/b/data/new").out == b"secret\n"
+    repo("restore", "latest", out := home.parent / "out", code=3 if closed else 0)
+    assert all((out / os.fsdecode(path)).stat().st_mode & 0o77 == 0 for path in closed)
+    repo.backup(home, *made_by_command(home), "--cross-mounts", *FEW)
+    assert listed(repo) == set()
+    assert_restores_as(repo, home)
+
+
 @pytest.mark.parametrize("options", [[], ["--cross-mounts", "--exclude", "data"]])
 def test_a_mount_that_is_not_to_be_read_may_move_after_the_view_is_made(repo, owned, home, options):
     fill(owned(Local, "tmpfs", home / "a/data").path / "inner")
