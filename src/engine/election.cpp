@@ -24,6 +24,11 @@ std::unique_ptr<Listener> listenFrom(Network& network, const std::string& addres
   return network.listen(address);
 }
 
+// A ledger that was emptied counts its runs anew, so a greater serial tells only where the earlier ids do not reach.
+bool comesAfter(const Run& latest, const Run& run) {
+  return latest.showsEndOf(run.id) || latest.serial > run.serial + latest.earlier.size();
+}
+
 }  // namespace
 
 Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host,
@@ -46,7 +51,7 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
       reachability_.ledgerTime().note(now() - asked);
       clock_.hear(lead.record.time);
       const std::optional<Run> run = findRun(workspace_, run_.name);
-      if (!workspace_.is_scratch && (!run || (run->id != run_.id && run->serial < run_.serial))) {
+      if (!workspace_.is_scratch && (!run || (run->id != run_.id && !comesAfter(*run, run_)))) {
         fail(Fault::kFailed,
              "the ledger no longer knows this run: it has been emptied, or put back from an older copy. Run `sheaf "
              "rebuild-ledger`, and then the same command goes on");

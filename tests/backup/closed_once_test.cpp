@@ -1,4 +1,4 @@
-// An entry is listed as closed only until a night has read its true rights.
+// An entry is listed as closed just until a night has read its true rights.
 
 #include <sys/stat.h>
 
@@ -9,6 +9,7 @@ namespace sheaf {
 namespace {
 
 using testing::Contains;
+using testing::Field;
 using testing::IsEmpty;
 
 // In the second of two nights, the project goes into a private home late, and changes there.
@@ -59,6 +60,23 @@ TEST(ClosedOnce, AFileThatItsOwnerClosesWithinTheSameTick) {
       expectTrueRightsUnlisted(site, file);
     });
   }
+}
+
+TEST(ClosedOnce, ACopyStaysListedUnderTheFileThatInheritsIt) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId project = makeFiles(filesystem, {kRoot, "project"}, 1);
+    closeByALateMove(site, project, [&] { filesystem.write(filesystem.at({project, "0"})); });
+    const ObjectId heir = filesystem.make({project, "draft"}, FileType::kRegular);
+    filesystem.rename({project, "draft"}, {project, "0"});
+    filesystem.failing = [&](ObjectId id) { return id == heir; };
+    for (int night = 0; night < 2; ++night) {
+      const SnapshotRows rows(site.repository, site.backUp().info);
+      EXPECT_EQ(rows.records.at(heir).attributes.mode & 077, 0);
+      EXPECT_THAT(rows.notes, Contains(testing::AllOf(Field(&Note::reason, Note::kClosed), Field(&Note::id, heir))));
+    }
+    filesystem.failing = [](ObjectId) { return false; };
+    expectTrueRightsUnlisted(site, heir);
+  });
 }
 
 }  // namespace

@@ -222,6 +222,31 @@ TEST_F(JobTest, JobsStealAndCountEachNumberOnce) {
   });
 }
 
+TEST_F(JobTest, AJobTellsALedgerThatHasForgottenItsRunFromALaterRun) {
+  const auto failureAfter = [&](const std::function<void()>& mishap) {
+    const std::unique_ptr<Job> job = makeJob(true);
+    mishap();
+    try {
+      job->run();
+    } catch (const Error& error) {
+      return std::string(error.what());
+    }
+    return std::string();
+  };
+  runFibers([&] {
+    EXPECT_TRUE(failureAfter([&] { forgetRun(workspace_, "count"); }).starts_with("the ledger no longer knows"));
+    const auto beginAnother = [&] {
+      abortRun(workspace_, "count");
+      open();
+    };
+    EXPECT_TRUE(failureAfter(beginAnother).starts_with("the run has ended"));
+    const auto beginMany = [&] {
+      for (int runs = 0; runs < 20; ++runs) beginAnother();
+    };
+    EXPECT_TRUE(failureAfter(beginMany).starts_with("the run has ended"));
+  });
+}
+
 TEST_F(JobTest, ShardMergesOnlySegmentsThatAreInTheStore) {
   runFibers([&] { expectEachOnce(finish(1)); });
 }

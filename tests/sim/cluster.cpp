@@ -18,16 +18,6 @@ ProgramFactory factoryOf(const MakeProgram& make, Repository& repository) {
   };
 }
 
-// The one that any command would get now.
-bool isRefusalOfOldLedger(Repository& truth, const Error& error) {
-  try {
-    truth.heads();
-    return false;
-  } catch (const Error& refusal) {
-    return std::string_view(refusal.what()) == error.what();
-  }
-}
-
 class Walker final : public Process {
  public:
   Walker(World& world, Servers& servers, const MakeProgram& make, std::string name)
@@ -64,6 +54,7 @@ struct Cluster::Drive {
   Run run;
   Signal ended;
   uint64_t files_acknowledged = 0;
+  uint64_t earlier_losses = 0;  // of the ledger
 };
 
 class Cluster::JobHost final : public Host {
@@ -145,6 +136,7 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
                      MakeProgram make) {
   const auto drive = std::make_shared<Drive>(servers, std::move(make));
   Run& run = drive->run;
+  drive->earlier_losses = ledger_losses_;
   commandIn(servers, [&](Repository& repository, Workspace& workspace) {
     RunRequest request{kind, kind.substr(0, kind.find('-')), parameters};
     request.outlives_ledger = outlives_ledger || request.kind == "backup";
@@ -184,23 +176,34 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   drive.ended.notifyAll();
 }
 
+// By what the simulator has done and seen, and not by Sheaf's own checks.
+bool Cluster::hasTrueCause(const Error& error, const Drive& drive, Instant job_began) const {
+  const std::string_view message = error.what();
+  if (message == "the run has ended, and another has taken its place") return !drive.run.live();
+  if (message.starts_with("the ledger no longer knows this run")) return ledger_losses_ > drive.earlier_losses;
+  constexpr std::string_view kTooOld = "the ledger is older than the store: it does not know snapshot ";
+  if (!message.starts_with(kTooOld) || !had_lost_head) return false;
+  return had_lost_head(message.substr(kTooOld.size(), message.find('.') - kTooOld.size()), job_began);
+}
+
+void Cluster::putLedgerBack(const SimLedger::Copy& earlier) {
+  ++ledger_losses_;
+  ledger.putBack(earlier);
+}
+
 void Cluster::keepJob(Node machine, Drive& drive) {
   if (machine > 0 && !walkers_each && world.chance(0.3)) sleepFor(world.spread(1ms, 3s));
   while (drive.run.live()) {
     runProcess(drive.servers, machine, "job", [&](Repository& repository, Workspace& workspace) {
       std::optional<Run> ended;
+      const Instant began = now();
       try {
         ended = runJob(workspace, repository, drive);
       } catch (const Error& error) {
-        if (has_lost_ledger && drive.run.live()) {
-          world.trace("fails: {}", error.what());
-          return repeatCommand(repository, workspace, drive);
-        }
-        // What a run has left may be cleaned up under a job that has yet to hear of its end.
-        if (const Run latest = findRun(drive.servers.records, drive.run.name).value_or(Run{});
-            latest.id == drive.run.id && latest.live() && !isRefusalOfOldLedger(drive.servers.truth, error))
-          throw;
-        world.trace("fails after the end of its run: {}", error.what());
+        if (!hasTrueCause(error, drive, began)) throw;
+        world.trace("fails: {}", error.what());
+        if (drive.run.live()) repeatCommand(repository, workspace, drive);
+        return;
       }
       if (!ended || !drive.run.live()) return;
       if (ended->live() || encode(*ended) != encode(findRun(drive.servers.records, ended->name).value())) {

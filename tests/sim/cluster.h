@@ -42,6 +42,8 @@ class Cluster : public Servers {
   }
   Run driveIn(Servers& servers, Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make);
   void losePowerOfStores();
+  // A job may then fail, and the operator repeats the command.
+  void putLedgerBack(const SimLedger::Copy& earlier);
 
   // A machine that is down starts no process.
   void takeDown(Node machine, Duration duration);
@@ -58,10 +60,11 @@ class Cluster : public Servers {
   bool outlives_ledger = false;  // every run, as a backup does
   uint64_t files_withdrawn = 0;  // from the source after the run had gone back, so it cannot read them again
   bool driven = true;            // or all jobs only join, and go by the run's clock
-  bool has_lost_ledger = false;  // so a job may fail, and the operator then repeats the command
   std::map<std::string, Counters> decided_with;  // for runs whose records the ledger has lost since
   // What a backup does before it opens its run.
   std::function<void(Repository&)> repeat_command;
+  // Whether the ledger had known that snapshot, and was behind it at some moment since then.
+  std::function<bool(std::string_view snapshot, Instant since)> had_lost_head;
 
  private:
   class JobHost;
@@ -72,11 +75,13 @@ class Cluster : public Servers {
                   const std::function<void(Repository&, Workspace&)>& body);
   void commandIn(Servers& servers, const std::function<void(Repository&, Workspace&)>& body);
   void repeatCommand(Repository& repository, Workspace& workspace, Drive& drive);
+  bool hasTrueCause(const Error& error, const Drive& drive, Instant job_began) const;
   void keepJob(Node machine, Drive& drive);
   std::optional<Run> runJob(Workspace& workspace, Repository& repository, Drive& drive);
 
   SimNetwork network_;
   uint64_t processes_ = 0;
+  uint64_t ledger_losses_ = 0;
   std::map<Node, Instant> down_until_;
   std::vector<Job*> jobs_;
 };

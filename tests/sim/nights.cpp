@@ -2,6 +2,8 @@
 // oracle, and a restore. Forget, one or two prunes, a copy with a prune of its own, and a drill run beside them, and a
 // check comes last.
 
+#include <ranges>
+
 #include "backup/program.h"
 #include "backup/run/stand_ins.h"
 #include "engine/deadline.h"
@@ -50,9 +52,12 @@ class Site {
         filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_, is_cold)),
         excludes_(drawExcludes(world_)),
         archive_(simulation) {
-    filesystem_.options.tells_open_files = filesystem_.options.names % 3 == 0;
+    // As Lustre, or as simfs. Files are open from before the first night on both.
+    filesystem_.options.misses_opens = filesystem_.options.names % 3 == 1;
+    filesystem_.options.tells_open_files = !filesystem_.options.misses_opens;
+    for (MemoryFilesystem::Log& log : filesystem_.logs) log.life = filesystem_.options.misses_opens ? 1 : 0;
     ChurnMix growing = kGrowingMix;
-    if (filesystem_.options.tells_open_files) growing.hold = kEvenMix.hold;
+    growing.hold = kEvenMix.hold;
     for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(growing);
     filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
       sleepFor(world_.spread(longest / 10, longest) * (is_slow_ && world_.chance(0.25) ? 10 : 1));
@@ -83,6 +88,7 @@ class Site {
       // A copy is pulled before its origin's bundles go.
       (copies_ ? cluster_.mirror : cluster_).store.tape().archive(0.7);
       for (uint64_t left = world_.below(20); left > 0; --left) change();
+      if (filesystem_.options.misses_opens) restartServers();
       if (world_.chance(0.2)) changeExcludes();
       if (world_.chance(0.05)) drawShape();
     }
@@ -206,13 +212,18 @@ class Site {
     new_excludes_ |= earlier != excludes_;
   }
 
+  // Their clients open their files again.
+  void restartServers() {
+    for (size_t log = 0; log < filesystem_.logs.size(); ++log) {
+      if (!world_.chance(0.7)) continue;
+      ++filesystem_.logs[log].life;
+      filesystem_.logOpenFiles(log);
+    }
+  }
+
   void change() {
-    ChurnMix mix = kEvenMix;
-    // No log tells of a handle that is older than its registration, unless its server can name the open files.
-    const auto lacks_reader = [](const MemoryFilesystem::Log& log) { return log.readers.empty(); };
-    if (!filesystem_.options.tells_open_files && std::ranges::any_of(filesystem_.logs, lacks_reader)) mix.hold = 0;
     noteSilentNames(MemoryFilesystem::kTop);
-    filesystem_.change(mix);
+    filesystem_.change(kEvenMix);
   }
 
   void noteSilentNames(ObjectId directory) {
@@ -233,6 +244,7 @@ class Site {
                                 .reader = "sheaf",
                                 .started = wallClock()};
     parameters.excludes = excludes_;
+    if (filesystem_.options.misses_opens) parameters.rescan_seconds = 7 * 86400;
     parameters.full = !parameters.rescan && world_.chance(0.1);
     parameters.has_deadline = world_.chance(0.2);
     Group abort;
@@ -291,8 +303,10 @@ class Site {
 
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
     archive_.note(info);
+    // Where opens are missed, a night owes every file a look.
+    const bool may_be_late = filesystem_.options.misses_opens && parameters.has_deadline;
     const bool cut_short = (info.verdict == Verdict::kIncomplete && parameters.has_deadline) ||
-                           (info.verdict == Verdict::kPartial && parameters.patience_ms > 0);
+                           (info.verdict == Verdict::kPartial && (parameters.patience_ms > 0 || may_be_late));
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable:{}", describeNotes(info));
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {
@@ -305,7 +319,7 @@ class Site {
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    checkExcuses(info);
+    checkExcuses(info, may_be_late);
     // Where the rules go by paths, a file that lives may have left one that they exclude.
     const std::string flaw = lost_.check(cluster_.truth, info, archive_.rowsOf(info), oracle,
                                          new_excludes_ ? ExcludeRules(excludes_) : ExcludeRules());
@@ -336,50 +350,72 @@ class Site {
     return true;
   }
 
+  // By the filesystem's clock, which may be 10 s behind for all that a backup knows.
+  bool hasChangedSince(Time time) const {
+    return std::ranges::any_of(std::views::values(filesystem_.objects()), [&](const MemoryFilesystem::Object& object) {
+      return object.attributes.type == FileType::kDirectory && object.attributes.ctime.seconds >= time.seconds - 10;
+    });
+  }
+
+  // A walk that could not register with every log has only its listings for a proof, which a change can spoil.
+  bool mayBeUnproved(const SnapshotInfo& info, const Note& note) const {
+    const bool lacked_log = filesystem_.metadata_server_down && info.proof == Proof::kRelisting;
+    // Of its later nights, the last may list only the root so.
+    const bool may_repeat = info.verdict == Verdict::kIncomplete || note.id == MemoryFilesystem::kRoot;
+    return (lacked_log || (rescan_lacked_log_ && may_repeat)) && note.error == 0 && hasChangedSince(info.time());
+  }
+
   // Only a server that is down explains an error or a blind place, and only of an object that needs it.
-  void checkExcuses(const SnapshotInfo& info) {
+  void checkExcuses(const SnapshotInfo& info, bool may_be_late) {
     if (info.verdict == Verdict::kComplete) once_silenced_.clear();
     noteSilentNames(MemoryFilesystem::kTop);
     const SnapshotRows rows = archive_.rowsOf(info);
-    // What has failed before must be tried again, unless the night ends first or tonight's outage is in the way.
-    std::erase_if(silenced_, [&](ObjectId id) {
-      return info.verdict != Verdict::kIncomplete && !info.newest_time && !liesBehindOutage(rows, id);
+    // What has failed before this rescan must be tried again, unless the night ends first or tonight's outage is in the
+    // way.
+    if (!info.newest_time) rescan_began_ = info.sequence;
+    std::erase_if(silenced_, [&](const auto& failed) {
+      return info.verdict != Verdict::kIncomplete && failed.second < rescan_began_ &&
+             !liesBehindOutage(rows, failed.first);
     });
+    const auto silence = [&](ObjectId id) { silenced_[id] = info.sequence; };
+    std::set<ObjectId> blamed;
     const auto is_silent = [&](const Place& place) {
       return silent_names_.contains(place) || filesystem_.isOutOfReach(place.parent);
     };
-    // A walk that could not register with every log has only its listings for a proof.
-    const bool lacked_log = filesystem_.metadata_server_down && info.proof == Proof::kRelisting;
-    rescan_lacked_log_ = lacked_log || (rescan_lacked_log_ && info.newest_time);
+    rescan_lacked_log_ = (filesystem_.metadata_server_down && info.proof == Proof::kRelisting) ||
+                         (rescan_lacked_log_ && info.newest_time);
     for (Note note : rows.notes) {
       const Lack lack = lackOf(note);
       if (lack.why == Lack::kSkipped || lack.isPending()) continue;
-      if (lack.why == Lack::kUnproved && rescan_lacked_log_ && note.id == rows.root && note.error == 0) continue;
-      if (lack.why == Lack::kUnproved && (lacked_log || info.verdict == Verdict::kIncomplete)) continue;
+      if (note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno && may_be_late) continue;
+      if (lack.why == Lack::kUnproved && mayBeUnproved(info, note)) continue;
       // One that left its name before the run saw it is listed as name~id in the root, which is then blind.
       if (const Bytes& name = note.place.name; !note.id && name.find('~') != Bytes::npos) {
         note.id = {MemoryFilesystem::kRoot.high, std::stoull(name.substr(name.size() - 16), nullptr, 16)};
         // A name that was taken has that form too.
-        if (!filesystem_.isOutOfReach(note.place.parent)) silenced_.insert(std::exchange(note.place.parent, {}));
+        if (!filesystem_.isOutOfReach(note.place.parent)) silence(std::exchange(note.place.parent, {}));
       }
       // A stand-in has the error of what its name has led to.
-      if (isStandIn(note.id) && std::ranges::any_of(rows.backlinks.at(note.id), is_silent)) silenced_.insert(note.id);
+      if (isStandIn(note.id) && std::ranges::any_of(rows.backlinks.at(note.id), is_silent)) silence(note.id);
       // A lookup fails too if nothing tells the type of what it has found.
-      if (note.reason == Note::kLookupFailed && silent_names_.contains(note.place)) silenced_.insert(note.place.parent);
+      if (note.reason == Note::kLookupFailed && silent_names_.contains(note.place)) silence(note.place.parent);
       for (const ObjectId id : {note.id, note.place.parent}) {
         const bool was_its_file = filesystem_.find(id) == nullptr && filesystem_.data_server_down == id.low % 4;
-        if (id && (filesystem_.isOutOfReach(id) || was_its_file)) silenced_.insert(id);
+        if (id && (filesystem_.isOutOfReach(id) || was_its_file)) silence(id);
       }
       // An excluded name that the rules now admit is asked for again and again, and then listed so.
       const bool gave_up_asking = !note.id && note.error == EAGAIN;
       // Its own directory may answer, and yet be unseen, so that nothing in it is read (backup/walk/unseen.h).
-      if (gave_up_asking && liesBehindOutage(rows, note.place.parent)) silenced_.insert(note.place.parent);
+      if (gave_up_asking && liesBehindOutage(rows, note.place.parent)) silence(note.place.parent);
       if ((note.error != EHOSTDOWN && !gave_up_asking) ||
           !(silenced_.contains(note.id) || silenced_.contains(note.place.parent)))
         fail(Fault::kFailed, "object {} is listed as {} ({}), and no outage explains it", note.id.low, lack.word,
              note.error);
+      blamed.insert({note.id, note.place.parent});
     }
-    once_silenced_.insert(silenced_.begin(), silenced_.end());
+    for (const auto& [id, night] : silenced_) once_silenced_.insert(id);
+    // No error comes back once a snapshot has been without it.
+    std::erase_if(silenced_, [&](const auto& failed) { return !blamed.contains(failed.first); });
     for (const Doubt& doubt : cluster_.truth.load(info).facts.doubts) {
       if (doubt.anywhere || !std::ranges::includes(once_silenced_, doubt.places))
         fail(Fault::kFailed, "the snapshot has a blind place that was not unreadable");
@@ -458,13 +494,14 @@ class Site {
   uint64_t changes_left_ = 0;
   std::vector<Bytes> excludes_;
   LostOracle lost_;
-  bool new_excludes_ = false;         // since the last complete night
-  bool is_slow_ = false;              // a quarter of the source's answers
-  bool lacks_log_ = false;            // the last night has walked, and perhaps could not register
-  std::set<ObjectId> silenced_;       // what outages have hidden since it was last tried
-  std::set<ObjectId> once_silenced_;  // since the last complete night
-  bool rescan_lacked_log_ = false;    // on any of its nights
-  std::set<Place> silent_names_;      // that have led to the server that is down tonight
+  bool new_excludes_ = false;              // since the last complete night
+  bool is_slow_ = false;                   // a quarter of the source's answers
+  bool lacks_log_ = false;                 // the last night has walked, and perhaps could not register
+  std::map<ObjectId, uint64_t> silenced_;  // what an outage has hidden, and in which night
+  uint64_t rescan_began_ = 0;              // tonight, unless this night goes on with a rescan
+  std::set<ObjectId> once_silenced_;       // since the last complete night
+  bool rescan_lacked_log_ = false;         // on any of its nights
+  std::set<Place> silent_names_;           // that have led to the server that is down tonight
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;
   int pruning_ = 0;

@@ -30,7 +30,7 @@ class Site {
     cluster_.checkpoint_interval_ms = world_.between(10, 60);
     cluster_.jobs_each = world_.between(1, 2);
     if (strikes_publisher && world_.chance(0.5)) tableShape() = {.segment_bytes = 64, .list_length = 4};
-    cluster_.has_lost_ledger = true;
+    cluster_.had_lost_head = std::bind_front(&Site::hadLostHead, this);
     cluster_.repeat_command = [this](Repository& repository) { admit(repository); };
     cluster_.ledger.watchers.emplace_back([this](const std::string& key, Node) { noteWrite(key); });
     for (uint64_t left = world_.between(10, 80); left > 0; --left) filesystem_.change(kGrowingMix);
@@ -78,11 +78,32 @@ class Site {
     return found;
   }
 
+  void noteHead() {
+    const std::string key = fmt::format("heads/{}", kName);
+    const Ledger::Value value = cluster_.truth.ledger().get(key);
+    const auto head = value.version == Ledger::kAbsent
+                          ? SnapshotInfo()
+                          : decode<SnapshotInfo>(cluster_.truth.sealer().open(key, value.bytes));
+    heads_.emplace_back(now(), head);
+  }
+
+  bool hadLostHead(std::string_view snapshot, Instant since) const {
+    std::optional<uint64_t> sequence;
+    for (size_t at = 0; at < heads_.size(); ++at) {
+      const SnapshotInfo& head = heads_[at].second;
+      if (head.id == snapshot) sequence = head.sequence;
+      if (sequence && head.sequence < *sequence && (at + 1 == heads_.size() || heads_[at + 1].first >= since))
+        return true;
+    }
+    return false;
+  }
+
   void noteWrite(const std::string& key) {
     if (key.starts_with("leads/")) return;
     world_.trace("the ledger takes {}", key);
     if (const auto run = findRun(cluster_.records, kRunName); run && run->state == Run::kDecided)
       cluster_.decided_with[run->id] = run->counters;
+    noteHead();
     copies_.push_back(cluster_.ledger.copy());
     wrote_.notifyAll();
   }
@@ -171,7 +192,8 @@ class Site {
       if (world_.chance(0.1))
         world_.chance(0.5) ? process->kill() : process->pause(world_.spread(100ms, kLongestFault));
     }
-    cluster_.ledger.putBack(copies_[copies_.size() - steps]);
+    cluster_.putLedgerBack(copies_[copies_.size() - steps]);
+    noteHead();
     const Paths before = files();
     change();
     const Paths after = files();
@@ -203,7 +225,8 @@ class Site {
   bool strikes_publisher_;
   MemoryFilesystem filesystem_{world_.below(UINT64_MAX), {}};
   std::vector<std::unique_ptr<Source>> sources_;
-  std::vector<SimLedger::Copy> copies_{1};  // after each write
+  std::vector<SimLedger::Copy> copies_{1};               // after each write
+  std::vector<std::pair<Instant, SnapshotInfo>> heads_;  // that the ledger has had from then on
   Signal wrote_;
   bool is_over_ = false;
   Budget operator_{1};

@@ -257,8 +257,7 @@ void lostLedgerWorkload(Simulation& simulation) {
       if (world.chance(0.3)) world.chance(0.5) ? process->kill() : process->pause(world.spread(100ms, kLongestFault));
     }
     simulation.monitor.is_watching = false;
-    cluster.has_lost_ledger = true;
-    cluster.ledger.putBack(old);
+    cluster.putLedgerBack(old);
     acknowledged.forgetSince(now() - 5 * interval);
     if (acknowledged.size() > 0) ++world.seen["work kept"];
     sleepFor(10min);
@@ -291,8 +290,7 @@ void lostStageWorkload(Simulation& simulation) {
     world.trace("FAULT the ledger goes back");
     ++world.seen["old ledger"];
     simulation.monitor.is_watching = false;
-    cluster.has_lost_ledger = true;
-    cluster.ledger.putBack(copies[copies.size() - world.between(1, std::min<size_t>(copies.size(), 6))]);
+    cluster.putLedgerBack(copies[copies.size() - world.between(1, std::min<size_t>(copies.size(), 6))]);
     acknowledged.forgetSince(Instant::min());
     sleepFor(10min);
     world.complain("the run does not end");

@@ -77,6 +77,7 @@ SnapshotRows without(SnapshotRows rows, const Places& places) {
     rows.contents.erase(id);
     rows.originals.erase(id);
   }
+  std::erase_if(rows.stubs, [&](const Place& stub) { return !rows.records.contains(stub.parent); });
   return rows;
 }
 
@@ -214,12 +215,19 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
       }
     }
   }
-  if (!objects.empty()) outcome = EraseResult::kErased;
-  if (!with_other_names.empty() && selection.elsewhere == Elsewhere::kRefuse) outcome = EraseResult::kElsewhere;
+  Places stubs;
   for (const auto& [id, rows] : snapshots) {
     addEmptiedOfLost(rows, chosen[id]);
-    left.emplace(id, without(rows, chosen[id]));
+    const SnapshotRows& rest = left.emplace(id, without(rows, chosen[id])).first->second;
+    for (const Place& stub : rows.stubs) {
+      if (!rest.stubs.contains(stub) || rest.records.at(stub.parent).attributes.uid == selection.owner)
+        stubs.insert(stub);
+    }
   }
+  // An excluded name counts as its directory's owner's, and goes from all snapshots if it does from one.
+  for (auto& [id, rest] : left) std::erase_if(rest.stubs, [&](const Place& stub) { return stubs.contains(stub); });
+  if (!objects.empty() || !stubs.empty()) outcome = EraseResult::kErased;
+  if (!with_other_names.empty() && selection.elsewhere == Elsewhere::kRefuse) outcome = EraseResult::kElsewhere;
 }
 
 SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {
@@ -237,7 +245,9 @@ SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {
   bool is_lost = false;
   for (const Place& night : entriesOf(rows, kLostId)) is_lost |= keepProject(rows.names.at(night).id);
   if (!is_lost && rows.backlinks.contains(kLostId)) addTree(rows, *rows.backlinks.at(kLostId).begin(), others);
-  return without(rows, others);
+  SnapshotRows extract = without(rows, others);
+  extract.stubs.clear();
+  return extract;
 }
 
 void requireRows(Repository& repository, const SnapshotInfo& info, const SnapshotRows& expected) {
@@ -246,6 +256,9 @@ void requireRows(Repository& repository, const SnapshotInfo& info, const Snapsho
       rows.contents != expected.contents || rows.originals != expected.originals)
     fail(Fault::kFailed, "snapshot {} of {} has {} names, and not the {} expected", info.id, info.source,
          rows.names.size(), expected.names.size());
+  if (rows.stubs != expected.stubs)
+    fail(Fault::kFailed, "snapshot {} of {} has {} excluded names, and not the {} expected", info.id, info.source,
+         rows.stubs.size(), expected.stubs.size());
   requireSums(repository, info, rows);
 }
 

@@ -59,6 +59,7 @@ class MemoryFilesystem {
     Duration stale_for{};            // as a source says of its cache
     int empty_listing = 0;           // the page with this number, counted from 1, ends its listing with no error
     bool tells_open_files = false;   // when a reader asks, as simfs does
+    bool misses_opens = false;       // as Lustre: its log says that it may lack the opens of old handles
     uint32_t owners = 1;             // the users who make its objects, by turns
     bool opening_is_a_call = false;  // of a directory, so that it can fail
     const char* cookie_salt = "";    // another gives all listings a new order, as a repair may
@@ -77,6 +78,7 @@ class MemoryFilesystem {
     std::vector<uint64_t> hashes{1};          // of each position
     std::map<std::string, uint64_t> readers;  // how far each has cleared
     int64_t skew = 0;
+    uint64_t life = 0;  // of its server, if it tells
   };
 
   MemoryFilesystem(uint64_t seed, const Options& options);

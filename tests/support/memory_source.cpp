@@ -23,11 +23,14 @@ class MemoryLog : public ChangeLog {
     return names;
   }
   bool persistent() const override { return filesystem_.options.persistent; }
-  LogTraits traits() const override { return {.names_victims = !filesystem_.options.hides_victims}; }
+  LogTraits traits() const override {
+    return {.names_victims = !filesystem_.options.hides_victims, .logs_opens = !filesystem_.options.misses_opens};
+  }
+  std::optional<bool> showsOpens(size_t /*log*/, uint64_t /*from*/) override { return true; }
 
   uint64_t life(size_t log) override {
     filesystem_.requireServer(log);
-    return 0;
+    return filesystem_.logs.at(log).life;
   }
 
   std::optional<std::string> enroll(const std::string& reader) override {

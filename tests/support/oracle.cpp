@@ -165,7 +165,9 @@ SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot) : root(sna
   };
   scan(kNamesTable, [&](const Row& row) {
     with_rows.insert(keyId(row.key));
-    if (const NameRow name = decodeName(row.value); !name.excluded) names[parseNameKey(row.key)] = name;
+    const NameRow name = decodeName(row.value);
+    if (name.excluded) return void(stubs.insert(parseNameKey(row.key)));
+    names[parseNameKey(row.key)] = name;
   });
   scan(kObjectsTable, [&](const Row& row) {
     const ObjectKey key = parseObjectKey(row.key);

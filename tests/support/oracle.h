@@ -32,6 +32,7 @@ struct SnapshotRows {
 
   ObjectId root;
   std::map<Place, NameRow> names;  // without the stubs
+  std::set<Place> stubs;
   std::map<ObjectId, ObjectRecord> records;
   std::map<ObjectId, std::set<Place>> backlinks;
   std::map<ObjectId, Contents> contents;

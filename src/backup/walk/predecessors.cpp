@@ -23,6 +23,12 @@ TableReader lostObjects(Walk& walk) {
   return {walk.cache, walk.state.base ? tableOf(walk.baseSnapshot().tables, kLostObjectsTable) : Table{}};
 }
 
+void passOnClosedLine(Walk& walk, ObjectId id, ObjectId former, Step& step) {
+  TableReader notes(walk.cache, tableOf(walk.lastSnapshot().tables, kNotesTable));
+  if (const std::optional<Bytes> line = notes.get(noteKey({.reason = Note::kClosed, .id = former})))
+    putNote(step, {.reason = Note::kClosed, .id = id, .error = decode<Note>(*line).error});
+}
+
 void copyChunks(Walk& walk, ChunkCopy task, Step& step) {
   TableReader lost = lostObjects(walk);
   TableReader& objects = findRecord(lost, keyId(task.range.from)) ? lost : walk.last().objects;
@@ -91,6 +97,7 @@ void Predecessors::put(ObjectId id, ObjectId former, ObjectRecord copy, Step& st
   forgetVersion(copy);
   // It may be mended, or be sound in part. Its report goes with it.
   if (id != former && walk_.isDamaged(former)) step.put(kDamagedTable, idKey(id), {});
+  if ((copy.attributes.mode & 077) == 0) passOnClosedLine(walk_, id, former, step);
   step.put(kObjectsTable, recordKey(id), encodeRecord(copy));
   putChunks(id, former, copy, step);
 }
