@@ -132,8 +132,7 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
       remark(step, {.kind = RestoreRemark::kKept, .place = task.place, .cause = "type", .changed_since = is_due});
       return std::nullopt;
     }
-    context.originals.unlink(parent.directory(), name, *directory, found,
-                             [&] { return removeUnlessWritten(context, parent, {name, *directory, seen}); });
+    removeUnlessWritten(context, parent, {name, *directory, seen, /*goes_as_original=*/true});
   }
   throw TargetError{EBUSY};
 }

@@ -45,7 +45,8 @@ LimboName::LimboName(const Destination& place, const TargetObject& file, const L
 uint64_t LimboName::looksOf(const TargetObject& object, const LastLook& look) {
   const Attributes& is = look.status;
   const Bytes looks = encode(object.hasLastingId() ? object.handle().id : ObjectId{}) + encode(is.mode) +
-                      encode(is.uid) + encode(is.gid) + encode(is.size) + encode(is.mtime) + encode(look.data_version);
+                      encode(is.uid) + encode(is.gid) + encode(is.size) + encode(is.mtime) + encode(is.xattrs) +
+                      encode(look.data_version);
   return XXH3_64bits(looks.data(), looks.size());
 }
 

@@ -393,16 +393,12 @@ int Placement::moveOver(TargetObject& file, TargetObject& staging, const Bytes& 
   const std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
   if (!holder) return moveIn(file, staging, temporary);
   const LastLook seen = holder->look();
-  const Attributes& found = seen.status;
-  const auto replace = [&] {
-    return addName(file, [&] {
-      return replaceUnlessWritten(context_, directory_, {name(), *holder, seen}, {file, staging, temporary});
-    });
-  };
-  if (!mayReplace(ruleFor(*holder, found), saved_, found))
-    return Sighting::of(holder->status()) == judged ? replace() : EEXIST;
-  if (context_.isVeiled(work_.directory)) return replace();
-  return context_.originals.unlink(directory_.directory(), name(), *holder, found, replace);
+  const bool goes_by_rule = mayReplace(ruleFor(*holder, seen.status), saved_, seen.status);
+  if (!goes_by_rule && Sighting::of(holder->status()) != judged) return EEXIST;
+  return addName(file, [&] {
+    return replaceUnlessWritten(context_, directory_, {name(), *holder, seen, goes_by_rule},
+                                {file, staging, temporary});
+  });
 }
 
 int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary) {

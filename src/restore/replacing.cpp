@@ -25,6 +25,12 @@ void putBack(Context& context, OpenDirectory& directory, ByteView name, TargetOb
   requireSuccess(slot.directory().move(slot.name(), directory.object(), name, IfTaken::kReplace));
 }
 
+// As little as can be should lie between this and the rename: no look after that shows a write which hides its mtime.
+int takeName(Context& context, OpenDirectory& directory, const Holder& old, absl::FunctionRef<int()> call) {
+  if (!old.goes_as_original) return call();
+  return context.originals.unlink(directory.directory(), old.name, old.object, old.seen.status, call);
+}
+
 class Replacement {
  public:
   Replacement(Context& context, OpenDirectory& directory, const Holder& old, const Heir& heir)
@@ -34,9 +40,11 @@ class Replacement {
     if (context_.isVeiled(directory_.directory())) return rename(old_.seen);
     const int error = staging_.mayExchange() ? exchange() : ENOTSUP;
     if (error != ENOTSUP) return error;
-    if (old_.seen.status.type != FileType::kRegular) return rename(old_.seen);
-    return context_.originals.linkIntoLimbo(directory_.directory(), old_.object, old_.seen.status,
-                                            [&] { return link(); });
+    return takeName(context_, directory_, old_, [&] {
+      if (old_.seen.status.type != FileType::kRegular) return rename(old_.seen);
+      return context_.originals.linkIntoLimbo(directory_.directory(), old_.object, old_.seen.status,
+                                              [&] { return link(); });
+    });
   }
 
  private:
@@ -49,7 +57,13 @@ class Replacement {
     const LimboName limbo(directory_.destination(old_.name), old_.object, old_.seen, heir_.object);
     const Bytes name = staging_.prefixNear(directory_.destination(old_.name)) + limbo.freshName();
     const auto exchange = [&](ByteView from) {
-      return staging_.exchangeFor(from, directory_.object(), old_.name, old_.object, old_.seen);
+      try {
+        return takeName(context_, directory_, old_, [&] {
+          return staging_.exchangeFor(from, directory_.object(), old_.name, old_.object, old_.seen);
+        });
+      } catch (const TargetError& failure) {
+        return failure.error;  // the heir must get its temporary name back
+      }
     };
     if (const int refusal = staging_.move(heir_.temporary, staging_, name, IfTaken::kReplace))
       return refusal == ENOENT ? ENOENT : exchange(heir_.temporary);
@@ -110,15 +124,17 @@ int removeUnlessWritten(Context& context, OpenDirectory& directory, const Holder
   const LimboName limbo(place, old.object, old.seen, *blank);
   const Bytes name = staging.prefixNear(place) + limbo.freshName();
   if (staging.move(slot.name(), staging, name, IfTaken::kReplace) == ENOENT) return ENOENT;
-  directory.requireReplaceable();
-  int error = directory.object().holdsAnother(old.name, old.object, old.seen)
-                  ? ENOENT
-                  : directory.object().move(old.name, staging, name, IfTaken::kReplace);
+  int error = takeName(context, directory, old, [&] {
+    directory.requireReplaceable();
+    return directory.object().holdsAnother(old.name, old.object, old.seen)
+               ? ENOENT
+               : directory.object().move(old.name, staging, name, IfTaken::kReplace);
+  });
   if (error != 0) staging.remove(name, FileType::kRegular);
   if (error == 0 && limbo.settle(context.target, staging, name, &directory.object())) error = ENOENT;
   // Only a mounted target has such borders, and there removing a file leaves a directory alone.
   if (error == EXDEV) return directory.object().remove(old.name, FileType::kRegular);
-  if (error != ENOENT && error != ENOTDIR) requireSuccess(error);
+  if (error != ENOENT && error != ENOTDIR && error != EEXIST) requireSuccess(error);
   return error;
 }
 

@@ -11,6 +11,7 @@ struct Holder {
   ByteView name;
   TargetObject& object;
   const LastLook& seen;
+  bool goes_as_original = false;  // and so must still be one at the last moment
 };
 
 // A file that is whole, in a staging directory.

@@ -56,11 +56,11 @@ using simfs::ChangeTimes;
 struct LastLook {
   // The ctime is left out, since a rename moves it.
   bool isLike(const LastLook& other) const {
-    const auto looks = [](const Attributes& a) { return std::tie(a.mode, a.uid, a.gid, a.size, a.mtime); };
+    const auto looks = [](const Attributes& a) { return std::tie(a.mode, a.uid, a.gid, a.size, a.mtime, a.xattrs); };
     return looks(status) == looks(other.status) && data_version == other.data_version;
   }
 
-  Attributes status;
+  Attributes status;  // with the xattrs
   std::optional<uint64_t> data_version;
 };
 
@@ -93,7 +93,11 @@ class TargetObject {
   virtual ChangeTimes changeTimes() { return {}; }
   // Every write changes it. Nothing where the target has no such thing, and for all but regular files.
   virtual std::optional<uint64_t> dataVersion() { return std::nullopt; }
-  LastLook look() { return {status(), dataVersion()}; }
+  LastLook look() {
+    LastLook seen{status(), dataVersion()};
+    if (seen.status.type != FileType::kDirectory) seen.status.xattrs = attributes().xattrs;
+    return seen;
+  }
 
   // At least the type, mode, owner, size, times and link count, for one request at most, and from no client's cache.
   virtual Attributes status() = 0;

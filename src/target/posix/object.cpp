@@ -347,12 +347,21 @@ class PosixObject final : public TargetObject {
     const auto is_as_seen = [&](const Status& status, bool was_moved) {
       LastLook now{.data_version = seen.data_version ? held.askVersion() : std::nullopt};
       copyStatus(status, now.status);
+      // Before the move the ctime tells, or else there is still the look after it.
+      now.status.xattrs = was_moved ? held.askXattrs(now.status.type) : seen.status.xattrs;
       // Another walker may be replacing another of its names.
       const bool has_its_ctime = was_moved || seen.status.links > 1 || now.status.ctime == seen.status.ctime;
       return isSameObject(status, held.status_) && now.isLike(seen) && has_its_ctime;
     };
     return other.changeNames(
         [&] { return moveOverIf(node_, from.c_str(), other.node_, to.c_str(), exchanges, is_as_seen); });
+  }
+
+  std::vector<Xattr> askXattrs(FileType type) {
+    Attributes attributes{.type = type};
+    int refused = 0;
+    std::ignore = Dispatcher::guarded([&] { volume_.readExtras(node_, attributes, &refused); });
+    return attributes.xattrs;
   }
 
   // Each mirror has a version of its own.

@@ -13,9 +13,9 @@ import pytest
 from browse import test_dump_and_mount
 from browse.test_dump_and_mount import needs_fuse
 from browse.test_through_time import ONE_JOB, short_night
-from mounts import needs_root
+from mounts import Bound, needs_root
 from programs import run, wait_until
-from restore.scenes import as_user
+from restore.scenes import Remote, as_user
 from restore.test_restore_seeded import SEEDS
 from restore.test_restore_seeded_users import LOGINS, USERS, draw_rights
 
@@ -60,17 +60,20 @@ class Site:
         places = [each for each in self.directories() if outside not in (each, *each.parents)]
         return self.chance.choice(places) / f"{kind}{next(self.numbers)}"
 
+    def give_first_rights(self, path):
+        path.chmod(0o755) if self.chance.random() < 0.5 else self.draw_rights(path)
+
     def draw_rights(self, path):
         run("setfacl", "-b", path)
         draw_rights(path, self.chance)
 
     def make_directory(self, _):
         (path := self.new_path("d")).mkdir()
-        self.draw_rights(path)
+        self.give_first_rights(path)
 
     def make_file(self, _, path=None):
         (path := path or self.new_path("f")).write_text(f"{next(self.numbers)} 0\n")
-        self.draw_rights(path)
+        self.give_first_rights(path)
 
     def edit(self, path):
         if path.is_file():
@@ -109,8 +112,8 @@ class Site:
     def work(self):
         deeds = [self.make_directory, self.make_file, self.draw_rights, self.draw_rights, self.edit, self.open_up,
                  self.edit_in_private, self.give_away, self.move, self.move, self.move_away, self.link, self.delete,
-                 self.save_anew]
-        for deed in self.chance.choices(deeds, k=7):
+                 self.save_anew, self.save_anew]
+        for deed in self.chance.choices(deeds, k=10):
             path = self.chance.choice([*files_in(self.top), *self.directories()[2:] * 2])
             print(" ", deed.__name__, path)
             deed(path)
@@ -131,36 +134,49 @@ class Site:
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_nobody_reads_through_a_shared_mount_what_the_source_kept_from_them(repo, public, mount, seed):
+def test_nobody_reads_through_a_shared_mount_what_the_source_kept_from_them(repo, public, mount, request, seed):
+    """The seed decides whether all of the source, its `home`, or nothing is on a mount without lasting ids."""
     chance = random.Random(seed)
-    site = Site(public, chance)
-    uncapped = (*ONE_JOB, "--max-ops", 0, "--max-rate", 0)
+    (real := public / "real").mkdir(0o755)
+    site, top = Site(real, chance), real / "top"
+    if seed % 3 > 0:
+        request.addfinalizer((remote := Remote(public / "remote", real, True)).stop)
+        top = remote.path / "top"
+    if seed % 3 == 1:
+        (top := public / "bound").mkdir()
+        for original, place in ((site.top, top), (remote.path / "top/home", top / "home")):
+            request.addfinalizer(Bound(public, original, place).stop)
 
-    def night(root, name):
-        print("night of", root, name)
-        return repo.backup(root, "--name", name, *uncapped)["snapshot"]
+    def night(root, name, *options):
+        print("night of", root, name, options)
+        uncapped = (*ONE_JOB, "--max-ops", 0, "--max-rate", 0)
+        return repo.backup(root, "--name", name, "--cross-mounts", *uncapped, *options)["snapshot"]
 
-    def check(newest):
-        """All that it reads is then in the kernel's cache, for the next user and the next night."""
+    def check(newest, is_last=False):
+        """All that is read stays in the kernel's cache, for the next user and the next night."""
         wait_until((shown / newest).exists, "the new snapshot")
         paths = files_in(shown)
         for login in LOGINS:
             read = site.of_others(versions_read(paths, login), login)
             assert read <= site.ever[login], login
-            yield login, read
+            assert not is_last or {file for file, _ in read} <= {file for file, _ in site.now[login]}, login
 
-    first = night(site.top, "top")
+    first = night(top, "top")
     shown = mount("--allow-other") / "ids"
-    list(check(first))
-    for kind in chance.choices(["plain", "plain", "inner", "renamed", "cut"], k=3):
+    check(first)
+    for kind in chance.choices(["top", "top", "inner", "renamed", "cut"], k=2):
         site.work()
         if kind == "cut":
             print("cut night")
-            short_night(repo, site.top, chance, "--name", "top")
+            short_night(repo, top, chance, "--name", "top", "--cross-mounts")
         else:
-            list(check(night(site.home, "home") if kind == "inner" else night(site.top, kind.replace("plain", "top"))))
+            check(night(top / "home" if kind == "inner" else top, kind))
     site.work()
-    newest = night(site.top, chance.choice(["top", "top", "last"]))
-    for login, read in check(newest):
-        assert {file for file, _ in read} <= {file for file, _ in site.now[login]}, login
+    check(newest := night(top, name := chance.choice(["top", "top", "last"])), is_last=True)
+    for login in LOGINS:
         assert versions_read(files_in(shown / newest), login) == site.now[login], login
+    if seed % 2 == 0:
+        # As a view of the same disk would show it, from a time when all was open.
+        run("setfacl", "-Rb", site.top)
+        run("chmod", "-R", "a+rX", site.top)
+        check(night(top, name, "--time", "2020-01-01"), is_last=True)

@@ -115,3 +115,12 @@ def test_without_links_the_write_is_kept(repo, top, tmp_path, killed):
     else:
         let_go(restore)
     assert files_of(top) == {"a/file": b"new work"}
+
+
+@pytest.mark.parametrize("where", PLACES)
+def test_an_xattr_that_is_set_just_before_the_rename_is_kept(repo, top, tmp_path):
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "a/file")), *ONE)
+    file = aged(tree(top, b"damaged", "a/file")) / "a/file"
+    restore = hold_at_rename(repo, tmp_path, file, "restore", "latest", top, *OVER, "--no-layouts")
+    os.setxattr(file, "user.tag", b"mine")
+    assert let_go(restore)["kept"] == 1 and os.getxattr(file, "user.tag") == b"mine"
