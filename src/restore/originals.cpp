@@ -357,6 +357,8 @@ int Originals::linkIntoLimbo(const TargetDirectory& in, TargetObject& file, cons
   }
   if (file.status().ctime != status.ctime) return EEXIST;
   if (const int error = call()) return error;
+  // Without an id, another file that looks alike has the same notes.
+  if (!file.hasLastingId()) return 0;
   for (const Bytes& note : notes) {
     if (unwritten_.erase(note) == 0) staging_.removeNote(note);
   }

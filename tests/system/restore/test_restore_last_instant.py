@@ -124,3 +124,18 @@ def test_an_xattr_that_is_set_just_before_the_rename_is_kept(repo, top, tmp_path
     restore = hold_at_rename(repo, tmp_path, file, "restore", "latest", top, *OVER, "--no-layouts")
     os.setxattr(file, "user.tag", b"mine")
     assert let_go(restore)["kept"] == 1 and os.getxattr(file, "user.tag") == b"mine"
+
+
+@needs_root
+@pytest.mark.parametrize("where", ["server"])
+def test_without_ids_files_that_look_alike_are_all_replaced(repo, top, tmp_path):
+    """Two names of one file have their turns before and after a file with one name."""
+    paths = [f"{turn}/file" for turn in "abc"]
+    repo.backup(aged(tree(tmp_path / "source", SAVED, *paths)), *ONE)
+    tree(top, b"damaged", *paths)
+    (top / paths[2]).unlink()
+    os.link(top / paths[0], top / paths[2])
+    os.link(top / paths[0], top / "third name")
+    order = write(tmp_path / "order", b"a\nb\n")
+    repo("restore", "latest", aged(top), *OVER, "--in-order", order, *ONE)
+    assert [(top / path).read_bytes() for path in paths] == [SAVED] * 3
