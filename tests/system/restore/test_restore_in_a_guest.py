@@ -49,6 +49,20 @@ def test_a_target_that_another_client_has_put_aside_is_left_alone(repo, server):
     assert [(server / name / "draft").read_bytes() for name in ("thesis", "mine")] == [b"saved", b"today"]
 
 
+@pytest.mark.parametrize("mount", ["/nfs3", "/nfs4"])
+def test_replaced_files_leave_no_name_behind(repo, server, mount):
+    client, names = Path(mount, server.name), sorted(f"{directory}/{name}" for directory in "ab" for name in "wxyz")
+    for name in names:
+        write(server / name, b"saved")
+    repo.backup(client, *ONE)
+    for name in names:
+        (server / name).unlink()
+        write(server / name, b"damaged") if name < "a/y" or name == "b/z" else os.link(server / "a/x", server / name)
+    repo("restore", "latest", client, "--overwrite", "if-changed")
+    assert sorted(str(path.relative_to(server)) for path in server.glob("*/*")) == names
+    assert {(server / name).read_bytes() for name in names} == {b"saved"}
+
+
 def test_a_home_that_is_mounted_on_demand_is_entered(repo, owned, server, tmp_path):
     repo.backup(write(tmp_path / "source/bob/thesis", b"saved").parents[1], *ONE)
     home = export(mount_anew(owned, "ext4", server / "bob"))
