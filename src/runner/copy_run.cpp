@@ -152,6 +152,7 @@ class Pull {
       const bool too_much = counter(own, kTooMuchNew) > 0;
       if (!too_much && allowed != UINT64_MAX) allowed -= std::min(allowed, counter(own, kNewBytes));
       if (opened.outdated) continue;
+      outcome_.refusals.merge(refusalsIn(report().run.result));
       if (!too_much) return std::nullopt;
       return fmt::format("it has {} bytes of new contents, and --max-new leaves room for {}", counter(own, kNewBytes),
                          allowed);
@@ -210,6 +211,7 @@ CopyOutcome reviewJoinedCopy(Repository& copy, const RunReport& report) {
   const std::unique_ptr<Repository> origin = openOrigin(parameters, copy.access().key);
   CopyOutcome outcome{report};
   noteResult(report.run.result, outcome);
+  outcome.refusals = refusalsIn(report.run.result);
   std::vector<SnapshotInfo> due = admitSnapshots(*origin, copy, parameters.source).snapshots;
   if (counter(report.run.counters, kTooMuchNew) > 0) {
     for (const SnapshotInfo& info : due) outcome.refusals[pulledWith(info)] = "this run has more than --max-new allows";

@@ -77,8 +77,7 @@ std::vector<Keeper> keepersOf(Session& session, const Erasure& erasure, bool dry
   keepers.push_back(
       {"source", erasure.source,
        is_copy
-           ? "the newest snapshot had it: unless the origin has erased all of that too, the next pull is refused or "
-             "brings it again"
+           ? "the newest snapshot had it: pulls bring it again once a backup of the origin has saved it anew"
            : "the newest snapshot had it: delete it from the source or exclude it, or the next backup saves it again"});
   return keepers;
 }

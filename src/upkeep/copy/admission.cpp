@@ -139,7 +139,7 @@ DueSnapshots admitSnapshots(Repository& origin, Repository& copy, const std::str
     if (due.refusals.contains(info.extract_of)) return true;
     // It would add to packs that the copy has thinned.
     if (!passed.contains(info.extracted_from) || kept.contains(info.extracted_from) ||
-        !mayKeepWhatCopyErased(origin, copy, info.extract_of))
+        !mayKeepWhatCopyErased(origin, copy, info.extract_of, info.started))
       return false;
     due.declined.push_back(info);
     return true;

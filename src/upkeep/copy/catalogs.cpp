@@ -28,8 +28,8 @@ class SegmentCopySink final : public BufferedSink {
 };
 
 // Empty if it is no copy.
-std::string copiedFrom(const Segment& entry) {
-  const std::string name = entry.object.substr(entry.object.rfind('/') + 1);
+std::string copiedFrom(const std::string& key) {
+  const std::string name = key.substr(key.rfind('/') + 1);
   return name.find('.') != std::string::npos ? name.substr(0, name.find('.')) : std::string();
 }
 
@@ -43,9 +43,19 @@ std::string originOf(const Segment& segment) {
 std::map<std::string, Table> copiesIn(const Table& entries) {
   std::map<std::string, Table> copies;
   for (const Segment& entry : entries) {
-    if (const std::string origin = copiedFrom(entry); !origin.empty()) copies[origin].push_back(entry);
+    if (const std::string origin = copiedFrom(entry.object); !origin.empty()) copies[origin].push_back(entry);
   }
   return copies;
+}
+
+void removeScratch(Repository& copy, const std::string& run, const Tables& last) {
+  std::set<std::string> needed;
+  forEachObject(copy.store(), copy.sealer(), allEntries(last), [&](const Segment& each) { needed.insert(each.object); });
+  std::vector<std::string> keys;
+  copy.store().list(stored::kSegments.folder(run), [&](const Store::Entry& entry) {
+    if (copiedFrom(entry.key).empty() && !needed.contains(entry.key)) keys.push_back(entry.key);
+  });
+  copy.store().remove(keys);
 }
 
 // A copy may have ended in an inlined part, which has no key to be known by.
@@ -115,7 +125,7 @@ void CatalogCopier::visitListed(const ListCopy& copy, const std::function<void(c
   std::map<std::string, Table> copies;
   for (const Segment& segment : segments) copies[originOf(segment)];
   const auto add = [&](Segment known) {
-    if (const auto found = copies.find(copiedFrom(known)); found != copies.end())
+    if (const auto found = copies.find(copiedFrom(known.object)); found != copies.end())
       found->second.push_back(std::move(known));
   };
   damageIn([&] { forEachSegment(destination_.store(), destination_.sealer(), copy.known, add); });

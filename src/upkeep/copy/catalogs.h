@@ -20,6 +20,10 @@ struct ListCopy {
 };
 
 // Those tasks, in one walker.
+// The run's sifted catalogs, and the tables of its filters, which have the erased names. The `last` ones have none, and
+// stay, since the run may be concluded again.
+void removeScratch(Repository& copy, const std::string& run, const Tables& last);
+
 class CatalogCopier {
  public:
   // All must outlive it, but for the stage.

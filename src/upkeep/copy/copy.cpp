@@ -216,7 +216,7 @@ class CopyProgram final : public Program {
   }
 
   void tidy(const Stage& last) override {
-    if (!decode<State>(last.state).sifted.empty()) removeSiftedCatalogs(destination_, services_.run);
+    if (decode<State>(last.state).has_sifted) removeScratch(destination_, services_.run, last.tables);
   }
 
  private:
@@ -267,7 +267,9 @@ class CopyProgram final : public Program {
     state = {.snapshots = std::move(sound),
              .bases = due.heads,
              .damaged = std::move(state.damaged),
-             .spoilt = std::move(state.spoilt)};
+             .spoilt = std::move(state.spoilt),
+             .has_sifted = state.has_sifted,
+             .refusals = std::move(state.refusals)};
     for (const std::string_view name : {kNewBytes, kCatalogsUnread}) stage.counters[std::string(name)] = 0;
     plan(stage, state);
   }
@@ -278,7 +280,6 @@ class CopyProgram final : public Program {
     for (const auto& [source, head] : state.bases) {
       if (head.removed) state.left[source] = destination_.newestFor({head}).front();
     }
-    stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
     parameters_.guards.most_new_bytes == UINT64_MAX ? beginSifting(state) : measureCatalogs(stage, state);
   }
 
@@ -309,6 +310,7 @@ class CopyProgram final : public Program {
   }
 
   void beginCopying(Stage& stage, State& state) {
+    stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
     planCatalogs(stage, state);
     if (!state.snapshots.empty()) planPresent(stage);
   }
@@ -510,6 +512,10 @@ std::vector<SnapshotInfo> plannedSnapshotsIn(ByteView result) {
 
 std::vector<DamagedSnapshot> damagedSnapshotsIn(ByteView result) {
   return result.empty() ? std::vector<DamagedSnapshot>() : decode<State>(result).damaged;
+}
+
+std::map<std::string, std::string> refusalsIn(ByteView result) {
+  return result.empty() ? std::map<std::string, std::string>() : decode<State>(result).refusals;
 }
 
 std::vector<SiftedSnapshot> siftedSnapshotsIn(ByteView result) {

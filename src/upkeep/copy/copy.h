@@ -59,6 +59,8 @@ struct SiftedSnapshot {
   uint64_t spoilt_digest = 0;
 };
 std::vector<SiftedSnapshot> siftedSnapshotsIn(ByteView result);
+// By source: why the run has taken nothing of it after all.
+std::map<std::string, std::string> refusalsIn(ByteView result);
 
 // An extract goes with its source.
 inline std::string pulledWith(const SnapshotInfo& info) {

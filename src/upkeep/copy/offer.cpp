@@ -5,12 +5,10 @@
 namespace sheaf::copy {
 namespace {
 
-std::string siftedPrefix(const std::string& run) { return stored::kSegments.folder(run) + "sifted-"; }
-
 class OfferStore final : public ForwardingStore {
  public:
   OfferStore(Store& origin, Store& copy, const std::string& run)
-      : ForwardingStore(origin), copy_(copy), folder_(stored::kSegments.folder(run)), sifted_(siftedPrefix(run)) {}
+      : ForwardingStore(origin), copy_(copy), folder_(stored::kSegments.folder(run)), sifted_(folder_ + "sifted-") {}
 
   void put(const std::string& key, ByteView bytes) override {
     const auto [store, there] = placeOf(key);
@@ -57,14 +55,6 @@ Snapshot loadForPull(Repository& origin, const SnapshotInfo& info) {
   Snapshot snapshot = origin.load(info);
   snapshot.tables.erase(kKeptPagesTable);
   return snapshot;
-}
-
-void removeSiftedCatalogs(Repository& copy, const std::string& run) {
-  std::vector<std::string> keys;
-  copy.store().list(stored::kSegments.folder(run), [&, prefix = siftedPrefix(run)](const Store::Entry& entry) {
-    if (entry.key.starts_with(prefix)) keys.push_back(entry.key);
-  });
-  copy.store().remove(keys);
 }
 
 }  // namespace sheaf::copy

@@ -26,7 +26,4 @@ class Offer {
 // Without the kept pages of a listing. They only save the next backup time, and may have any name that was erased.
 Snapshot loadForPull(Repository& origin, const SnapshotInfo& info);
 
-// Once nothing of the run reads them.
-void removeSiftedCatalogs(Repository& copy, const std::string& run);
-
 }  // namespace sheaf::copy

@@ -4,13 +4,19 @@
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 #include "upkeep/copy/offer.h"
-#include "upkeep/erase/records.h"
+#include "upkeep/erase/copies.h"
 #include "upkeep/filter/filter.h"
 
 namespace sheaf::copy {
 namespace {
 
 using filter::Mode;
+using Elsewhere = filter::Selection::Elsewhere;
+
+// Nothing tells whether such a file was handed over before the erasure, or moved after it.
+bool mustRefuse(const Pass& pass, const Stage& stage) {
+  return pass.selection.elsewhere == Elsewhere::kLeave && hasRows(stage.tables, filter::kMovedOut);
+}
 
 class PassFilter final : public filter::Filter {
  public:
@@ -23,16 +29,21 @@ class PassFilter final : public filter::Filter {
     state.mode = pass_.mode;
     for (const uint32_t place : pass_.places) state.snapshots.push_back({pull_.offered(pull_.snapshots[place])});
     if (pass_.mode == Mode::kGiveUpSpoilt) return;
+    if (pass_.mode == Mode::kEraseAgain) state.tops = topsOf(copy_, pass_.source, /*subject=*/{});
     for (const RememberedErasure& each : rememberedErasures(copy_, pass_.source)) {
-      if (pass_.mode == Mode::kEraseAgain)
-        state.erased.insert(state.erased.end(), each.parts.begin(), each.parts.end());
+      if (pass_.mode == Mode::kEraseAgain) std::ranges::copy(each.parts, std::back_inserter(state.erased));
       if (each.receipt.id != pass_.erasure) continue;
+      state.erased = each.left_parts;
+      if (pass_.mode == Mode::kLeaveAgain) continue;
       state.trails = trailOf(copy_, each.receipt);
       state.own_erased = erasedPrefix(pass_.source, pass_.erasure);
+      state.remembers_all = pass_.remembers;
+      state.erased_at = each.receipt.time;
     }
   }
 
   bool approve(const Stage& stage, filter::State& state) override {
+    if (mustRefuse(pass_, stage)) return false;
     const auto hasAny = [&](TableId table) { return hasRows(stage.tables, table); };
     const auto isCut = [](const filter::Counts& each) { return each.sums != Sums{} || each.lost > 0; };
     return pass_.always_writes || hasAny(filter::kChosenObjects) || hasAny(filter::kTraces) ||
@@ -104,28 +115,59 @@ void Sifting::plan(State& state) {
     planErasures(source, state);
     if (state.spoilt.contains(source)) state.passes.push_back({source, Mode::kGiveUpSpoilt, placesOf(state, source)});
   }
+  state.has_sifted |= !state.passes.empty();
 }
 
 void Sifting::planErasures(const std::string& source, State& state) {
   const std::vector<RememberedErasure> erasures = rememberedErasures(copy_, source);
   if (erasures.empty()) return;
   Pass again{source, Mode::kEraseAgain, placesOf(state, source)};
-  const uint64_t head = state.bases.contains(source) ? state.bases.at(source).sequence : 0;
-  for (const auto& [receipt, selection, parts] : erasures) {
+  for (const RememberedErasure& each : erasures) {
     // It was for what forgotten snapshots had left, which nothing can recognise.
-    again.always_writes |=
-        parts.empty() && std::ranges::count(listErasures(origin_, source), receipt.subject, &Erasure::subject) == 0;
-    // The erasure would have searched these, had they been here. A slow clock there misleads only one pull.
-    Pass late{.source = source, .places = again.places, .erasure = receipt.id};
-    std::erase_if(late.places, [&](uint32_t place) {
-      const SnapshotInfo& info = state.snapshots[place];
-      return info.started > receipt.time || (info.extract_of.empty() && head > receipt.last_sequence);
-    });
-    if (late.places.empty()) continue;
-    late.selection = getSealed<filter::Selection>(copy_.store(), copy_.sealer(), selection);
-    state.passes.push_back(std::move(late));
+    again.always_writes |= each.parts.empty() && each.left_parts.empty() &&
+                           std::ranges::count(listErasures(origin_, source), each.receipt.subject, &Erasure::subject) == 0;
+    planErasure(each, state);
   }
   state.passes.push_back(std::move(again));
+}
+
+void Sifting::planErasure(const RememberedErasure& erasure, State& state) {
+  const Erasure& receipt = erasure.receipt;
+  const auto selection = getSealed<filter::Selection>(copy_.store(), copy_.sealer(), erasure.selection);
+  const bool leaves = selection.elsewhere == Elsewhere::kLeave;
+  // Then all that the origin carries on was meant to stay.
+  if (leaves && hasErasedLikewise(origin_, receipt)) return;
+  Pass later{.source = receipt.source, .mode = Mode::kLeaveAgain, .erasure = receipt.id, .selection = selection};
+  Pass nights = later;
+  nights.mode = Mode::kSelect;
+  if (!receipt.everywhere) nights.selection.elsewhere = Elsewhere::kLeave;
+  Pass extracts = nights;
+  nights.remembers = true;
+  nights.always_writes = leaves;
+  // An old extract does not show where its files are by now.
+  extracts.remembers = receipt.everywhere;
+  const uint64_t head = state.bases.contains(receipt.source) ? state.bases.at(receipt.source).sequence : 0;
+  for (const uint32_t place : placesOf(state, receipt.source)) {
+    // The erasure would have searched these, had they been here. A slow clock there misleads only one pull.
+    const SnapshotInfo& info = state.snapshots[place];
+    const bool is_late = info.started <= receipt.time && (!info.extract_of.empty() || head <= receipt.last_sequence);
+    (!is_late ? later : info.extract_of.empty() ? nights : extracts).places.push_back(place);
+  }
+  if (erasure.left_parts.empty() && (receipt.everywhere || nights.places.empty())) later.places.clear();
+  for (Pass* pass : {&nights, &extracts, &later}) {
+    if (!pass->places.empty()) state.passes.push_back(std::move(*pass));
+  }
+}
+
+void Sifting::refuse(const Pass& pass, State& state) {
+  state.refusals[pass.source] = fmt::format(
+      "what the copy has erased with receipt {} has got other names, which may be meant to stay. Run the same `sheaf "
+      "erase` on the origin, if need be with --even-if-absent",
+      pass.erasure);
+  std::erase_if(state.snapshots, [&](const SnapshotInfo& info) { return state.refusals.contains(pulledWith(info)); });
+  state.sifted.clear();
+  state.passes.clear();
+  plan(state);
 }
 
 void Sifting::advance(Stage& stage, State& state) {
@@ -143,8 +185,9 @@ void Sifting::advance(Stage& stage, State& state) {
   });
   if (pass.mode == Mode::kSelect && hasRows(stage.tables, filter::kStaged))
     outwaitListingLag(copy_.store(), "so that nothing erased is overlooked");
+  const bool is_refused = mustRefuse(pass, stage);
   dropTablesOfPlan(stage);
-  state.passes.erase(state.passes.begin());
+  is_refused ? refuse(pass, state) : void(state.passes.erase(state.passes.begin()));
 }
 
 std::unique_ptr<Worker> Sifting::makeWorker(const Stage& stage, ObjectSink& sink) {

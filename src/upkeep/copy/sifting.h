@@ -4,6 +4,7 @@
 // that the origin has lost (filter/spoilt.h). Each pass is a filter that runs as some stages of the pull.
 
 #include "upkeep/copy/state.h"
+#include "upkeep/erase/records.h"
 
 namespace sheaf::copy {
 
@@ -15,12 +16,15 @@ class Sifting {
 
   // Sets State::passes.
   void plan(State& state);
-  // One step of the first of those, which leaves them as it ends. It may set State::failed_pass.
+  // One step of the first of those, which leaves them as it ends. It may set State::failed_pass, or refuse a source.
   void advance(Stage& stage, State& state);
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink);
 
  private:
   void planErasures(const std::string& source, State& state);
+  void planErasure(const RememberedErasure& erasure, State& state);
+  // Plans again without the source of the pass.
+  void refuse(const Pass& pass, State& state);
 
   Repository& origin_;
   Repository& copy_;

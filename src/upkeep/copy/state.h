@@ -61,9 +61,10 @@ struct Pass {
   std::string source;
   filter::Mode mode = filter::Mode::kSelect;
   std::vector<uint32_t> places;  // in State::snapshots
-  std::string erasure;           // for kSelect: the id of the one to repeat
+  std::string erasure;           // for kSelect and kLeaveAgain: the id of the one to repeat
   filter::Selection selection;
   bool always_writes = false;
+  bool remembers = false;
   Bytes state;  // the filter's
 };
 
@@ -86,6 +87,8 @@ struct State {
   std::vector<Pass> passes;                       // that are left
   std::string failed_pass;                        // the damage that has stopped one
   std::map<std::string, SiftedSnapshot> sifted;   // by id
+  bool has_sifted = false;                        // in any plan
+  std::map<std::string, std::string> refusals;    // by source: why a pass has taken all of it out of `snapshots`
 
   // One of `snapshots`, as an Offer has it.
   SnapshotInfo offered(const SnapshotInfo& info) const {

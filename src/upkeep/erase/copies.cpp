@@ -5,7 +5,6 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "repository/sealed_object.h"
-#include "upkeep/erase/records.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -24,11 +23,30 @@ bool leavesFilesIn(const Erasure& erasure, const std::string& snapshot) {
   return share != erasure.shares.end() && share->is_left && share->hasFiles();
 }
 
+// `listing` is that of the repository which has made `other`.
+bool hasSearchedAllOf(const std::vector<Listed>& listing, const Erasure& other, const Erasure& own) {
+  return std::ranges::all_of(own.shares, [&](const Erasure::Share& share) {
+    const auto listed = std::ranges::find(listing, share.snapshot, &Listed::id);
+    return !share.hasFiles() || listed == listing.end() || other.last_sequence == 0 ||
+           listed->sequence <= other.last_sequence;
+  });
+}
+
+// The origin has built on it, even if the copy has given it up.
+SnapshotInfo headOf(Repository& copy, const std::string& source) {
+  const std::vector<SnapshotInfo> heads = copy.headsOf(source);
+  return heads.empty() ? SnapshotInfo() : heads[0];
+}
+
+bool wasPulledAfter(const SnapshotInfo& head, const Erasure& own) {
+  return own.last_sequence > 0 ? head.sequence > own.last_sequence : head.arrival && head.arrival->pulled > own.time;
+}
+
 // One source, as both repositories have it.
 class Sides {
  public:
   Sides(Repository& origin, Repository& copy, const std::string& source, std::vector<std::string> coming)
-      : listing_(origin.listing(source)), erasures_(listErasures(origin, source)), coming_(std::move(coming)) {
+      : listing_(origin.listing(source)), erasures_(listErasures(origin, source)), remembered_(rememberedErasures(copy, source)), coming_(std::move(coming)) {
     for (const std::vector<Listed> own = copy.listing(source); const Listed& listed : own | std::views::reverse) {
       const auto same = std::ranges::find(listing_, listed.id, &Listed::id);
       if (listed.forgotten() || same == listing_.end() || same->forgotten()) continue;
@@ -45,16 +63,16 @@ class Sides {
   std::optional<std::string> judge(const Erasure& own) const {
     if (wasMadeFromCopyAfter(own)) return std::nullopt;
     const auto isAsWide = [&](const Erasure& other) {
-      return other.subject == own.subject && (other.everywhere || !tookOtherNames(own)) && hasSearchedAllOf(other, own);
+      return other.subject == own.subject && (other.everywhere || !tookOtherNames(own)) && hasSearchedAllOf(listing_, other, own);
     };
     const auto last = std::ranges::find(erasures_ | std::views::reverse, own.subject, &Erasure::subject);
     if (std::ranges::none_of(erasures_, isAsWide) || !last->is_finished)
-      return "Run the same `sheaf erase` on the origin";
+      return "Run the same `sheaf erase` on the origin, if need be with --even-if-absent";
     for (const std::string& id : coming_) {
       if (leavesFilesIn(*last, id) && !leavesFilesIn(own, id))
         return fmt::format("The origin's snapshot {} was held, and still has it: release that, and erase again", id);
     }
-    if (common_ && common_->here.id == coming_.front() && common_->hasMoreThere())
+    if (common_ && common_->here.id == coming_.front() && hasLostMoreHere())
       return "The copy has lost more names by it than the origin: erase those there too";
     return std::nullopt;
   }
@@ -72,16 +90,23 @@ class Sides {
            common_->there.edition >= common_->here.edition && !common_->hasMoreThere();
   }
 
-  bool hasSearchedAllOf(const Erasure& other, const Erasure& own) const {
-    return std::ranges::all_of(own.shares, [&](const Erasure::Share& share) {
-      const auto listed = std::ranges::find(listing_, share.snapshot, &Listed::id);
-      return !share.hasFiles() || listed == listing_.end() || other.last_sequence == 0 ||
-             listed->sequence <= other.last_sequence;
-    });
+  // A later erasure of the copy alone is sifted out of pulls, so it does not count.
+  bool hasLostMoreHere() const {
+    const std::string& id = common_->here.id;
+    Common common = *common_;
+    for (const RememberedErasure& each : remembered_) {
+      if (std::ranges::count(erasures_, each.receipt.subject, &Erasure::subject) > 0) continue;
+      const auto share = std::ranges::find(each.receipt.shares, id, &Erasure::Share::snapshot);
+      if (share == each.receipt.shares.end() || share->is_left) continue;
+      common.here.files += share->files;
+      common.here.directories += share->directories;
+    }
+    return common.hasMoreThere();
   }
 
   std::vector<Listed> listing_;  // the origin's, as are its erasures
   std::vector<Erasure> erasures_;
+  std::vector<RememberedErasure> remembered_;  // the copy's
   std::vector<std::string> coming_;  // the copy's head, which the others build on, and then those that are due
   std::optional<Common> common_;     // the newest snapshot that both keep
 };
@@ -90,13 +115,9 @@ class Sides {
 
 std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& copy, const std::string& source,
                                                 const std::vector<SnapshotInfo>& due) {
-  // The origin has built on it, even if the copy has given it up.
-  const std::vector<SnapshotInfo> heads = copy.headsOf(source);
-  const SnapshotInfo head = heads.empty() ? SnapshotInfo() : heads[0];
+  const SnapshotInfo head = headOf(copy, source);
   std::vector<Erasure> erasures = unrememberedErasures(copy, source);
-  std::erase_if(erasures, [&](const Erasure& own) {
-    return own.last_sequence > 0 ? head.sequence > own.last_sequence : head.arrival && head.arrival->pulled > own.time;
-  });
+  std::erase_if(erasures, std::bind_front(wasPulledAfter, head));
   if (erasures.empty()) return std::nullopt;
   std::vector<std::string> coming{head.id};
   for (const SnapshotInfo& info : due) coming.push_back(info.id);
@@ -108,10 +129,19 @@ std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& 
   return std::nullopt;
 }
 
-bool mayKeepWhatCopyErased(Repository& origin, Repository& copy, const std::string& source) {
+bool mayKeepWhatCopyErased(Repository& origin, Repository& copy, const std::string& source, Time started) {
   return std::ranges::any_of(unrememberedErasures(copy, source), [&](const Erasure& own) {
+    if (started > own.time && wasPulledAfter(headOf(copy, source), own)) return false;
     const auto isSame = [&](const Erasure& other) { return other.subject == own.subject && other.leavesNothing(); };
     return tookOtherNames(own) || std::ranges::none_of(listErasures(origin, source), isSame);
+  });
+}
+
+bool hasErasedLikewise(Repository& origin, const Erasure& own) {
+  return std::ranges::any_of(listErasures(origin, own.source), [&](const Erasure& other) {
+    const auto isLeft = [](const Erasure::Share& share) { return share.is_left && share.hasFiles(); };
+    return other.subject == own.subject && other.is_finished && other.last_sequence > 0 &&
+           std::ranges::none_of(other.shares, isLeft) && hasSearchedAllOf(origin.listing(own.source), other, own);
   });
 }
 

@@ -2,7 +2,7 @@
 
 // What a pull has to do with erasures. A copy never erases because its origin did.
 
-#include "repository/repository.h"
+#include "upkeep/erase/records.h"
 
 namespace sheaf {
 
@@ -12,8 +12,11 @@ namespace sheaf {
 std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& copy, const std::string& source,
                                                 const std::vector<SnapshotInfo>& due);
 
-// Whether a pull that adds to the copy's packs could undo such an erasure.
-bool mayKeepWhatCopyErased(Repository& origin, Repository& copy, const std::string& source);
+// Whether a pull that adds to the copy's packs could undo such an erasure, if it brings what a night of that time saved.
+bool mayKeepWhatCopyErased(Repository& origin, Repository& copy, const std::string& source, Time started);
+
+// Whether the origin has erased the same from all snapshots in which the copy's `own` has found it.
+bool hasErasedLikewise(Repository& origin, const Erasure& own);
 
 // Brings the trails of the origin's erasures (upkeep/filter/trail.h), for the sources that the copy has. The snapshots
 // that tie a file's names together may reach it only without that file. An empty `source` means all. It takes what it

@@ -70,10 +70,11 @@ class Erase final : public filter::Filter {
         if (other.id == listed.id) info->edition = std::max(info->edition, other.edition);
       }
       state.snapshots.push_back({.info = *info, .stays = !listed.holds.empty()});
-      // A pull could not tell the names that were to stay (journal/sifted-pulls.md).
-      if (info->arrival && selection.elsewhere != Elsewhere::kLeave)
-        state.own_erased = erasedPrefix(parameters_.source, services.run);
+      if (info->arrival) state.remembers_all = state.stores_selection = true;
     }
+    state.own_erased = erasedPrefix(parameters_.source, services.run);
+    state.erased_at = wallClock();
+    state.tops = topsOf(repository, parameters_.source, subject());
     state.names_cold_bundles = true;
     if (selection.elsewhere == Elsewhere::kLeave) return;
     const std::optional<SnapshotInfo> newest = repository.newest(parameters_.source);
@@ -206,7 +207,7 @@ class Erase final : public filter::Filter {
     for (filter::MarkCursor chosen(names, {}); !chosen.ended(); chosen.next()) {
       if (chosen.key().size() > kIdBytes) return true;
     }
-    return hasRows(stage.tables, filter::kMet);
+    return hasRows(stage.tables, filter::kMet) || hasRows(stage.tables, filter::kTraces);
   }
 
   EraseResult judge(const Stage& stage, const State& state) {

@@ -132,7 +132,7 @@ std::vector<RememberedErasure> rememberedErasures(Repository& copy, const std::s
       return startingWith(keys, erasedPrefix(source, receipt.id).append(name));
     };
     if (const std::vector<std::string> selections = named(filter::kErasedSelectionName); !selections.empty())
-      remembered.push_back({receipt, selections.front(), named(filter::kErasedPartName)});
+      remembered.push_back({receipt, selections.front(), named(filter::kErasedPartName), named(filter::kLeftPartName)});
   }
   return remembered;
 }
@@ -143,6 +143,17 @@ std::vector<Erasure> unrememberedErasures(Repository& copy, const std::string& s
   for (const RememberedErasure& each : rememberedErasures(copy, source))
     std::erase_if(receipts, [&](const Erasure& receipt) { return receipt.id == each.receipt.id; });
   return receipts;
+}
+
+std::vector<std::string> topsOf(Repository& repository, const std::string& source, const std::string& subject) {
+  std::vector<std::string> tops;
+  const std::vector<std::string> keys = listKeys(repository.store(), stored::kErased.folder(source));
+  for (const Erasure& receipt : keys.empty() ? std::vector<Erasure>() : listErasures(repository, source)) {
+    if (subject.empty() || receipt.subject == subject)
+      std::ranges::move(startingWith(keys, erasedPrefix(source, receipt.id).append(filter::kErasedTopsName)),
+                        std::back_inserter(tops));
+  }
+  return tops;
 }
 
 void noteCopy(Repository& origin, const RepositoryAccess& copy) try {

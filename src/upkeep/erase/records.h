@@ -70,12 +70,15 @@ std::vector<std::string> trailOf(Repository& repository, const Erasure& erasure)
 struct RememberedErasure {
   Erasure receipt;
   std::string selection;
-  std::vector<std::string> parts;
+  std::vector<std::string> parts;       // for Mode::kEraseAgain
+  std::vector<std::string> left_parts;  // for Mode::kLeaveAgain
 };
 std::string erasedPrefix(const std::string& source, const std::string& run);
 std::vector<RememberedErasure> rememberedErasures(Repository& copy, const std::string& source);
 // The others: those of release 0.5.0, and those from before the source's first pull.
 std::vector<Erasure> unrememberedErasures(Repository& copy, const std::string& source);
+// The keys of the parts with tops, of the erasures with that subject. An empty one means all.
+std::vector<std::string> topsOf(Repository& repository, const std::string& source, const std::string& subject);
 
 // Tells the origin where it has a copy, if it can be written to.
 void noteCopy(Repository& origin, const RepositoryAccess& copy);

@@ -75,22 +75,37 @@ void noteContents(Tools& tools, const Task& task, Step& step) {
 Bytes sameIdKey(ObjectId id) { return idKey(id) + '\1'; }
 Bytes sameOwnerKey(ObjectId id, ByteView owner) { return (idKey(id) + '\2').append(owner); }
 
-// A file takes over the contents of the one that had its path, if the bytes are the same.
-void findSharers(Tools& tools, const Task& task, Step& step) {
+// Of the rows that have a piece of kContents, once for each of its keys there.
+void scanChosenPieces(
+    Tools& tools, const Task& task, Step& step,
+    const std::function<void(ObjectId, const Bytes& piece, ByteView traits, const SnapshotSet&)>& visit) {
   TableReader& contents = tools.table(kContents);
   std::map<PackId, bool> has_chosen;
   scanVersions(tools.cache, task, step, [&](ByteView key, const Chunk& piece, const SnapshotSet& snapshots) {
     const auto [pack, is_new] = has_chosen.try_emplace(piece.content.pack);
     if (is_new) pack->second = contents.scan(prefixRange(packRowKey(pack->first))).row() != nullptr;
     if (!pack->second) return;
-    const ObjectId id = keyId(key);
     const Bytes content = contentKey(piece.content);
     for (Cursor rows = contents.scan(prefixRange(content)); rows.row(); rows.next()) {
       const ByteView traits = rows.row()->key.substr(content.size());
       if (traits.size() != 2 * kTraitBytes) Decoder::malformed();
-      const bool is_same = traits.starts_with(traitOf(tools, idKey(id)));
-      mark(step, kShared, is_same ? sameIdKey(id) : sameOwnerKey(id, traits.substr(kTraitBytes)), snapshots);
+      visit(keyId(key), content, traits, snapshots);
     }
+  });
+}
+
+// A file takes over the contents of the one that had its path, if the bytes are the same.
+void findSharers(Tools& tools, const Task& task, Step& step) {
+  scanChosenPieces(tools, task, step, [&](ObjectId id, const Bytes& piece, ByteView traits, const auto& snapshots) {
+    if (tools.table(kSpared).get(piece)) return;
+    const bool is_same = traits.starts_with(traitOf(tools, idKey(id)));
+    mark(step, kShared, is_same ? sameIdKey(id) : sameOwnerKey(id, traits.substr(kTraitBytes)), snapshots);
+  });
+}
+
+void findSpared(Tools& tools, const Task& task, Step& step) {
+  scanChosenPieces(tools, task, step, [&](ObjectId id, const Bytes& piece, ByteView, const auto& snapshots) {
+    if (!marksAt(tools.table(kChosenObjects), idKey(id)).holds(snapshots)) step.put(kSpared, piece, {});
   });
 }
 
@@ -145,22 +160,21 @@ SnapshotSet sharesChosenContents(Tools& tools, ObjectId id, ObjectMarks marks, c
   return shares;
 }
 
-std::vector<Bytes> someChosenContents(Tools& tools, const Task& task, Step& step) {
-  TableReader& contents = tools.table(kContents);
+std::vector<Bytes> someKeys(Tools& tools, TableId table, const Task& task, Step& step) {
+  TableReader& reader = tools.table(table);
   const auto range = decode<KeyRange>(task.state);
   std::vector<Bytes> keys;
-  if (spawnPartitions(contents, range, {.kind = task.kind, .rows = kRowsInTask, .weight = task.weight}, step))
+  if (spawnPartitions(reader, range, {.kind = task.kind, .rows = kRowsInTask, .weight = task.weight}, step))
     return keys;
-  for (Cursor rows = contents.scan(range); rows.row(); rows.next(), yieldIfBusy()) keys.emplace_back(rows.row()->key);
+  for (Cursor rows = reader.scan(range); rows.row(); rows.next(), yieldIfBusy()) keys.emplace_back(rows.row()->key);
   return keys;
 }
-
-void tieToItsId(Bytes& content) { content.replace(content.size() - kTraitBytes, kTraitBytes, kTraitBytes, '\0'); }
 
 void addContents(TaskKinds& kinds, Tools& tools) {
   kinds.add(kNoteChunks, tools, noteChunks);
   kinds.add(kNoteContents, std::bind_front(noteContents, std::ref(tools)));
   kinds.add(kFindSharers, std::bind_front(findSharers, std::ref(tools)));
+  kinds.add(kFindSpared, std::bind_front(findSpared, std::ref(tools)));
   kinds.add(kMarkPackUses, std::bind_front(markPackUses, std::ref(tools)));
   kinds.add(kFindColdCopies, std::bind_front(findColdCopies, std::ref(tools)));
   kinds.add(kFindCold, std::bind_front(findColdBundles, std::ref(tools)));

@@ -1,7 +1,8 @@
 #include "upkeep/filter/erased.h"
 
+#include <ranges>
+
 #include "repository/sealed_object.h"
-#include "upkeep/filter/tasks.h"
 
 namespace sheaf::filter {
 namespace {
@@ -10,19 +11,13 @@ constexpr size_t kRowMarkBytes = 8;
 // A false match only has a catalog written anew.
 constexpr size_t kNameMarkBytes = 4;
 
-// The keys of kErasedRows: the object has lost all of its names; it has kept some; one row that it has lost.
-Bytes whollyKey(ObjectId id) { return idKey(id) + 'w'; }
-Bytes partlyKey(ObjectId id) { return idKey(id) + 'p'; }
 Bytes rowMark(Tools& tools, const Row& row) {
-  const Bytes whole = "row " + encode(std::pair(Bytes(row.key), row.stamp)).append(row.value);
-  return idKey(keyId(row.key)) + tools.repository.sealer().digest(whole).substr(0, kRowMarkBytes);
+  return markOf(tools, keyId(row.key), "row " + encode(std::pair(Bytes(row.key), row.stamp)).append(row.value));
 }
 
-Bytes nameMark(Tools& tools, ByteView name_key) {
-  return idKey(keyId(name_key)) + digestOfName(tools.repository.sealer(), name_key).substr(0, kNameMarkBytes);
+Bytes markOfNameKey(Tools& tools, ByteView key) {
+  return idKey(keyId(key)) + digestOfName(tools.repository.sealer(), key).substr(0, kNameMarkBytes);
 }
-
-ByteView nameKeyOf(ByteView backlink) { return backlink.substr(kIdBytes + 1); }
 
 // An object with the rowMark() of each of its records and backlinks.
 struct MarkedObject {
@@ -45,51 +40,55 @@ void rememberSelection(Tools& tools, const Task& /*task*/, Step& /*step*/) {
   Selection selection = tools.selection;
   if (const auto owner = std::exchange(selection.owner, {}))
     selection.owner_digest = digestOfOwner(tools.repository.sealer(), *owner);
-  if (selection.elsewhere == Selection::Elsewhere::kRefuse) selection.elsewhere = Selection::Elsewhere::kLeave;
   store(tools, kErasedSelectionName, selection);
 }
 
 void rememberRows(Tools& tools, const Task& task, Step& step) {
   ErasedPart part;
+  const Time erased_at = timeOfErasure(tools.state);
   const auto startOf = [&](size_t place) { return tools.state.snapshots[place].info.started; };
   tools.visitObjects(kMet, task, step, [&](ObjectId id, MarkCursor& met, VersionCursor& objects) {
     ObjectMarks marks = met.takeObject();
     if (withChosenName(marks).empty()) return;
     const MarkedObject object(tools, objects, id);
+    // Sifted catalogs share no segments, so each pull has a version of its own of the same row.
+    std::map<std::pair<Bytes, Bytes>, SnapshotSet> rows;
+    for (size_t i = 0; const auto& [key, snapshots] : object.versions.backlinks)
+      rows[{key, object.backlink_marks[i++]}].add(snapshots);
     bool is_whole = true;
-    for (size_t i = 0; const auto& [key, snapshots] : object.versions.backlinks) {
-      const Bytes& row = object.backlink_marks[i++];
-      const SnapshotSet chosen = snapshots & marks[key];
+    for (const auto& [row, snapshots] : rows) {
+      const SnapshotSet chosen = snapshots & marks[row.first];
       is_whole &= chosen == snapshots;
       // It stays if its directory has moved out of the selection since.
-      if (!chosen.has(std::ranges::max(snapshots.places(), {}, startOf))) continue;
-      part.rows.emplace_back(row, startOf(std::ranges::min(chosen.places(), {}, startOf)));
-      part.names.push_back(nameMark(tools, nameKeyOf(key)));
+      if (!chosen.has(latestOf(tools.state, snapshots))) continue;
+      part.rows.emplace_back(row.second, startOf(std::ranges::min(chosen.places(), {}, startOf)));
+      part.names.push_back(nameMark(tools, row.first));
     }
-    part.rows.emplace_back(is_whole ? whollyKey(id) : partlyKey(id), Time());
+    part.rows.emplace_back(is_whole ? whollyKey(id) : partlyKey(id), erased_at);
     for (const Bytes& row : object.record_marks) part.rows.emplace_back(row, Time());
   });
-  if (!part.rows.empty()) store(tools, kErasedPartName, part);
+  remember(tools, part);
 }
 
-void rememberContents(Tools& tools, const Task& task, Step& step) {
-  ErasedPart part{.contents = someChosenContents(tools, task, step)};
-  if (tools.selection.elsewhere == Selection::Elsewhere::kLeave) std::ranges::for_each(part.contents, tieToItsId);
-  if (!part.contents.empty()) store(tools, kErasedPartName, part);
+void rememberKeys(Tools& tools, const Task& task, Step& step) {
+  remember(tools, task.kind == kRememberSpared ? ErasedPart{.spared = someKeys(tools, kSpared, task, step)}
+                                               : ErasedPart{.contents = someKeys(tools, kContents, task, step)});
 }
 
 void recall(Tools& tools, const std::string& key, Step& step) {
   const auto part = getSealed<ErasedPart>(tools.repository.store(), tools.repository.sealer(), key);
-  for (const auto& [row, since] : part.rows) {
-    step.put(kErasedRows, row, encode(since));
-    if (const ObjectId id = keyId(row); row == whollyKey(id) || row == partlyKey(id))
-      mark(step, kShared, row, tools.all());
+  for (const auto& [row, time] : part.rows) {
+    step.put(kErasedRows, row, encode(time));
+    if (const ObjectId id = keyId(row); row != whollyKey(id) && row != partlyKey(id)) continue;
+    mark(step, kShared, row, tools.all());
+    // Several erasures may have had it.
+    step.put(kErasedRows, row + encode(time), encode(time));
   }
   for (const Bytes& name : part.names) step.put(kErasedNames, name, {});
   for (const Bytes& content : part.contents) step.put(kContents, content, {});
+  for (const Bytes& piece : part.spared) step.put(kSpared, piece, {});
+  for (const Bytes& top : part.tops) step.put(kTops, top, {});
 }
-
-using ErasedRows = std::map<Bytes, Time>;
 
 // Of one that has lost all of its names. It may have no contents to be known by.
 SnapshotSet whereCarriedOn(const MarkedObject& object, const ErasedRows& erased) {
@@ -111,16 +110,17 @@ void findCarried(Tools& tools, const Task& task, Step& step) {
     const MarkedObject object(tools, objects, id);
     SnapshotSet carried = sharesChosenContents(tools, id, shared.takeObject(), object.versions);
     if (object.versions.records.empty()) return;
-    ErasedRows erased;
-    for (Cursor rows = tools.table(kErasedRows).scan(prefixRange(idKey(id))); rows.row(); rows.next())
-      erased.emplace(rows.row()->key, decode<Time>(rows.row()->value));
-    if (erased.contains(whollyKey(id))) carried.add(whereCarriedOn(object, erased));
-    if (erased.contains(whollyKey(id)) || erased.empty()) return mark(step, kOwned, recordKey(id), carried);
+    const ErasedRows erased = erasedRowsOf(tools, id);
+    const SnapshotSet anew = whereSeenAnew(tools, id, object.versions, erased);
+    const bool is_whole = erased.contains(whollyKey(id));
+    if (is_whole) carried.add(whereCarriedOn(object, erased) - anew);
+    mark(step, kOwned, recordKey(id), carried);
+    if (is_whole) return;
     for (size_t i = 0; const auto& [key, snapshots] : object.versions.backlinks) {
       const auto since = erased.find(object.backlink_marks[i++]);
       if (since == erased.end()) continue;
       SnapshotSet chosen;
-      for (const size_t place : snapshots.places()) {
+      for (const size_t place : (snapshots - anew).places()) {
         const SnapshotInfo& info = tools.state.snapshots[place].info;
         if (info.extract_of.empty() || info.started >= since->second) chosen.add(place);
       }
@@ -138,17 +138,60 @@ void findTraces(Tools& tools, const Task& task, Step& step) {
       const ByteView key = rows.row()->key;
       const bool is_name = task.kind == kFindDeletedNames;
       if (!rows.row()->deleted || (!is_name && parseObjectKey(key).part != ObjectPart::kBacklink)) continue;
-      if (names.get(nameMark(tools, is_name ? key : nameKeyOf(key)))) return step.put(kTraces, randomName(), {});
+      if (names.get(is_name ? markOfNameKey(tools, key) : nameMark(tools, key))) return step.put(kTraces, randomName(), {});
     }
   });
 }
 
 }  // namespace
 
+void remember(Tools& tools, const ErasedPart& part) {
+  if (!part.tops.empty()) return store(tools, kErasedTopsName, part);
+  if (part.rows.empty() && part.contents.empty() && part.spared.empty()) return;
+  store(tools, tools.selection.elsewhere == Selection::Elsewhere::kLeave ? kLeftPartName : kErasedPartName, part);
+}
+
+Bytes markOf(Tools& tools, ObjectId id, ByteView what) {
+  return idKey(id) + tools.repository.sealer().digest(what).substr(0, kRowMarkBytes);
+}
+
+Bytes nameMark(Tools& tools, ByteView backlink) { return markOfNameKey(tools, backlink.substr(kIdBytes + 1)); }
+
+// The origin's clock may be ahead.
+Time timeOfErasure(const State& state) {
+  Time time = state.erased_at;
+  for (const Subject& subject : state.snapshots) time = std::max(time, subject.info.started);
+  return time;
+}
+
+size_t latestOf(const State& state, const SnapshotSet& snapshots) {
+  return std::ranges::max(snapshots.places(), {}, [&](size_t place) { return state.snapshots[place].info.started; });
+}
+
+ErasedRows erasedRowsOf(Tools& tools, ObjectId id) {
+  ErasedRows erased;
+  for (Cursor rows = tools.table(kErasedRows).scan(prefixRange(idKey(id))); rows.row(); rows.next())
+    erased.emplace(rows.row()->key, decode<Time>(rows.row()->value));
+  return erased;
+}
+
+SnapshotSet whereSeenAnew(Tools& tools, ObjectId id, const ObjectVersions& object, const ErasedRows& erased) {
+  SnapshotSet anew;
+  if (erased.empty()) return anew;
+  const Time last = std::ranges::max(erased | std::views::values);
+  for (const auto& [record, snapshots] : object.records) {
+    for (const size_t place : snapshots.places()) {
+      if (tools.state.snapshots[place].info.last_full > last) anew.add(place);
+    }
+  }
+  return anew - tools.staleness.whereStale(id, anew);
+}
+
 void addErased(TaskKinds& kinds, Tools& tools) {
   kinds.add(kRememberSelection, std::bind_front(rememberSelection, std::ref(tools)));
   kinds.add(kRememberRows, std::bind_front(rememberRows, std::ref(tools)));
-  kinds.add(kRememberContents, std::bind_front(rememberContents, std::ref(tools)));
+  for (const TaskKind kind : {kRememberContents, kRememberSpared})
+    kinds.add(kind, std::bind_front(rememberKeys, std::ref(tools)));
   kinds.add(kRecall, tools, recall);
   kinds.add(kFindCarried, std::bind_front(findCarried, std::ref(tools)));
   for (const TaskKind kind : {kFindDeletedNames, kFindDeletedBacklinks})

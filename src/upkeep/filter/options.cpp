@@ -4,6 +4,7 @@
 #include "backup/saved_rules.h"
 #include "base/retry.h"
 #include "browse/snapshot_reader.h"
+#include "upkeep/filter/erased.h"
 
 namespace sheaf::filter {
 namespace {
@@ -51,8 +52,8 @@ std::vector<Mention> mentionsIn(Snapshot& snapshot, std::vector<Bytes>& excludes
 
 }  // namespace
 
-// Whether it, or a directory above it, is chosen in a snapshot and stays in none. The snapshot that excludes it cannot
-// tell by itself whose it is.
+// Whether it, or a directory above it, is chosen in a snapshot or was erased before, and stays in none. The snapshot
+// that excludes it cannot tell by itself whose it is.
 bool OptionEraser::goes(const Bytes& path) {
   std::map<ObjectId, SnapshotSet> reached;
   for (size_t place = 0; const Subject& subject : tools_.state.snapshots) reached[subject.root].add(place++);
@@ -61,7 +62,7 @@ bool OptionEraser::goes(const Bytes& path) {
     for (const auto& [directory, snapshots] : std::exchange(reached, {})) {
       const Bytes key = nameKey(directory, name);
       const SnapshotSet chosen = marksAt(tools_.table(kChosenNames), key);
-      is_chosen |= chosen.meets(snapshots);
+      is_chosen |= chosen.meets(snapshots) || tools_.table(kTops).get(topKey(tools_, directory, name));
       for (VersionCursor rows = tools_.history().names().scan({key, key + '\0'}); rows.row(); rows.next()) {
         const NameRow entry = decodeName(rows.row()->value);
         const SnapshotSet stays = (rows.won() & snapshots) - chosen;
@@ -77,8 +78,12 @@ void OptionEraser::findTops(const std::set<Bytes, std::less<>>& names, Step& ste
   if (names.empty()) return;
   std::map<Bytes, bool> is_top;
   const std::vector<Bytes>& path = tools_.selection.path;
-  for (const Bytes& name : names)
-    is_top[name] = !path.empty() && path.back() == digestOfName(tools_.repository.sealer(), name);
+  for (const Bytes& name : names) {
+    // Or a common pattern such as `core` would have every later pull write whole catalogs.
+    const bool was_top = tools_.state.mode == Mode::kSelect &&
+                         tools_.table(kTops).scan(prefixRange(topPrefix(tools_, name))).row() != nullptr;
+    is_top[name] = was_top || (!path.empty() && path.back() == digestOfName(tools_.repository.sealer(), name));
+  }
   for (MarkCursor chosen(tools_.table(kChosenNames), {}); !chosen.ended(); chosen.next(), yieldIfBusy()) {
     step.noteProgress();
     const ByteView name = ByteView(chosen.key()).substr(kIdBytes);
@@ -89,8 +94,8 @@ void OptionEraser::findTops(const std::set<Bytes, std::less<>>& names, Step& ste
   is_top_.merge(is_top);
 }
 
-void OptionEraser::apply(Snapshot& snapshot, Step& step) {
-  if (tools_.selection.extracts()) return;
+bool OptionEraser::apply(Snapshot& snapshot, Step& step) {
+  if (tools_.selection.extracts()) return false;
   const std::vector<Bytes> saved = snapshot.resume.empty() ? std::vector<Bytes>() : rulesOf(snapshot).excludes;
   std::vector<Bytes> excludes = saved;
   std::vector<Bytes> projects;
@@ -107,13 +112,15 @@ void OptionEraser::apply(Snapshot& snapshot, Step& step) {
     yieldIfBusy();
   }
   findTops(new_names, step);
+  bool has_changed = false;
   for (const Mention& mention : mentions) {
     if (path_goes_.at(mention.path) || tools_.matcher.covers(mention.path, snapshot.info.location) ||
         std::ranges::any_of(mention.names, [&](const Bytes& name) { return is_top_.at(name); }))
-      *mention.value = mention.blank;
+      has_changed |= std::exchange(*mention.value, mention.blank) != mention.blank;
   }
   if (excludes != saved) replaceSavedExcludes(snapshot, excludes);
   editHandover(snapshot, [&](Handover& handover) { handover.projects = projects; });
+  return has_changed;
 }
 
 }  // namespace sheaf::filter

@@ -10,7 +10,8 @@ namespace sheaf::filter {
 class OptionEraser {
  public:
   explicit OptionEraser(Tools& tools) : tools_(tools) {}
-  void apply(Snapshot& snapshot, Step& step);
+  // Returns whether it has changed any.
+  bool apply(Snapshot& snapshot, Step& step);
 
  private:
   bool goes(const Bytes& path);

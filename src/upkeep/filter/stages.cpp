@@ -124,9 +124,11 @@ void planManifests(Lead& run) {
   });
 }
 
-bool byOwner(Lead& run) { return run.filter.selection.owner || !run.filter.selection.owner_digest.empty(); }
+bool byOwner(Lead& run) { return run.filter.selection.isByOwner(); }
 bool erasesAgain(Lead& run) { return run.state.mode == Mode::kEraseAgain; }
+bool leavesAgain(Lead& run) { return run.state.mode == Mode::kLeaveAgain; }
 bool selects(Lead& run) { return run.state.mode == Mode::kSelect; }
+bool hasSelection(Lead& run) { return selects(run) || leavesAgain(run); }
 bool erases(Lead& run) { return !run.filter.selection.extracts(); }
 
 void planFollowingTrails(Lead& run) {
@@ -138,22 +140,45 @@ void planOwnTrail(Lead& run) {
   run.scan(kContents, kStoreContents);
 }
 
-void planRecalling(Lead& run) {
-  for (const std::string& key : run.state.erased) run.stage.tasks.push_back(makeTask(kRecall, key));
+void planRecalling(Lead& run, const std::vector<std::string>& keys) {
+  for (const std::string& key : keys) run.stage.tasks.push_back(makeTask(kRecall, key));
+}
+
+// It is not chosen yet, since it may be new.
+void setSelectedAside(Lead& run) {
+  moveTable(run.stage.tables, byOwner(run) ? kOwned : kMet, kInside);
+  run.stage.tables.erase(kChosenNames);
 }
 
 void planFindingTraces(Lead& run) {
-  run.scanTrees(kObjectsTable, kFindSharers);
+  if (hasRows(run.stage.tables, kContents)) run.scanTrees(kObjectsTable, kFindSharers);
+  if (!hasRows(run.stage.tables, kErasedNames)) return;
   run.scanTrees(kObjectsTable, kFindDeletedBacklinks);
   run.scanTrees(kNamesTable, kFindDeletedNames);
 }
 
-bool remembers(Lead& run) { return !run.state.own_erased.empty(); }
+bool hasTops(Lead& run) { return hasRows(run.stage.tables, kTops); }
+
+void planFindingMentions(Lead& run) {
+  run.forEachToWrite([&](uint32_t place) { run.stage.tasks.push_back(makeTask(kFindMentions, place, kPackWeight)); });
+}
+
+bool remembers(Lead& run) { return run.state.remembers_all; }
+bool leavesNames(Lead& run) { return run.filter.selection.elsewhere == Selection::Elsewhere::kLeave; }
+
+// A file that shares some contents may have more. And nights that come late may keep what the erasure had taken.
+void planAllContents(Lead& run) {
+  run.scan(kMet, kNoteContents);
+  planRecalling(run, run.state.erased);
+}
 
 void planRemembering(Lead& run) {
-  run.stage.tasks.push_back(makeTask(kRememberSelection, Bytes()));
-  run.scan(kMet, kRememberRows);
+  if (!run.state.own_erased.empty()) run.scan(kChosenNames, kRememberTops);
+  if (!remembers(run)) return;
+  if (run.state.stores_selection) run.stage.tasks.push_back(makeTask(kRememberSelection, Bytes()));
+  run.scan(kMet, leavesNames(run) ? kRememberVersions : kRememberRows);
   run.scan(kContents, kRememberContents);
+  run.scan(kSpared, kRememberSpared);
 }
 
 bool mayLeaveOnTape(Lead& run) {
@@ -173,23 +198,24 @@ bool hasWidened(Lead& run) {
 
 std::span<const StageRow<Lead>> stages() {
   static const std::vector<StageRow<Lead>> kRows{
-      {.id = "begin", .shown = "find", .plan = begin, .jumps = {{selects, "descend"}, {erasesAgain, "recall"}}},
+      {.id = "begin", .shown = "find", .plan = begin, .jumps = {{hasSelection, "descend"}, {erasesAgain, "recall"}}},
       {.id = "spoilt", .shown = "find", .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSpoilt); }},
       {.id = "recount",
        .shown = "find",
        .plan = [](Lead& run) { run.scan(kSpoilt, kCountSpoilt); },
        .jumps = {{nullptr, "lost"}}},
-      {.id = "recall", .shown = "find", .plan = planRecalling},
+      {.id = "recall", .shown = "find", .plan = [](Lead& run) { planRecalling(run, run.state.erased); }},
       {.id = "traces", .shown = "find", .plan = planFindingTraces},
       {.id = "carried",
        .shown = "find",
-       .plan = [](Lead& run) { run.scan(kShared, kFindCarried); },
+       .plan = [](Lead& run) { run.scan(kShared, leavesAgain(run) ? kFindCarriedInside : kFindCarried); },
        .jumps = {{nullptr, "others"}}},
       {.id = "descend", .shown = "find", .due = [](Lead& run) { return !byOwner(run); }, .plan = planDescent},
       {.id = "owned",
        .shown = "find",
        .due = byOwner,
        .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindOwned); }},
+      {.id = "inside", .shown = "find", .due = leavesAgain, .plan = setSelectedAside, .jumps = {{leavesAgain, "recall"}}},
       {.id = "others",
        .shown = "find",
        .due = [](Lead& run) { return hasRows(run.stage.tables, kOwned); },
@@ -198,7 +224,7 @@ std::span<const StageRow<Lead>> stages() {
        .shown = "find",
        .plan = planChoosingOwned,
        .finish = [](Lead& run) { run.stage.tables.erase(kOwned); },
-       .jumps = {{erasesAgain, "lost"}}},
+       .jumps = {{[](Lead& run) { return !selects(run); }, "lost"}}},
       {.id = "trails", .shown = "find", .plan = planFollowingTrails},
       {.id = "originals",
        .shown = "find",
@@ -227,9 +253,13 @@ std::span<const StageRow<Lead>> stages() {
       {.id = "uses", .shown = "find", .due = mayLeaveOnTape, .plan = planPackUses},
       {.id = "copies", .shown = "find", .plan = [](Lead& run) { run.scan(kPackUses, kFindColdCopies); }},
       {.id = "cold", .shown = "find", .plan = [](Lead& run) { run.scan(kColdShares, kFindCold); }},
-      {.id = "cut",
+      {.id = "tops", .shown = "find", .plan = [](Lead& run) { planRecalling(run, run.state.tops); }},
+      {.id = "stubs", .shown = "find", .due = hasTops, .plan = [](Lead& run) { run.scanTrees(kNamesTable, kFindStubs); }},
+      {.id = "cut", .shown = "find", .plan = [](Lead& run) { run.scan(kMet, kCut); }},
+      {.id = "mentions",
        .shown = "find",
-       .plan = [](Lead& run) { run.scan(kMet, kCut); },
+       .due = hasTops,
+       .plan = planFindingMentions,
        .jumps = {{[](Lead& run) { return !run.filter.approve(run.stage, run.state); }, "end"}}},
       {.id = "rewrite", .shown = "write", .plan = planRewriting},
       {.id = "gather", .shown = "write", .plan = [](Lead& run) { run.scan(kOutput, kGather); }},
@@ -242,12 +272,15 @@ std::span<const StageRow<Lead>> stages() {
        .shown = "seal",
        .due = [](Lead& run) { return !run.state.own_trail.empty(); },
        .plan = planOwnTrail},
-      // A file that shares some contents may have more.
       {.id = "all contents",
        .shown = "seal",
        .due = remembers,
-       .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
-      {.id = "remember", .shown = "seal", .due = remembers, .plan = planRemembering},
+       .plan = planAllContents},
+      {.id = "spared",
+       .shown = "seal",
+       .due = [](Lead& run) { return remembers(run) && leavesNames(run) && hasRows(run.stage.tables, kContents); },
+       .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSpared); }},
+      {.id = "remember", .shown = "seal", .plan = planRemembering},
       {.id = "manifests", .shown = "seal", .plan = planManifests},
       {.id = "end", .shown = "publish", .plan = [](Lead& run) { run.stage.last = true; }},
   };

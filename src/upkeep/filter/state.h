@@ -28,16 +28,18 @@ struct Selection {
 
   // Then what is chosen stays, and all else goes.
   bool extracts() const { return !projects.empty(); }
+  bool isByOwner() const { return owner || !owner_digest.empty(); }
 };
 
 inline Bytes digestOfName(Sealer& sealer, ByteView name) { return sealer.digest(Bytes("name ").append(name)); }
 inline Bytes digestOfOwner(Sealer& sealer, uint32_t owner) { return sealer.digest("owner " + encode(owner)); }
 
-// The last two are for pulls, and have an empty Selection.
+// All but the first are for pulls.
 enum class Mode : uint8_t {
   kSelect,
-  kEraseAgain,    // erased.h
-  kGiveUpSpoilt,  // spoilt.h
+  kEraseAgain,    // erased.h; it has an empty Selection
+  kGiveUpSpoilt,  // spoilt.h; likewise
+  kLeaveAgain,    // erased.h; it has that of one erasure
 };
 
 // For that: blockKey() -> check::Loss. The run has it before the filter begins.
@@ -60,10 +62,14 @@ enum : TableId {
   kShared,         // marks of the objects that have any of kContents (contents.cpp)
   kPackUses,       // upkeep/pack_uses.h
   kColdShares,     // a bundle, a pack -> what is in use of it
-  kErasedRows,     // an id, a mark (erased.cpp) -> the time of the first snapshot that has lost that name
+  kErasedRows,     // an id, a mark (erased.cpp) -> a time: for a name, that of the first snapshot that has lost it
   kErasedNames,    // a directory's id, a short digest of a name -> (empty)
-  kTraces,         // has rows if the catalogs hold deletions of those
+  kTraces,         // has rows if the snapshots hold those in deletions, stubs or patterns
   kSpoilt,         // marks: idKey() of the files that lose their contents, and the keys of unfinished chunks that go
+  kSpared,         // a piece -> (empty): those of kContents that a name has kept
+  kInside,         // marks: what kLeaveAgain finds in its selection, as kMet or kOwned would have it
+  kMovedOut,       // has rows if it finds erased contents elsewhere
+  kTops,           // topKey() -> (empty): what earlier erasures have taken from directories that stayed
   kTableEnd
 };
 using check::kProblems;
@@ -104,6 +110,13 @@ enum TaskKind : uint8_t {
   kFindDeletedBacklinks,
   kFindSpoilt,
   kCountSpoilt,
+  kRememberVersions,
+  kFindSpared,
+  kRememberSpared,
+  kFindCarriedInside,
+  kRememberTops,
+  kFindStubs,
+  kFindMentions,
   kRewrite = 128,  // plus the table
 };
 
@@ -174,8 +187,12 @@ struct State {
   std::string own_trail;              // how the keys of its own begin, if it stores one
   bool names_cold_bundles = false;
   Mode mode = Mode::kSelect;
-  std::vector<std::string> erased;  // for kEraseAgain: the keys of the parts
-  std::string own_erased;           // how the keys of its own begin, if it remembers what it erases
+  std::vector<std::string> erased;  // the keys of the parts to recall (erased.h)
+  std::vector<std::string> tops;    // likewise, of those with tops
+  std::string own_erased;           // how the keys of its own begin, if it is an erasure or goes on with one
+  bool remembers_all = false;       // and not only its tops
+  bool stores_selection = false;
+  Time erased_at;
 
   // For the audit, which reads such a tree as one more snapshot.
   uint32_t placeWithLost(uint32_t place) const { return place + snapshots.size(); }

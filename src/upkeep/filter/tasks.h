@@ -97,6 +97,8 @@ void addChoosingByOwner(TaskKinds& kinds, Tools& tools);
 void addContents(TaskKinds& kinds, Tools& tools);
 void addTrails(TaskKinds& kinds, Tools& tools);
 void addErased(TaskKinds& kinds, Tools& tools);
+void addLeft(TaskKinds& kinds, Tools& tools);
+void addTops(TaskKinds& kinds, Tools& tools);
 void addSpoilt(TaskKinds& kinds, Tools& tools);
 void addCutting(TaskKinds& kinds, Tools& tools);
 void addRewriting(TaskKinds& kinds, Tools& tools);
@@ -106,10 +108,8 @@ void addSideTables(TaskKinds& kinds, Tools& tools);
 // filesystem. With another id and another owner it is somebody's own copy.
 SnapshotSet sharesChosenContents(Tools& tools, ObjectId id, ObjectMarks marks, const ObjectVersions& object);
 
-// Runs a task whose state is a KeyRange of kContents: spawns its pieces, or returns its keys.
-std::vector<Bytes> someChosenContents(Tools& tools, const Task& task, Step& step);
-// Changes such a key, so that no file with another id shares it.
-void tieToItsId(Bytes& content);
+// Runs a task whose state is a KeyRange of that table: spawns its pieces, or returns its keys.
+std::vector<Bytes> someKeys(Tools& tools, TableId table, const Task& task, Step& step);
 
 // With its new tables and sums. It stores the rows of its projects.
 Snapshot filtered(Tools& tools, size_t place, const std::string& new_id);

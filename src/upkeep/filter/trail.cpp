@@ -41,7 +41,7 @@ void storeIds(Tools& tools, const Task& task, Step& step) {
 }
 
 void storeContents(Tools& tools, const Task& task, Step& step) {
-  const Trail trail{.contents = someChosenContents(tools, task, step)};
+  const Trail trail{.contents = someKeys(tools, kContents, task, step)};
   if (!trail.contents.empty()) store(tools, trail);
 }
 

@@ -13,7 +13,7 @@ class FilterWorker final : public Worker {
       : filter_(filter),
         tools_(filter.repository, filter.selection, stage, filter.services),
         claims_(filter.services.cache, stage.tables) {
-    for (const auto add : {addChoosing, addChoosingByOwner, addContents, addTrails, addErased, addSpoilt, addCutting,
+    for (const auto add : {addChoosing, addChoosingByOwner, addContents, addTrails, addErased, addLeft, addTops, addSpoilt, addCutting,
                            addRewriting, addSideTables})
       add(kinds_, tools_);
     for (uint32_t place = 0; place < tools_.state.snapshots.size(); ++place)
@@ -23,6 +23,7 @@ class FilterWorker final : public Worker {
     kinds_.add(kAuditNotes, std::bind_front(check::auditNotes, std::ref(tools_.cache)));
     for (const AuditTask kind : {AuditTask::kDropLeaves, AuditTask::kFollowParents})
       kinds_.add(kind, std::bind_front(&check::Claims::run, &claims_));
+    kinds_.add(kFindMentions, *this, &FilterWorker::findMentions);
     kinds_.add(kStage, *this, &FilterWorker::stageManifest);
   }
 
@@ -39,6 +40,11 @@ class FilterWorker final : public Worker {
     check::ObjectsAudit audit(audited_, step);
     scanVersionRows(tools_.cache, task, kIdBytes, step, std::bind_front(&check::ObjectsAudit::add, &audit));
     audit.finish();
+  }
+
+  void findMentions(uint32_t place, Step& step) {
+    Snapshot snapshot = tools_.repository.load(tools_.state.snapshots[place].info);
+    if (options_.apply(snapshot, step)) step.put(kTraces, randomName(), {});
   }
 
   void stageManifest(uint32_t place, Step& step) {

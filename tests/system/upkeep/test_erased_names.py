@@ -140,10 +140,12 @@ def test_an_equal_file_stays_if_only_its_directory_has_had_the_same_path(plain, 
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: nothing tells any more whose that name was")
-def test_a_repetition_by_owner_takes_the_pattern_too(plain, home):
+@pytest.mark.parametrize("pattern, is_deleted", [(f"/{LEAVER}", False), (f"/{LEAVER}/", True), (LEAVER, True)])
+def test_a_repetition_by_owner_takes_the_pattern_too(plain, home, pattern, is_deleted):
     run("chown", "-R", 1005, home / LEAVER)
-    for patterns in ([], [f"/{LEAVER}"]):
+    for patterns in ([], [pattern]):
+        if patterns and is_deleted:
+            shutil.rmtree(home / LEAVER)
         back_up(plain, home, *excluding(*patterns))
         plain(*ERASE, "--owner", 1005)
     plain("prune")

@@ -1,5 +1,6 @@
 """A pull goes on without what the copy has erased, and without a last copy that its origin has lost."""
 
+import json
 import os
 import shutil
 
@@ -104,19 +105,86 @@ def test_nights_that_had_not_yet_arrived_are_erased_too(site, leaver, what):
     assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
 
 
-def test_a_copy_that_is_behind_never_drops_what_was_to_be_kept_elsewhere(site):
-    write(site.home / "leaver/handed/over", b"public")
+KEEPING = ("--path", "leaver", "--keep-elsewhere")
+
+
+@pytest.mark.parametrize("in_both", [False, True])
+def test_a_copy_that_is_behind_never_drops_what_was_to_be_kept_elsewhere(site, leaver, in_both):
+    write(leaver / "handed/over", b"public")
     site.next_day()
+    (leaver / "handed").rename(site.home / "other/handed")
+    shutil.rmtree(leaver)
+    handover = site.night()
+    for where in [site.repo.path] * in_both + [site.copy]:
+        site.erase(*KEEPING, where=where)
+    site.night()
+    if in_both:
+        site.repo("forget", handover)
+    for _ in range(2):
+        site.pull()
+        assert site.there("dump", "latest", "other/handed/over").out == b"public" and site.is_sound_and_clean()
+        site.night()
+
+
+def test_a_rename_brings_back_no_bytes_of_a_file_that_once_lay_elsewhere(site):
+    write(site.home / "other/form", b"template")
+    site.night()
+    (site.home / "other/form").rename(form := write(site.home / "leaver/form"))
+    form.write_bytes(text(b"SECRET", 900))
+    site.next_day()
+    site.erase(*KEEPING)
+    form = form.rename(form.with_name("old"))
+    site.next_day()
+    assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
+
+    # It may as well have been handed over before the erasure.
+    form.rename(site.home / "other/moved")
+    write(other_source := site.home.with_name("second") / "file", b"public")
+    site.repo.backup(other_source.parent, *SMALL)
+    site.night()
+    refused = site.pull(code=1)
+    assert "has got other names" in refused.stderr and refused.summary["snapshots"] == 1 and site.is_sound_and_clean()
+    site.erase(*KEEPING, where=site.repo.path)
+    site.pull()
+    assert site.there("dump", "latest", "other/moved", "--source", "home").out == text(b"SECRET", 900)
+
+
+@needs_root
+def test_what_has_got_another_owner_goes_on_arriving_in_sifted_pulls(site, leaver):
+    os.chown(handed := write(site.home / "other/handed", b"public"), NOBODY, 0)
+    site.next_day()
+    site.erase("--path", "leaver")
+    site.next_day()
+    os.chown(handed, 0, 0)
+    site.next_day()
+    site.erase("--owner", NOBODY, "--keep-elsewhere")
+    site.next_day()
+    assert site.paths() == {"other", "other/notes", "other/handed"}
+
+
+def classes_of(site, *projects):
+    toml = SOURCE.format(site.home).replace("/p/*", "/*") + CLASS.replace('["/p/kept"]', json.dumps(projects))
+    return "-c", write(site.home.with_name("classes.toml"), toml.replace('"site"', '"home"').encode())
+
+
+@pytest.mark.parametrize("choice", [(), ("--keep-elsewhere",)])
+def test_an_old_extract_takes_no_file_out_of_later_nights_that_has_moved_on(site, choice):
+    classes = classes_of(site, "/leaver")
+    write(site.home / "leaver/handed", b"public")
+    write(site.home / "leaver/own", b"public")
+    first = site.repo(*classes, "backup", "--json", "--time", "2026-01-31", *SMALL).summary["snapshot"]
     (site.home / "leaver/handed").rename(site.home / "other/handed")
-    (site.home / "leaver").rmdir()
-    site.night()
-    for where in (site.repo.path, site.copy):
-        site.erase("--path", "leaver", "--keep-elsewhere", where=where)
-    site.night()
-    assert site.pull(code=None).code != 0 or "other/handed/over" in site.paths()
+    site.repo(*classes, "backup", "--time", "2026-02-27", *SMALL)
+    site.pull()
+    site.there("forget", first)
+    site.erase("--path", "leaver", *choice)
+    site.repo(*classes, "backup", "--time", "2026-03-30", *SMALL)
+    site.repo(*classes, "forget", *SMALL)
+    for _ in range(2):
+        site.next_day()
+        assert site.paths() == {"other", "other/notes", "other/handed"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a pull cannot repeat such an erasure")
 def test_a_name_that_was_kept_elsewhere_goes_on_arriving(site):
     os.link(write(site.home / "leaver/name-SECRET", b"shared"), site.home / "other/link")
     write(site.home / "leaver/handed/over", b"public")
@@ -150,9 +218,8 @@ def test_a_copy_that_does_not_know_what_it_has_erased_waits_for_its_origin(site,
 
 
 @pytest.mark.parametrize("way", ["remembered", "in both"])
-def test_an_erasure_does_not_keep_out_the_extract_of_a_pruned_night(site, leaver, tmp_path, way):
-    toml = SOURCE.format(site.home).replace("/p/*", "/*") + CLASS.replace('"/p/kept"', '"/other", "/leaver"')
-    classes = ("-c", write(tmp_path / "classes.toml", toml.replace('"site"', '"home"').encode()))
+def test_an_erasure_does_not_keep_out_the_extract_of_a_pruned_night(site, leaver, way):
+    classes = classes_of(site, "/other", "/leaver")
     (leaver / "link").unlink()
     write(site.home / "other/january", b"kept for years")
     for day in ("2026-01-31", "2026-02-27", "2026-03-30"):
@@ -252,10 +319,92 @@ def test_a_damaged_last_copy_below_an_unreadable_directory_stops_no_pull(site, t
     assert [path.read_bytes() for path in (tmp_path / "mended").rglob("file")] == [contents]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: --full stores no names anew")
-def test_a_full_backup_brings_back_all_that_only_the_copy_has_erased(site, leaver):
+@pytest.mark.parametrize("choice", ["--everywhere", "--keep-elsewhere"])
+def test_a_full_backup_brings_back_all_that_only_the_copy_has_erased(site, leaver, choice):
+    os.link(site.home / "other/notes", leaver / "second name")
     site.next_day()
     whole = site.paths()
-    site.erase("--path", "leaver", "--everywhere")
-    site.next_day("--full")
-    assert site.paths() == whole
+    for _ in range(2):
+        site.erase("--path", "leaver", choice)
+        with open(leaver / f"in-SECRET/{5 << 20}-SECRET", "ab") as large:
+            large.write(b"more")
+        site.next_day()
+        assert site.paths() <= {"other", "other/notes"} and site.is_sound_and_clean()
+        full = site.night("--full")
+        site.night()
+        site.repo("forget", full)
+        site.pull()
+        assert site.paths() == whole
+
+
+@needs_root
+def test_a_full_backup_brings_back_nothing_that_it_could_not_see(site, leaver):
+    site.repo.prefix = PLAIN_USER
+    site.next_day()
+    site.erase("--path", "leaver/in-SECRET")
+    (leaver / "link").unlink()
+    site.erase("--path", "leaver/link")
+    os.chown(leaver, NOBODY, 0)
+    leaver.chmod(0o700)
+    site.night("--full", code=3)
+    site.pull(code=None)
+    assert site.paths() == {"other", "other/notes", "leaver"} and site.is_sound_and_clean()
+
+
+def test_the_tables_of_a_pull_keep_no_erased_name(site):
+    for _ in range(300):
+        write(site.home / f"leaver/{os.urandom(20).hex()}-SECRET")
+    site.next_day()
+    site.erase("--path", "leaver")
+    site.next_day()
+    assert site.is_sound_and_clean()
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_no_pull_brings_the_pattern_that_excludes_what_was_erased(site, is_deleted):
+    write(site.home / "the-SECRET/file")
+    site.next_day()
+    for where in (site.repo.path, site.copy):
+        site.erase("--path", "the-SECRET", where=where)
+    if is_deleted:
+        shutil.rmtree(site.home / "the-SECRET")
+    site.next_day("--exclude", "/the-SECRET")
+    assert site.is_sound_and_clean()
+
+
+def test_an_erasure_in_both_stops_no_pull_of_a_copy_that_has_erased_more(site, leaver):
+    for name in ("second", "third"):
+        write(site.home / name / "file", b"public")
+    site.next_day()
+    site.erase("--path", "second", where=site.repo.path)
+    site.erase_as_release_5("--path", "second")
+    shutil.rmtree(site.home / "second")
+    site.erase("--path", "leaver")
+    site.next_day()
+    for where in (site.repo.path, site.copy):
+        site.erase("--path", "third", "--keep-elsewhere", where=where)
+    shutil.rmtree(site.home / "third")
+    site.next_day()
+    assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
+
+
+def test_an_erasure_by_release_5_keeps_out_no_extract_of_a_later_night(site, leaver):
+    classes = classes_of(site, "/other")
+    os.link(leaver / "in-SECRET/90-SECRET", site.home / "link")
+    site.repo(*classes, "backup", *SMALL)
+    site.pull()
+    site.erase("--path", "leaver", "--everywhere", where=site.repo.path)
+    site.erase_as_release_5("--path", "leaver", "--everywhere")
+    shutil.rmtree(leaver)
+    (site.home / "link").unlink()
+    classes[1].write_text(classes[1].read_text() + "keep-last = 9\n")
+    write(site.home / "other/gone", b"kept for years")
+    write(site.home / "other/stays", b"in the same pack")
+    pruned = site.repo(*classes, "backup", "--json", *SMALL).summary["snapshot"]
+    (site.home / "other/gone").unlink()
+    site.repo(*classes, "backup", *SMALL)
+    site.repo("forget", site.repo.json("snapshots")[0]["id"])
+    site.pull()
+    site.there("forget", pruned, "--prune", "--max-unused", 0, *SMALL)
+    site.repo(*classes, "forget", *SMALL)
+    assert site.pull().summary["snapshots"] > 0 and site.is_sound_and_clean()
