@@ -21,23 +21,41 @@ Only the last option was built.
 | The id, for good | Nor does a file from which a password was removed, after its old versions were erased. |
 | **What the origin carries on** | The same stored contents, or for an entry without any, the same row with the same stamp. What a backup stores anew comes back, as it does in an origin that has erased. |
 
-A large file stays out while it has any erased chunk. A directory comes back once something new lies below it. `--full` stores contents anew, but no names, so links and empty files stay out: the first test of that expected otherwise.
+A large file stays out while it has any erased chunk: to take it would store erased bytes again. A directory comes back once something new lies below it.
 
-Snapshots from before the erasure that had not yet arrived get the erasure itself, by its path or owner, and what that finds is remembered too. So do the extracts of older ones.
+`--full` stores contents anew, but no equal rows, so at first links and empty files stayed out for good. Now each snapshot inherits the start of the last full backup, and rows stop counting once that is later than the erasure. That does not hold below what the snapshot could not look at, since the source may have deleted those names.
+The backup could have written all rows anew. But its guards read stamps, and a full backup of several nights meets links only by chance. Nor could the pull look for a snapshot of that mode, which the origin may forget first.
+
+Snapshots from before the erasure that had not yet arrived get the erasure itself, by its path or owner, and what that finds is remembered too. So do the extracts of older ones. But only `--everywhere` remembers what it finds in those, since a file may have moved on long ago.
 
 ## Deleted names
 
 If the source has deleted the files and the origin has not erased them, no new snapshot shows them, but its segments still have the names: in the deletions, and in the rows below those.
-To write every catalog anew after any erasure would never end. So a copy keeps four bytes of a keyed digest of each erased name, and looks for such deletions. Whoever has the master key can test a guessed name against those, as against a receipt's subject. A repository that has pulled nothing of the source stores none.
+To write every catalog anew after any erasure would never end. So a copy keeps four bytes of a keyed digest of each erased name, and looks for such deletions. Whoever has the master key can test a guessed name against those, as against a receipt's subject. A repository that has pulled nothing of the source stores only [the tops](bugs/erased-names-outside-the-tree.md).
 
 ## What it costs
 
-After an erasure in a copy, each pull of that source scans the new catalogs' objects twice more, and their names up to twice. While the origin has any of it, the pull also writes those catalogs whole, once for the filter and once for good, and they share nothing with those of other pulls. That ends when the origin erases the same. It was not measured at scale.
+After an erasure in a copy, each pull of that source scans the new catalogs' objects twice more, and their names up to twice. While the origin has any of it, the pull also writes those catalogs whole, once for the filter and once for good, and they share nothing with those of other pulls. That ends when the origin erases the same. It was not measured at scale. Each erasure with `--keep-elsewhere` has a pass of its own, and may have the catalogs written once more.
 
 An erasure by release 0.5.0 left no record of what it took. It still refuses the source until the origin has erased the same.
 
-## What was undone
+## With `--keep-elsewhere`
 
-A tester of this change made four finds with `--keep-elsewhere`. Three kept another user's live files out of the copy for good, with exit code 0: if the copy was a night behind, after a late extract, and by owner once pulls were sifted. In the fourth a rename brought erased bytes back. A record of ids and backlinks does not tell which names were meant to stay.
+The first try was undone. A tester made four finds on it. Three kept another user's live files out of the copy for good, with exit code 0: if the copy was a night behind, after a late extract, and by owner once pulls were sifted. In the fourth a rename brought erased bytes back. A record of ids and backlinks does not tell which names were meant to stay.
 
-That is worse than the refusal which it replaced. So such an erasure leaves no record, and pulls are refused until the origin has erased the same. The way on is to judge each new snapshot by the path or the owner, and to remember only the contents that no name has kept.
+Now the copy remembers the chosen versions and pieces, and the pieces that some name has kept. Nights that come late add to both. Each later snapshot is searched by the erasure's own path or owner:
+
+| A file with | Inside the selection | Outside |
+|---|---|---|
+| Contents that no name has kept | Left out | **The source is refused** |
+| An erased version, whose contents were kept or are none | Left out | Arrives |
+| New contents | Arrives, but for a link to a file outside | Arrives |
+
+None of this runs once the origin has erased the same from all snapshots in which the copy found it. What the origin carries on then was meant to stay, also if it has forgotten the night that showed the move.
+
+**Why one refusal is left.** Ann is handed a folder, the copy erases its old path, and then a backup sees the move. Or the copy erases, and then the folder is moved. The copy gets the same rows from both: a ctime may be later for any reason. The first history wants the files, and the second must not get the bytes. To leave them out would cost Ann her second copy, with exit code 0.
+The refusal ends the run as any other does, so it holds up no other source and no prune.
+
+**Tried in thought.** Marks of kept backlinks, each with a time, instead of the search by path. They would save a pass. But a directory that moves changes none of the rows below it, and a `chown` changes no backlink.
+
+`test_drawn_erasures.py` draws all of this. It passed 48 seeds, and the build before this change failed the first six.

@@ -6,7 +6,7 @@
 
 **Cause.** Such an extract adds to packs that the copy has thinned, which no pull was allowed. [That had changed](one-fault-stopped-all-pulls.md), and the exception had stayed.
 
-**Fix.** The pull takes the extract. It declines only where the copy [does not know what it has erased](../sifted-pulls.md) and the origin has not erased the same, and then exits with 3.
+**Fix.** The pull takes the extract. It declines only where the copy [does not know what it has erased](../sifted-pulls.md) since that night, and the origin may not have erased the same, and then exits with 3.
 
 **Not chosen.** The vault could keep what owes an extract. But its origin would then decide how long it keeps things.
 

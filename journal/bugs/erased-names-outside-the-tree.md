@@ -18,7 +18,10 @@
 **Cost.** With etcd, a backup stores one more object, and `status` has no message of a failure while the store is down. A pattern such as `core` is blanked by the erasure of one file of that name, and the next backup is then a rescan.
 An erasure also removes receipts for paths that no snapshot has any more, and those that 0.5.0 wrote below a `SNAPSHOT:PATH`.
 
-**Left.** A backup that is given the pattern after the erasure records it again; repeating the erasure by path takes it. What 0.5.0 wrote to etcd stays until that is compacted.
+**Later patterns.** A backup that is given the pattern after the erasure records it again, with a stub. A repetition by owner left both, since nothing told whose they were, and a pull brought them into a copy that had erased. Now each erasure stores a keyed digest of its *tops*: the names that it took from directories which stayed. Repetitions and pulls take the stubs and patterns of those.
+While the origin has such a pattern, each pull writes whole catalogs. So a pull takes a pattern that is not anchored only with its stub: `core` would cost that for good.
+
+**Left.** The backup still records it. It compares its rules with the last ones, reads the old patterns to follow a log, and needs the stub when a directory moves. With a blank, every night would be a rescan. What 0.5.0 wrote to etcd stays until that is compacted.
 A pattern that has only a part of a name stays, and so does a class's pattern from its first wildcard on.
 
 **Tests.** `test_erased_names.py`.

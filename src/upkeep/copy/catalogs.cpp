@@ -50,7 +50,8 @@ std::map<std::string, Table> copiesIn(const Table& entries) {
 
 void removeScratch(Repository& copy, const std::string& run, const Tables& last) {
   std::set<std::string> needed;
-  forEachObject(copy.store(), copy.sealer(), allEntries(last), [&](const Segment& each) { needed.insert(each.object); });
+  forEachObject(copy.store(), copy.sealer(), allEntries(last),
+                [&](const Segment& each) { needed.insert(each.object); });
   std::vector<std::string> keys;
   copy.store().list(stored::kSegments.folder(run), [&](const Store::Entry& entry) {
     if (copiedFrom(entry.key).empty() && !needed.contains(entry.key)) keys.push_back(entry.key);

@@ -124,8 +124,9 @@ void Sifting::planErasures(const std::string& source, State& state) {
   Pass again{source, Mode::kEraseAgain, placesOf(state, source)};
   for (const RememberedErasure& each : erasures) {
     // It was for what forgotten snapshots had left, which nothing can recognise.
-    again.always_writes |= each.parts.empty() && each.left_parts.empty() &&
-                           std::ranges::count(listErasures(origin_, source), each.receipt.subject, &Erasure::subject) == 0;
+    again.always_writes |=
+        each.parts.empty() && each.left_parts.empty() &&
+        std::ranges::count(listErasures(origin_, source), each.receipt.subject, &Erasure::subject) == 0;
     planErasure(each, state);
   }
   state.passes.push_back(std::move(again));

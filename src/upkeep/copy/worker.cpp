@@ -171,7 +171,9 @@ class CopyWorker final : public Worker {
   // Only a copy that lacks some of what its origin has built on needs that. What was erased must not come back.
   bool mayWiden(const PackUse& use) {
     if (follows_sifted_) return true;
-    const auto mayBeUndone = [&](const auto& source) { return mayKeepWhatCopyErased(origin_, destination_, source, oldest_.at(source)); };
+    const auto mayBeUndone = [&](const auto& source) {
+      return mayKeepWhatCopyErased(origin_, destination_, source, oldest_.at(source));
+    };
     const auto hasErased = [&](const auto& source) { return !listErasures(destination_, source).empty(); };
     if (std::ranges::any_of(sources_, mayBeUndone)) return false;
     return has_extracts_ || has_gap_ || std::ranges::any_of(sources_, hasErased) ||
@@ -286,11 +288,11 @@ class CopyWorker final : public Worker {
   std::map<size_t, Comparison> comparisons_;
   bool all_read_;
   bool is_cold_;
-  std::set<std::string> sources_;  // that it pulls
+  std::set<std::string> sources_;       // that it pulls
   std::map<std::string, Time> oldest_;  // when the first night of each started
-  bool has_extracts_ = false;      // of those
-  bool has_gap_ = false;           // one of those was not built on the copy's newest
-  bool follows_sifted_ = false;    // or on more than the copy has of that
+  bool has_extracts_ = false;           // of those
+  bool has_gap_ = false;                // one of those was not built on the copy's newest
+  bool follows_sifted_ = false;         // or on more than the copy has of that
   std::set<PackId> suspects_;
 };
 

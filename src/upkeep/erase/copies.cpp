@@ -46,7 +46,10 @@ bool wasPulledAfter(const SnapshotInfo& head, const Erasure& own) {
 class Sides {
  public:
   Sides(Repository& origin, Repository& copy, const std::string& source, std::vector<std::string> coming)
-      : listing_(origin.listing(source)), erasures_(listErasures(origin, source)), remembered_(rememberedErasures(copy, source)), coming_(std::move(coming)) {
+      : listing_(origin.listing(source)),
+        erasures_(listErasures(origin, source)),
+        remembered_(rememberedErasures(copy, source)),
+        coming_(std::move(coming)) {
     for (const std::vector<Listed> own = copy.listing(source); const Listed& listed : own | std::views::reverse) {
       const auto same = std::ranges::find(listing_, listed.id, &Listed::id);
       if (listed.forgotten() || same == listing_.end() || same->forgotten()) continue;
@@ -63,7 +66,8 @@ class Sides {
   std::optional<std::string> judge(const Erasure& own) const {
     if (wasMadeFromCopyAfter(own)) return std::nullopt;
     const auto isAsWide = [&](const Erasure& other) {
-      return other.subject == own.subject && (other.everywhere || !tookOtherNames(own)) && hasSearchedAllOf(listing_, other, own);
+      return other.subject == own.subject && (other.everywhere || !tookOtherNames(own)) &&
+             hasSearchedAllOf(listing_, other, own);
     };
     const auto last = std::ranges::find(erasures_ | std::views::reverse, own.subject, &Erasure::subject);
     if (std::ranges::none_of(erasures_, isAsWide) || !last->is_finished)

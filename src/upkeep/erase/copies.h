@@ -12,7 +12,8 @@ namespace sheaf {
 std::optional<std::string> whyPullUndoesErasure(Repository& origin, Repository& copy, const std::string& source,
                                                 const std::vector<SnapshotInfo>& due);
 
-// Whether a pull that adds to the copy's packs could undo such an erasure, if it brings what a night of that time saved.
+// Whether a pull that adds to the copy's packs could undo such an erasure, if it brings what a night of that time
+// saved.
 bool mayKeepWhatCopyErased(Repository& origin, Repository& copy, const std::string& source, Time started);
 
 // Whether the origin has erased the same from all snapshots in which the copy's `own` has found it.

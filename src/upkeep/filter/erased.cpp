@@ -138,7 +138,8 @@ void findTraces(Tools& tools, const Task& task, Step& step) {
       const ByteView key = rows.row()->key;
       const bool is_name = task.kind == kFindDeletedNames;
       if (!rows.row()->deleted || (!is_name && parseObjectKey(key).part != ObjectPart::kBacklink)) continue;
-      if (names.get(is_name ? markOfNameKey(tools, key) : nameMark(tools, key))) return step.put(kTraces, randomName(), {});
+      if (names.get(is_name ? markOfNameKey(tools, key) : nameMark(tools, key)))
+        return step.put(kTraces, randomName(), {});
     }
   });
 }

@@ -23,7 +23,8 @@ struct ErasedPart {
   std::vector<Bytes> tops;                   // keys of kTops
 };
 
-// What follows State::own_erased in the key of a part for each of the two modes, of one with tops, and of the Selection.
+// What follows State::own_erased in the key of a part for each of the two modes, of one with tops, and of the
+// Selection.
 constexpr std::string_view kErasedPartName = "part-";
 constexpr std::string_view kLeftPartName = "left-";
 constexpr std::string_view kErasedTopsName = "tops-";
@@ -54,6 +55,8 @@ SnapshotSet whereSeenAnew(Tools& tools, ObjectId id, const ObjectVersions& objec
 
 // How the keys of the tops with that name begin.
 Bytes topPrefix(Tools& tools, ByteView name);
-inline Bytes topKey(Tools& tools, ObjectId directory, ByteView name) { return topPrefix(tools, name) + idKey(directory); }
+inline Bytes topKey(Tools& tools, ObjectId directory, ByteView name) {
+  return topPrefix(tools, name) + idKey(directory);
+}
 
 }  // namespace sheaf::filter

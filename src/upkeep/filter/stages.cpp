@@ -157,8 +157,6 @@ void planFindingTraces(Lead& run) {
   run.scanTrees(kNamesTable, kFindDeletedNames);
 }
 
-bool hasTops(Lead& run) { return hasRows(run.stage.tables, kTops); }
-
 void planFindingMentions(Lead& run) {
   run.forEachToWrite([&](uint32_t place) { run.stage.tasks.push_back(makeTask(kFindMentions, place, kPackWeight)); });
 }
@@ -196,14 +194,26 @@ bool hasWidened(Lead& run) {
          counter(run.stage.counters, kWidened) > counter(run.cursor.counted, kWidened);
 }
 
+template <TableId kTable>
+bool has(Lead& run) {
+  return hasRows(run.stage.tables, kTable);
+}
+
+template <TableId kTable, TaskKind kKind>
+void scan(Lead& run) {
+  run.scan(kTable, kKind);
+}
+
+template <TableId kTable, TaskKind kKind>
+void scanTrees(Lead& run) {
+  run.scanTrees(kTable, kKind);
+}
+
 std::span<const StageRow<Lead>> stages() {
   static const std::vector<StageRow<Lead>> kRows{
       {.id = "begin", .shown = "find", .plan = begin, .jumps = {{hasSelection, "descend"}, {erasesAgain, "recall"}}},
-      {.id = "spoilt", .shown = "find", .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSpoilt); }},
-      {.id = "recount",
-       .shown = "find",
-       .plan = [](Lead& run) { run.scan(kSpoilt, kCountSpoilt); },
-       .jumps = {{nullptr, "lost"}}},
+      {.id = "spoilt", .shown = "find", .plan = scanTrees<kObjectsTable, kFindSpoilt>},
+      {.id = "recount", .shown = "find", .plan = scan<kSpoilt, kCountSpoilt>, .jumps = {{nullptr, "lost"}}},
       {.id = "recall", .shown = "find", .plan = [](Lead& run) { planRecalling(run, run.state.erased); }},
       {.id = "traces", .shown = "find", .plan = planFindingTraces},
       {.id = "carried",
@@ -211,58 +221,40 @@ std::span<const StageRow<Lead>> stages() {
        .plan = [](Lead& run) { run.scan(kShared, leavesAgain(run) ? kFindCarriedInside : kFindCarried); },
        .jumps = {{nullptr, "others"}}},
       {.id = "descend", .shown = "find", .due = [](Lead& run) { return !byOwner(run); }, .plan = planDescent},
-      {.id = "owned",
+      {.id = "owned", .shown = "find", .due = byOwner, .plan = scanTrees<kObjectsTable, kFindOwned>},
+      {.id = "inside",
        .shown = "find",
-       .due = byOwner,
-       .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindOwned); }},
-      {.id = "inside", .shown = "find", .due = leavesAgain, .plan = setSelectedAside, .jumps = {{leavesAgain, "recall"}}},
-      {.id = "others",
-       .shown = "find",
-       .due = [](Lead& run) { return hasRows(run.stage.tables, kOwned); },
-       .plan = [](Lead& run) { run.scanTrees(kNamesTable, kFindOthers); }},
+       .due = leavesAgain,
+       .plan = setSelectedAside,
+       .jumps = {{leavesAgain, "recall"}}},
+      {.id = "others", .shown = "find", .due = has<kOwned>, .plan = scanTrees<kNamesTable, kFindOthers>},
       {.id = "choose",
        .shown = "find",
        .plan = planChoosingOwned,
        .finish = [](Lead& run) { run.stage.tables.erase(kOwned); },
        .jumps = {{[](Lead& run) { return !selects(run); }, "lost"}}},
       {.id = "trails", .shown = "find", .plan = planFollowingTrails},
-      {.id = "originals",
-       .shown = "find",
-       .due = erases,
-       .plan = [](Lead& run) { run.scanTrees(kLostOriginalsTable, kFindOriginals); }},
-      {.id = "stand-ins",
-       .shown = "find",
-       .due = erases,
-       .plan = [](Lead& run) { run.scanTrees(kLostOriginalsTable, kFindStandIns); }},
-      {.id = "widen",
-       .shown = "find",
-       .due = erases,
-       .plan = [](Lead& run) { run.scan(kMet, kWiden); },
-       .jumps = {{hasWidened, "originals"}}},
-      {.id = "contents", .shown = "find", .due = erases, .plan = [](Lead& run) { run.scan(kMet, kNoteContents); }},
-      {.id = "sharers",
-       .shown = "find",
-       .due = [](Lead& run) { return hasRows(run.stage.tables, kContents); },
-       .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSharers); }},
-      {.id = "shared", .shown = "find", .plan = [](Lead& run) { run.scan(kShared, kWidenToSharers); }},
-      {.id = "lost",
-       .shown = "find",
-       .due = erases,
-       .plan = [](Lead& run) { run.scanTrees(kLostNamesTable, kFindLost); }},
+      {.id = "originals", .shown = "find", .due = erases, .plan = scanTrees<kLostOriginalsTable, kFindOriginals>},
+      {.id = "stand-ins", .shown = "find", .due = erases, .plan = scanTrees<kLostOriginalsTable, kFindStandIns>},
+      {.id = "widen", .shown = "find", .due = erases, .plan = scan<kMet, kWiden>, .jumps = {{hasWidened, "originals"}}},
+      {.id = "contents", .shown = "find", .due = erases, .plan = scan<kMet, kNoteContents>},
+      {.id = "sharers", .shown = "find", .due = has<kContents>, .plan = scanTrees<kObjectsTable, kFindSharers>},
+      {.id = "shared", .shown = "find", .plan = scan<kShared, kWidenToSharers>},
+      {.id = "lost", .shown = "find", .due = erases, .plan = scanTrees<kLostNamesTable, kFindLost>},
       {.id = "emptied", .shown = "find", .plan = planChoosingOwned},
       {.id = "uses", .shown = "find", .due = mayLeaveOnTape, .plan = planPackUses},
-      {.id = "copies", .shown = "find", .plan = [](Lead& run) { run.scan(kPackUses, kFindColdCopies); }},
-      {.id = "cold", .shown = "find", .plan = [](Lead& run) { run.scan(kColdShares, kFindCold); }},
+      {.id = "copies", .shown = "find", .plan = scan<kPackUses, kFindColdCopies>},
+      {.id = "cold", .shown = "find", .plan = scan<kColdShares, kFindCold>},
       {.id = "tops", .shown = "find", .plan = [](Lead& run) { planRecalling(run, run.state.tops); }},
-      {.id = "stubs", .shown = "find", .due = hasTops, .plan = [](Lead& run) { run.scanTrees(kNamesTable, kFindStubs); }},
-      {.id = "cut", .shown = "find", .plan = [](Lead& run) { run.scan(kMet, kCut); }},
+      {.id = "stubs", .shown = "find", .due = has<kTops>, .plan = scanTrees<kNamesTable, kFindStubs>},
+      {.id = "cut", .shown = "find", .plan = scan<kMet, kCut>},
       {.id = "mentions",
        .shown = "find",
-       .due = hasTops,
+       .due = has<kTops>,
        .plan = planFindingMentions,
        .jumps = {{[](Lead& run) { return !run.filter.approve(run.stage, run.state); }, "end"}}},
       {.id = "rewrite", .shown = "write", .plan = planRewriting},
-      {.id = "gather", .shown = "write", .plan = [](Lead& run) { run.scan(kOutput, kGather); }},
+      {.id = "gather", .shown = "write", .plan = scan<kOutput, kGather>},
       {.id = "audit", .shown = "seal", .plan = planAudit},
       {.id = "reach",
        .shown = "seal",
@@ -272,14 +264,11 @@ std::span<const StageRow<Lead>> stages() {
        .shown = "seal",
        .due = [](Lead& run) { return !run.state.own_trail.empty(); },
        .plan = planOwnTrail},
-      {.id = "all contents",
-       .shown = "seal",
-       .due = remembers,
-       .plan = planAllContents},
+      {.id = "all contents", .shown = "seal", .due = remembers, .plan = planAllContents},
       {.id = "spared",
        .shown = "seal",
        .due = [](Lead& run) { return remembers(run) && leavesNames(run) && hasRows(run.stage.tables, kContents); },
-       .plan = [](Lead& run) { run.scanTrees(kObjectsTable, kFindSpared); }},
+       .plan = scanTrees<kObjectsTable, kFindSpared>},
       {.id = "remember", .shown = "seal", .plan = planRemembering},
       {.id = "manifests", .shown = "seal", .plan = planManifests},
       {.id = "end", .shown = "publish", .plan = [](Lead& run) { run.stage.last = true; }},

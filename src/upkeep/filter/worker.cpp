@@ -13,8 +13,8 @@ class FilterWorker final : public Worker {
       : filter_(filter),
         tools_(filter.repository, filter.selection, stage, filter.services),
         claims_(filter.services.cache, stage.tables) {
-    for (const auto add : {addChoosing, addChoosingByOwner, addContents, addTrails, addErased, addLeft, addTops, addSpoilt, addCutting,
-                           addRewriting, addSideTables})
+    for (const auto add : {addChoosing, addChoosingByOwner, addContents, addTrails, addErased, addLeft, addTops,
+                           addSpoilt, addCutting, addRewriting, addSideTables})
       add(kinds_, tools_);
     for (uint32_t place = 0; place < tools_.state.snapshots.size(); ++place)
       audited_.roots[place] = audited_.roots[tools_.state.placeWithLost(place)] = tools_.state.snapshots[place].root;

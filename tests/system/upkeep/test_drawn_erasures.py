@@ -1,6 +1,7 @@
 """Seeded days of changes, nights, pulls, and erasures in the copy, its origin or both.
 
 Each snapshot that arrives may lack only what the copy has erased. No pull brings back contents that it has lost.
+SHEAF_DRAWN_ERASURES sets the number of seeds.
 """
 
 import os
@@ -186,7 +187,7 @@ class Days:
         assert not any(contents[:30] in in_store for contents in dict(lost).keys() - dict(self.stored()).keys())
 
 
-@pytest.mark.parametrize("seed", eval(os.environ.get("SEEDS", "range(3)")))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SHEAF_DRAWN_ERASURES", 3))))
 def test_pulls_leave_out_what_the_copy_has_erased_and_nothing_else(site, seed):
     days = Days(site, seed)
     days.night()
