@@ -30,4 +30,4 @@ A clone that a server puts behind the same export answers every call as the orig
 **Cost.** A directory repository with its ledger elsewhere needs `rebuild-ledger` after it is put back from a copy, as
 after a move.
 
-**Tests.** `test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger`, `test_a_copy_at_the_same_path_is_noticed_without_birth_times`, `test_a_clone_of_the_disk_keeps_off_the_ledger`.
+**Tests.** `test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger`, `test_a_copy_at_the_same_path_is_noticed_without_birth_times`, `test_a_clone_of_the_disk_keeps_off_the_ledger`. `test_a_clone_behind_the_same_export_keeps_off_the_ledger` is expected to fail.

@@ -22,6 +22,6 @@ The two histories look the same, so neither snapshot may be called complete. A r
 
 A restore with checkpoints that cannot write to its repository has no hold. It notes that in the target, and then its record never gets old.
 
-**Cost.** A snapshot stays until the restore is repeated or `hold --release` is given. `sheaf hold` shows such a restore; `status` and `abort` do not, since it has no run.
+**Cost.** A snapshot stays until the restore is repeated or `hold --release` is given. Such a restore has no run, so `status` at first omitted it. It now reads the holds of each source too, at one more listing (`test_a_restore_that_a_quota_has_stopped_holds_its_snapshot`).
 
 **Tests.** `test_restore_lapses.py`. All but its last test, which guards the other side, failed before.

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/retry.h"
 #include "restore/entering.h"
+#include "restore/limbo.h"
 #include "restore/worker.h"
 #include "target/xattrs.h"
 
@@ -25,6 +26,8 @@ constexpr Duration kLookLasts = 100ms;
 constexpr ByteView kRecordInfix = "-record-";
 // Release 0.4.0 left names that start so too, which go with it.
 constexpr ByteView kNotes = "theirs";
+// A symlink whose stamp is the beginning until there is a record. Reading many clocks may wait long for a server.
+constexpr ByteView kFirstStamp = "began";
 constexpr ByteView kCensusPrefix = "theirs-census-";
 
 // There may be millions, so they are spread over 256 directories.
@@ -140,7 +143,8 @@ std::optional<RestoreRecord> Staging::earlierRecord() {
     });
     if (earlier || areas.empty()) return;
     Time since = top->status().ctime;
-    for (const Bytes& name : areas) since = std::min(since, requireOwn(top->lookUp(name))->status().ctime);
+    for (const Bytes& name : areas)
+      since = std::min(since, top->statusOf(name).value_or(Attributes{.ctime = since}).ctime);
     earlier = {.since = since};
   });
   return earlier;
@@ -148,6 +152,7 @@ std::optional<RestoreRecord> Staging::earlierRecord() {
 
 std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, const MeasureClocks& measure,
                                       const std::function<void()>& note_root) {
+  const Instant start = now();
   const std::unique_ptr<TargetObject> root = openRoot();
   const Time mtime = root->status().mtime;
   std::unique_ptr<TargetObject> top;
@@ -159,10 +164,16 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   }
   const Time made = top->status().ctime;
   const Bytes probes = attempt_ + "-clocks";
-  const Clocks clocks = measure(top->handle(), probes);
-  if (clocks.areMany()) removeTree(*top, probes, 1);
-  if (!record.since) {
-    record.since = clocks.areMany() ? clocks.time() : made;
+  const bool has_many_clocks = target_.habits().has_many_clocks;
+  const std::unique_ptr<TargetObject> earlier_stamp = has_many_clocks ? top->lookUp(kFirstStamp) : nullptr;
+  if (has_many_clocks && !record.since)
+    top->create(kFirstStamp, {.type = FileType::kSymlink, .mode = 0777, .link_target = "."}, {top.get(), kFirstStamp});
+  const Clocks clocks = measure(top->handle(), probes, start);
+  if (clocks.areMany()) removeTree(*top, probes, {});
+  if (!record.since || earlier_stamp) {
+    record.since = earlier_stamp      ? clocks.lastChange(*earlier_stamp, earlier_stamp->status().ctime)
+                   : clocks.areMany() ? clocks.time()
+                                      : made;
     const Bytes name = attempt_ + "-probe";
     record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}, {}), {}))->attributes());
     top->remove(name, FileType::kDirectory);
@@ -171,6 +182,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   note_root();
   // Only now, since making `top` may have given the root a later ctime than that has.
   makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
+  if (has_many_clocks) top->remove(kFirstStamp, FileType::kSymlink);
   restoreTime(*root, mtime);
   const Target::Habits habits = target_.habits();
   parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {
@@ -181,14 +193,16 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): at most kMaxDepth deep
-void Staging::removeTree(TargetObject& parent, ByteView name, int depth, TargetObject* outermost) {
+void Staging::removeTree(TargetObject& parent, ByteView name, Removal removal) {
+  if (const std::optional<LimboName> limbo = removal.has_limbo ? LimboName::named(name) : std::nullopt)
+    return void(limbo->settle(target_, parent, name, removal.home));
   for (int round = 0; round < kMaxRounds; ++round) {
     int error = parent.remove(name, FileType::kRegular);
     if (error == EISDIR || error == EPERM) error = parent.remove(name, FileType::kDirectory);
     if (error == 0 || isGone(error)) return;
     if (error != ENOTEMPTY && error != EEXIST) throw TargetError{error};
-    if (depth >= kMaxDepth) {
-      error = parent.move(name, *outermost, freshName(), TargetObject::IfTaken::kFail);
+    if (removal.depth >= kMaxDepth) {
+      error = parent.move(name, *removal.outermost, freshName(), TargetObject::IfTaken::kFail);
       return requireSuccess(isGone(error) ? 0 : error);
     }
     unlessGone([&] {
@@ -198,9 +212,9 @@ void Staging::removeTree(TargetObject& parent, ByteView name, int depth, TargetO
         names.emplace_back(each);
         return names.size() < kRemovedAtOnce;
       });
-      parallelFor(names.size(), target_.habits().width, [&](size_t i) {
-        removeTree(*directory, names[i], depth + 1, outermost != nullptr ? outermost : directory.get());
-      });
+      Removal below = removal;
+      if (below.depth++ == 1) below.outermost = directory.get();
+      parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*directory, names[i], below); });
     });
   }
   throw TargetError{ENOTEMPTY};
@@ -216,7 +230,9 @@ void Staging::removeAreas(const std::function<bool(ByteView)>& doomed) {
       if (doomed(name)) names.emplace_back(name);
       return true;
     });
-    parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*top, names[i], 1); });
+    parallelFor(names.size(), target_.habits().width, [&](size_t i) {
+      removeTree(*top, names[i], {.has_limbo = names[i].ends_with("-files") || names[i].ends_with("-links")});
+    });
     const int error = root->remove(top_name_, FileType::kDirectory);
     if (error == 0) return restoreTime(*root, mtime);
     if (error != ENOTEMPTY && error != EEXIST) throw TargetError{error};
@@ -237,6 +253,12 @@ bool Staging::hasNote(ByteView note) {
   bool has = false;
   unlessGone([&] { has = requireOwn(requireOwn(findNotes())->lookUp(path.directory))->lookUp(path.name) != nullptr; });
   return has;
+}
+
+void Staging::removeNote(ByteView note) {
+  const NotePath path(note);
+  unlessGone(
+      [&] { requireOwn(requireOwn(findNotes())->lookUp(path.directory))->remove(path.name, FileType::kRegular); });
 }
 
 // One that a late walker makes would keep the root from being cleared, so it is made in the area.
@@ -345,7 +367,7 @@ void Staging::discardVeiled(TargetObject& veil, ByteView name, const std::functi
   std::unique_ptr<TargetObject> tree = top().lookUp(doomed);
   if (!tree) return;
   std::ignore = catchTrouble({}, [&] { rescue(*requireOwn(std::move(tree))); });
-  removeTree(top(), doomed, 1);
+  removeTree(top(), doomed, {});
 }
 
 void Staging::clear(Area area) {
@@ -401,7 +423,8 @@ Staging::Slot Staging::take(Area area, const Destination& destination, Tenure te
   }
   if (!own) own = makePrivate(*open.directory, freshName(), layout);
   // In a striped directory the name picks the server.
-  const bool keeps_name = layout.directory_stripes > 0 && tenure == Tenure::kThisCall && !own->lookUp(destination.name);
+  const bool keeps_name = layout.directory_stripes > 0 && tenure == Tenure::kThisCall &&
+                          !LimboName::mayBeOne(destination.name) && !own->lookUp(destination.name);
   return {std::move(own), keeps_name ? Bytes(destination.name) : freshName(filled), &idle};
 }
 
@@ -418,7 +441,8 @@ std::shared_ptr<TargetObject> Staging::makeLocal(Area area, TargetObject& direct
 }
 
 void Staging::removeLocal(Area::Use use, TargetObject& directory) {
-  if (target_.habits().has_borders && directory.lookUp(localName(use))) removeTree(directory, localName(use), 1);
+  if (target_.habits().has_borders && directory.lookUp(localName(use)))
+    removeTree(directory, localName(use), {.has_limbo = true, .home = &directory});
 }
 
 }  // namespace sheaf::restoring
