@@ -101,8 +101,11 @@ std::vector<Listed> listOnce(Store& store, const std::string& source, const std:
   for (const SnapshotInfo& head : heads) {
     if (!source.empty() && head.source != source) continue;
     std::vector<Listed>& series = by_source[head.source];
-    if (series.empty() || series.back().sequence < head.sequence)
+    if (series.empty() || series.back().sequence < head.sequence) {
       append(series, {.source = head.source, .sequence = head.sequence, .id = head.id, .unlisted = head});
+    } else if (Listed& last = series.back(); last.id == head.id && lacksEntry(last) && !head.manifest.empty()) {
+      last.unlisted = head;
+    }
   }
   return joined(std::move(by_source));
 }

@@ -24,7 +24,7 @@ struct Listed {
   std::vector<std::string> entries;
   std::vector<std::string> tombstones;
   std::vector<std::string> holds;
-  std::optional<SnapshotInfo> unlisted;      // a head, if only the ledger tells of it
+  std::optional<SnapshotInfo> unlisted;      // a head that has no entry
   std::vector<std::string> void_tombstones;  // see readListing()
   std::string graveyard;                     // that has one of its tombstones, which may then be no object
 
@@ -36,6 +36,9 @@ struct Listed {
   // Only a gap in the sequence shows it, and its id is made up.
   bool lost() const { return entries.empty() && tombstones.empty() && holds.empty() && !unlisted; }
 };
+
+// A reader can hold a head before it has an entry. That lists it only until the hold is released.
+inline bool lacksEntry(const Listed& listed) { return listed.entries.empty() && listed.tombstones.empty(); }
 
 // Of keys in order, without what their graveyards hold.
 std::vector<Listed> parseKeys(const std::vector<std::string>& keys);
