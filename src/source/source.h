@@ -237,6 +237,8 @@ class Source {
 
   // Whether some metadata server answers, where the root's has not. It may throw Error(kUnavailable) instead.
   virtual bool answersInPart() { return false; }
+  // For a source that tries a dead server again by itself: how long it may do so before it throws.
+  virtual void limitRetries(const std::function<Duration()>& /*longest*/) {}
 
   // The DirectoryEntry::number of the object, or 0 if that cannot be told.
   virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }

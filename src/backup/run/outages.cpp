@@ -14,6 +14,8 @@ constexpr Duration kHangBeforeOthersTry = 10s;
 constexpr int kHangFactor = 4;
 constexpr Duration kProbeLife = 250ms;
 constexpr Duration kWaryFor = 10s;
+// A source's own retries come before the patience begins, and again in each process.
+constexpr int kRetriesInPatience = 8;
 constexpr size_t kMostLeftBehind = 512;
 
 template <typename Value>
@@ -59,9 +61,15 @@ std::shared_ptr<Outages::Apart> Outages::start(std::function<void()> body) {
   return call;
 }
 
-Duration Outages::patience() const {
-  const std::optional<uint64_t> ordered_ms = clock_->summary().patience_ms;
-  const Duration patience = ordered_ms ? static_cast<int64_t>(*ordered_ms) * 1ms : first_patience_;
+void Outages::setPatience(Duration patience, std::shared_ptr<OutageClock> clock) {
+  first_patience_ = patience;
+  clock_ = std::move(clock);
+  source_.limitRetries([clock = clock_, patience] { return patienceOf(*clock, patience) / kRetriesInPatience; });
+}
+
+Duration Outages::patienceOf(const OutageClock& clock, Duration first) {
+  const std::optional<uint64_t> ordered_ms = clock.summary().patience_ms;
+  const Duration patience = ordered_ms ? static_cast<int64_t>(*ordered_ms) * 1ms : first;
   return patience > 0s ? patience : kPatienceWithoutDeadline;
 }
 

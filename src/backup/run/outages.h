@@ -29,10 +29,7 @@ class Outages {
   explicit Outages(Source& source) : source_(source) {}
 
   // Zero is for a run without a deadline. A command that resumes the run gives its own, through the clock.
-  void setPatience(Duration patience, std::shared_ptr<OutageClock> clock) {
-    first_patience_ = patience;
-    clock_ = std::move(clock);
-  }
+  void setPatience(Duration patience, std::shared_ptr<OutageClock> clock);
   // Reads may wait for tape, so their silences add up to no outage.
   void expectRecalls() { expects_recalls_ = true; }
   // An earlier walker was clogged.
@@ -82,7 +79,8 @@ class Outages {
   struct Apart;
   std::shared_ptr<Apart> start(std::function<void()> body);
   bool runApart(Wait wait, std::function<void()> body);
-  Duration patience() const;
+  static Duration patienceOf(const OutageClock& clock, Duration first);
+  Duration patience() const { return patienceOf(*clock_, first_patience_); }
   bool hasDeadline() const { return patience() < kPatienceWithoutDeadline; }
   void noteAnswers();
   Duration leastHang(Wait wait) const;

@@ -68,7 +68,8 @@ void Channel::run() {
       converse();
     } catch (const Error& error) {
       if (!down_since || replies_ != replies) down_since = now();
-      if (std::exchange(gave_up_waiting_, false) || now() - *down_since >= options_.patience) {
+      const Duration patience = std::min(options_.patience, options_.longest_refusal());
+      if (std::exchange(gave_up_waiting_, false) || now() - *down_since >= patience) {
         failure = outage(error.what());
         failAll(failure);
       }

@@ -45,6 +45,8 @@ struct ClientOptions {
   Network* network = &tcpNetwork();
   // Once a server is out of reach, calls throw at once until it answers again.
   bool remembers_outages = false;
+  // It may shorten the patience with a server that refuses connections, as one that has died does.
+  std::function<Duration()> longest_refusal = [] { return Duration::max(); };
 };
 
 struct Rename;

@@ -81,7 +81,7 @@ simfs::Welcome welcomeOf(const Bearings& known) {
 class SimfsSource final : public Source {
  public:
   SimfsSource(const std::string& location, const simfs::Url& url, Network& network)
-      : connection_(url.address, {.network = &network, .remembers_outages = true}) {
+      : connection_(url.address, optionsFor(network)) {
     simfs::Entry root;
     simfs::Errno error = connection_.resolve(url.path, root);
     if (error == 0 && root.type != FileType::kDirectory) error = ENOTDIR;
@@ -91,7 +91,7 @@ class SimfsSource final : public Source {
   }
 
   SimfsSource(const Bearings& known, Network& network)
-      : connection_(welcomeOf(known), {.network = &network, .remembers_outages = true}) {
+      : connection_(welcomeOf(known), optionsFor(network)) {
     describe(known);
   }
 
@@ -113,6 +113,8 @@ class SimfsSource final : public Source {
     heard.await([&] { return answered || waiting == 0; });
     return answered;
   }
+
+  void limitRetries(const std::function<Duration()>& longest) override { longest_retries_ = longest; }
 
   Outcome parentOf(const Handle& directory, ObjectId& parent) override {
     simfs::Entry above;
@@ -147,6 +149,10 @@ class SimfsSource final : public Source {
   Throttle& throttle() override { return connection_.throttle(); }
 
  private:
+  simfs::ClientOptions optionsFor(Network& network) {
+    return {.network = &network, .remembers_outages = true, .longest_refusal = [this] { return longest_retries_(); }};
+  }
+
   void describe(const Bearings& known) {
     info_.root.id = connection_.objectId(known.root);
     info_.identity = "simfs" + encode(info_.root.id);
@@ -159,6 +165,7 @@ class SimfsSource final : public Source {
     if (known.change_log) log_ = makeSimfsChangeLog(connection_);
   }
 
+  std::function<Duration()> longest_retries_ = Duration::max;
   SimfsConnection connection_;
   SourceInfo info_;
   std::unique_ptr<ChangeLog> log_;

@@ -42,7 +42,6 @@ def test_a_resumed_night_has_the_patience_of_its_own_command(repo, simfs_up):
     assert repo.backup(source, *ONE, "--stop-at", "100s", code=3)["verdict"] == "partial"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: simfs's client first waits 5 s of its own")
 def test_a_short_night_waits_no_longer_than_its_patience(repo, simfs_up):
     source = simfs_up("--files", 20, "--sizes", "tiny", "--mds", 2, "--oss", 1)
     repo.backup(source, *FEW)
