@@ -159,5 +159,26 @@ TEST(OpenWriters, AreKnownFromWhatFollowsAGap) {
   });
 }
 
+TEST(OpenWriters, AFileThatIsWrittenUnseenAndLeavesItsNameLateIsNotStale) {
+  for (const bool dies : {false, true}) {
+    onSite(1, {.misses_opens = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.rescan_seconds = 86400;
+      const ObjectId job = makeFiles(filesystem, {kRoot, "job"}, 1);
+      const ObjectId file = filesystem.at({job, "0"});
+      filesystem.openForWriting(file);
+      sleepFor(100h);
+      backUp(site);
+      filesystem.write(file);
+      sleepFor(1h);
+      beforeRow(site, "catch-up/share", [&] {
+        dies ? filesystem.remove({job, "0"}) : void(filesystem.rename({job, "0"}, {kRoot, "done"}));
+      });
+      const MemorySite::Night night = backUp(site);
+      EXPECT_EQ(night.info.verdict, Verdict::kComplete);
+      EXPECT_EQ(reasons(site, night), dies ? std::vector{Note::kVanished} : std::vector<Note::Reason>());
+    });
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

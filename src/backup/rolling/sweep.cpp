@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "backup/rolling/review.h"
+#include "backup/walk/visit.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
@@ -145,13 +147,16 @@ void runSweep(Walk& walk, const KeyRange& range, Step& step) {
     Sweep(walk, range, step).run();
 }
 
-bool isAsExpected(Walk& walk, const Expected& expected) {
+enum class Finding : uint8_t { kSame, kChanged, kUnread };
+
+Finding compare(Walk& walk, const Expected& expected) {
   CaptureRequest request;
   if (expected.type == FileType::kRegular && expected.settled) request.known_version = expected.version;
   Capture now;
-  if (!walk.source.capture({expected.id}, expected.type, request, now).ok()) return false;
-  return hashOf(now.attributes) == expected.attributes &&
+  if (!walk.source.capture({expected.id}, expected.type, request, now).ok()) return Finding::kUnread;
+  const bool is_same = hashOf(now.attributes) == expected.attributes &&
          (expected.type != FileType::kRegular || now.version == expected.version);
+  return is_same ? Finding::kSame : Finding::kChanged;
 }
 
 bool hasNames(Walk& walk, ObjectId id, const NameSum& expected) {
@@ -185,17 +190,33 @@ void reviewObjects(Walk& walk, const std::map<ObjectId, FileType>& objects, Step
   for (auto& [id, entries] : directories) spawnReview({id, ReviewTask::kEntries, std::move(entries)}, step);
 }
 
+// Where any file may have been written unseen. One that has left its name since the cuts is still saved under that.
+void refreshById(Walk& walk, ObjectId id, Finding finding, Step& step) {
+  const std::optional<ObjectRecord> record = walk.catalog.record(id);
+  if (!record || walk.catalog.places(id, 1).empty()) return;
+  if (!visitObject(walk, {id, FileType::kRegular, &*record}, step))
+    return skipObject(walk, {.node = {{id}}, .type = FileType::kRegular}, {Outcome::kAbsent}, {}, step);
+  if (finding == Finding::kChanged) step.put(kDifferencesTable, idKey(id), {});
+}
+
 void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
   std::map<ObjectId, FileType> changed;
+  std::vector<std::pair<ObjectId, Finding>> written;
   std::vector<ObjectId> renamed;
-  const Budget::Lease requests = walk.requests.take(walk.weighRequests(std::min(batch.size(), kBatchConcurrency)));
-  parallelFor(batch.size(), walk.weighRequests(kBatchConcurrency), [&](size_t i) {
-    const Expected& expected = batch[i];
-    if (!isAsExpected(walk, expected)) changed.emplace(expected.id, expected.type);
-    if (expected.names && !hasNames(walk, expected.id, *expected.names)) renamed.push_back(expected.id);
-  });
+  {
+    const Budget::Lease requests = walk.requests.take(walk.weighRequests(std::min(batch.size(), kBatchConcurrency)));
+    parallelFor(batch.size(), walk.weighRequests(kBatchConcurrency), [&](size_t i) {
+      const Expected& expected = batch[i];
+      const Finding finding = compare(walk, expected);
+      const bool goes_by_id = walk.state.rolling.owes_all && expected.type == FileType::kRegular;
+      if (finding != Finding::kSame && goes_by_id) written.emplace_back(expected.id, finding);
+      if (finding != Finding::kSame && !goes_by_id) changed.emplace(expected.id, expected.type);
+      if (expected.names && !hasNames(walk, expected.id, *expected.names)) renamed.push_back(expected.id);
+    });
+  }
   // The share stays due.
   if (!walk.source.allows(ClosingSource::Calls::kAll)) return;
+  parallelFor(written.size(), kBatchConcurrency, [&](size_t i) { refreshById(walk, written[i].first, written[i].second, step); });
   reviewObjects(walk, changed, step);
   for (const ObjectId id : renamed) spawnReview({id, ReviewTask::kNames}, step);
 }
