@@ -170,9 +170,8 @@ TEST(OpenWriters, AFileThatIsWrittenUnseenAndLeavesItsNameLateIsNotStale) {
       backUp(site);
       filesystem.write(file);
       sleepFor(1h);
-      beforeRow(site, "catch-up/share", [&] {
-        dies ? filesystem.remove({job, "0"}) : void(filesystem.rename({job, "0"}, {kRoot, "done"}));
-      });
+      beforeRow(site, "catch-up/share",
+                [&] { dies ? filesystem.remove({job, "0"}) : void(filesystem.rename({job, "0"}, {kRoot, "done"})); });
       const MemorySite::Night night = backUp(site);
       EXPECT_EQ(night.info.verdict, Verdict::kComplete);
       EXPECT_EQ(reasons(site, night), dies ? std::vector{Note::kVanished} : std::vector<Note::Reason>());

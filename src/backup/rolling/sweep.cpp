@@ -155,7 +155,7 @@ Finding compare(Walk& walk, const Expected& expected) {
   Capture now;
   if (!walk.source.capture({expected.id}, expected.type, request, now).ok()) return Finding::kUnread;
   const bool is_same = hashOf(now.attributes) == expected.attributes &&
-         (expected.type != FileType::kRegular || now.version == expected.version);
+                       (expected.type != FileType::kRegular || now.version == expected.version);
   return is_same ? Finding::kSame : Finding::kChanged;
 }
 
@@ -216,7 +216,8 @@ void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
   }
   // The share stays due.
   if (!walk.source.allows(ClosingSource::Calls::kAll)) return;
-  parallelFor(written.size(), kBatchConcurrency, [&](size_t i) { refreshById(walk, written[i].first, written[i].second, step); });
+  parallelFor(written.size(), kBatchConcurrency,
+              [&](size_t i) { refreshById(walk, written[i].first, written[i].second, step); });
   reviewObjects(walk, changed, step);
   for (const ObjectId id : renamed) spawnReview({id, ReviewTask::kNames}, step);
 }

@@ -14,8 +14,6 @@ constexpr Duration kHangBeforeOthersTry = 10s;
 constexpr int kHangFactor = 4;
 constexpr Duration kProbeLife = 250ms;
 constexpr Duration kWaryFor = 10s;
-// A source's own retries come before the patience begins, and again in each process.
-constexpr int kRetriesInPatience = 8;
 constexpr size_t kMostLeftBehind = 512;
 
 template <typename Value>
@@ -64,7 +62,11 @@ std::shared_ptr<Outages::Apart> Outages::start(std::function<void()> body) {
 void Outages::setPatience(Duration patience, std::shared_ptr<OutageClock> clock) {
   first_patience_ = patience;
   clock_ = std::move(clock);
-  source_.limitRetries([clock = clock_, patience] { return patienceOf(*clock, patience) / kRetriesInPatience; });
+  // A source's own retries come before the patience begins, and again in each process.
+  source_.limitRetries([clock = clock_, patience] {
+    const Duration whole = patienceOf(*clock, patience);
+    return clock->longest() >= whole ? kLeastHang : whole;
+  });
 }
 
 Duration Outages::patienceOf(const OutageClock& clock, Duration first) {

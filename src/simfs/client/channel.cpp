@@ -27,6 +27,9 @@ constexpr int kSilentTicks = 10;
 constexpr int kSilentTicksOfTheLiving = 12 * kSilentTicks;
 constexpr Duration kProbePause = 100ms;
 constexpr uint32_t kLeastRefusals = 4;
+constexpr int kRefusalsInAWait = 8;
+
+Duration longestSilence(const ClientOptions& options) { return std::min(options.patience, options.longest_wait()); }
 
 }  // namespace
 
@@ -68,7 +71,7 @@ void Channel::run() {
       converse();
     } catch (const Error& error) {
       if (!down_since || replies_ != replies) down_since = now();
-      const Duration patience = std::min(options_.patience, options_.longest_refusal());
+      const Duration patience = std::min(options_.patience, options_.longest_wait() / kRefusalsInAWait);
       if (std::exchange(gave_up_waiting_, false) || now() - *down_since >= patience) {
         failure = outage(error.what());
         failAll(failure);
@@ -115,7 +118,7 @@ bool Channel::isAlive() const {
 void Channel::converse() {
   std::unique_ptr<Stream> stream;
   std::optional<MessageReader> reader;
-  gave_up_waiting_ = !within(options_.patience, [&] {
+  gave_up_waiting_ = !within(longestSilence(options_), [&] {
     stream = options_.network->connect(peer_.address);
     // A change that was given up must not land when a cut heals, long after others have finished its work.
     stream->dropUndeliveredOnClose();
@@ -263,7 +266,7 @@ void Channel::watch() {
   for (int silent = 0; silent < (is_alive ? kSilentTicksOfTheLiving : kSilentTicks);) {
     sent_.await([this] { return in_flight_ > 0; });
     const uint64_t replies = replies_;
-    sleepFor(options_.patience / kSilentTicks);
+    sleepFor((is_alive ? options_.patience : longestSilence(options_)) / kSilentTicks);
     silent = replies_ == replies ? silent + 1 : 0;
     is_alive &= silent > 0;
     if (silent % kSilentTicks == kSilentTicks / 2) asking.spawn([&] { is_alive = isAlive(); });

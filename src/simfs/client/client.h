@@ -45,8 +45,8 @@ struct ClientOptions {
   Network* network = &tcpNetwork();
   // Once a server is out of reach, calls throw at once until it answers again.
   bool remembers_outages = false;
-  // It may shorten the patience with a server that refuses connections, as one that has died does.
-  std::function<Duration()> longest_refusal = [] { return Duration::max(); };
+  // It may shorten the patience with a server that is silent. One that refuses connections gets an eighth of it.
+  std::function<Duration()> longest_wait = [] { return Duration::max(); };
 };
 
 struct Rename;

@@ -90,8 +90,7 @@ class SimfsSource final : public Source {
         {root.id, connection_.cluster(), connection_.settings().change_log, connection_.settings().opaque_cookies});
   }
 
-  SimfsSource(const Bearings& known, Network& network)
-      : connection_(welcomeOf(known), optionsFor(network)) {
+  SimfsSource(const Bearings& known, Network& network) : connection_(welcomeOf(known), optionsFor(network)) {
     describe(known);
   }
 
@@ -150,7 +149,7 @@ class SimfsSource final : public Source {
 
  private:
   simfs::ClientOptions optionsFor(Network& network) {
-    return {.network = &network, .remembers_outages = true, .longest_refusal = [this] { return longest_retries_(); }};
+    return {.network = &network, .remembers_outages = true, .longest_wait = [this] { return longest_retries_(); }};
   }
 
   void describe(const Bearings& known) {
