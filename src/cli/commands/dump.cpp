@@ -16,6 +16,8 @@
 namespace sheaf {
 namespace {
 
+constexpr uint64_t kShown = 20;
+
 struct DumpOptions {
   SnapshotChoice snapshot;
   std::string path;
@@ -56,8 +58,13 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
   } catch (const Error& error) {
     if (error.fault() != Fault::kDamaged || isUnserved(error)) throw;
     DamageMet damage;
-    top.isDirectory() ? damage.addBelow(session.repository(), open.reader, options.path)
+    uint64_t count = 0;
+    const auto name = [&](const Bytes& path) {
+      if (++count <= kShown) warn(shownPath(path) + " is damaged");
+    };
+    top.isDirectory() ? damage.addBelow(session.repository(), open.reader, options.path, name)
                       : damage.add(open.reader, [&] { return options.path; });
+    if (count > kShown) warn(fmt::format("so are {} more", count - kShown));
     damage.tell(session.repository());
     throw;
   }
@@ -65,7 +72,6 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
 
 // As a restore would remark on them.
 Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes& path) {
-  constexpr uint64_t kShown = 20;
   constexpr std::array kLeads{"this is an earlier version", "this is what was last saved: the backup did not get there",
                               "this is not whole, and lacks", "this is not as it was in the source"};
   const std::vector<Gap> own = gapsAt(snapshot, path);

@@ -61,13 +61,16 @@ void DamageMet::add(SnapshotReader& snapshot, const std::function<Bytes()>& path
   }
 }
 
-void DamageMet::addBelow(Repository& repository, SnapshotReader& snapshot, const Bytes& path) {
+void DamageMet::addBelow(Repository& repository, SnapshotReader& snapshot, const Bytes& path,
+                         const std::function<void(const Bytes& path)>& found) {
   untraced_ = met_ = true;
   const std::vector<PackId> noted = loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs;
   DamageSearch search(repository, noted);
   const auto visit = [&](const Bytes& each, const SnapshotEntry& entry) {
-    if (search.isDamaged(snapshot, entry.id, entry.record)) add(snapshot, [&] { return each; });
-    return files_.empty();
+    if (!search.isDamaged(snapshot, entry.id, entry.record)) return true;
+    add(snapshot, [&] { return each; });
+    found(each);
+    return files_.size() < kMostFiles;
   };
   if (!noted.empty()) damageIn([&] { walkTree(snapshot, snapshot.resolve(path).id, path, {}, visit); });
 }

@@ -15,8 +15,10 @@ class DamageMet {
  public:
   // All packs of the file are suspect, since its reader has stopped at the first bad one.
   void add(SnapshotReader& snapshot, const std::function<Bytes()>& path);
-  // For a reader that has stopped at the first damage below that directory, and has noted its pack.
-  void addBelow(Repository& repository, SnapshotReader& snapshot, const Bytes& path);
+  // For a reader that has stopped at the first damage below that directory, and has noted its pack. It adds each file
+  // there that fails in a noted pack, and reads no other.
+  void addBelow(Repository& repository, SnapshotReader& snapshot, const Bytes& path,
+                const std::function<void(const Bytes& path)>& found);
   // Notes it in the repository, and tells the user which check leads on. Does nothing if there was none.
   void tell(Repository& repository) const;
 

@@ -244,6 +244,19 @@ def test_damage_that_a_browser_has_met_counts_if_the_newest_has_it(repo, home, t
     assert repo("dump", "latest", "ann/thesis").out == b"2" * 4096
 
 
+def test_a_dump_of_a_directory_reports_each_file_in_the_damage_that_it_meets(repo, tmp_path):
+    texts = {f"ann/file-{number}": os.urandom(20_000) for number in range(3)}
+    for name, text in texts.items():
+        write(tmp_path / "site" / name, text)
+    lost = repo.backup(tmp_path / "site", *SMALL)["snapshot"]
+    for bundle in (repo.path / "packs" / lost).iterdir():
+        bundle.write_bytes(bytes(bundle.stat().st_size))
+    said = repo("dump", "latest", "ann", code=1).stderr
+    repo.backup(tmp_path / "site", *SMALL)
+    assert {name: repo("dump", "latest", name).out for name in texts} == texts
+    assert all(f"{name} is damaged" in said for name in texts)
+
+
 @pytest.mark.parametrize("reader", ["diff", "versions"])
 def test_damage_that_a_comparison_of_snapshots_has_met_stops_a_copys_forget(repo, tmp_path, reader):
     site = write(tmp_path / "site/thesis", b"text").parent
