@@ -37,7 +37,7 @@ so they are now counted as on simfs, and the file is looked at every night in be
 An earlier reading of the source stopped at `mdd_acl_set`, which writes no record, and called the case hopeless. But `mdt_reint_setxattr` then sets the ctime, and that gives a `CTIME` record, which the default mask has
 and Sheaf already followed. What loses it is `mdd_changelog_data_store`: it drops a record of times if the object has had any record since records were last purged. Sheaf purges at the end of each night, so the hole was a second
 change between the night's look and its end. Files were covered, since they are watched for two days after a change. Now directories and special files are too (`Capture::watched`), for one more look a night at each.
-**Test:** `test_a_new_access_acl_is_saved`.
+**Test:** `test_a_new_access_acl_is_saved`. [Other users of the log](bugs/an-acl-that-lustre-did-not-log.md) left two more holes.
 
 ## What no client can mend
 
@@ -46,7 +46,6 @@ Each has a test in `test_lustre_mock.py` that is expected to fail.
 | Case | Why |
 |---|---|
 | A write through a handle whose open was not logged: by the default mask, or since it came before the registration | The bytes go to data servers, which keep no log. Take two histories, with the write and without: the logs are equal, and so is every answer about another file. So only a look at that file tells, and since it may be any, at all. That is a rescan. The close is logged. |
-| A second access ACL or time, over two days after the object's last record, while another user keeps the server from purging | It writes no record under any mask. Any object whose record is still in the log may have changed so, and Sheaf cannot purge for another user. |
 | A user that another reader shares | The server keeps one index for each user, and reading names no user. So a reader that has yet to clear leaves no trace. Never clearing would fill the server's disk. Sheaf's own side is safe: another's clearing is a gap. |
 
 **Twelve late migrations** were listed as a fault. That snapshot is `partial`, the next night is whole, and the seeded test holds both, so no success is false. It now lists the names that migrated as well. Moving rows from id to id was not built.

@@ -11,17 +11,21 @@ constexpr const char* kLogLacksOpens =
 constexpr const char* kOpensUnknown =
     "files may be open that the change log has not shown. Between two backups, restart or fail over each metadata "
     "target, which has them logged";
+constexpr const char* kLogIsHeld =
+    "another user of the change log has never cleared it, so it may leave out new ACLs and times. Have that user "
+    "clear it, or deregister the user";
 
 }  // namespace
 
 BackupResult backupResultOf(ByteView state) {
   const auto own = decode<BackupState>(state);
   const bool lacks_opens = own.rolling.owes_all && own.mode == BackupMode::kLog;
-  const char* why = own.rolling.opens.lives.empty() ? kLogLacksOpens : kOpensUnknown;
+  const KnownOpens& opens = own.rolling.opens;
+  const char* why = opens.lives.empty() ? kLogLacksOpens : opens.is_held ? kLogIsHeld : kOpensUnknown;
   return {.snapshot = own.result,
           .base = own.base,
           .mode = own.mode,
-          .rescan_reason = lacks_opens && !own.rolling.opens.since ? why : own.rescan_reason,
+          .rescan_reason = lacks_opens && !opens.since ? why : own.rescan_reason,
           .trust = own.closing.source.trust,
           .oldest_review = rotaAfter(own).oldestReview(),
           .rescan_is_late = own.rolling.is_late,

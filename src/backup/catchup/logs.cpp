@@ -9,7 +9,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kLogsAtOnce = 64;
 constexpr size_t kGetsAtOnce = 32;
 constexpr size_t kCopiesAtOnce = 4;
 constexpr uint64_t kRecordsPerCopy = 32768;

@@ -6,6 +6,8 @@
 
 namespace sheaf {
 
+constexpr size_t kLogsAtOnce = 64;
+
 // Records [from, to) of one log.
 struct Stretch {
   uint32_t log = 0;

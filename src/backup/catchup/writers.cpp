@@ -8,8 +8,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kLogsAtOnce = 64;
-
 Partitioning summing(size_t width) { return {BackupTask::kSumWriters, 32768, kIdBytes, shareOf(width, 8)}; }
 
 bool caughtUp(const BackupState& state) {

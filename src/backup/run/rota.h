@@ -47,6 +47,7 @@ struct KnownOpens {
   // For each log, a ChangeLog::life() since which it has had opens and no gap. Empty if the logs show no opens.
   std::vector<uint64_t> lives;
   std::optional<Time> since;  // all servers have had a later life, so that every open file is known
+  bool is_held = false;       // a server may be leaving new times and ACLs out, whatever is known of opens
   bool operator==(const KnownOpens&) const = default;
 };
 

@@ -244,13 +244,16 @@ int fsync(int fd) {
   return REAL(fsync)(fd);
 }
 
-// An offset in the log is the index of a record.
+// An offset in the log is the index of a record. A clear takes the first, unless another user has never cleared.
 off_t lseek(int fd, off_t offset, int whence) noexcept {
   const bool in_log = whence == SEEK_SET && offset > 0 && isLog(fd);
+  if (in_log && offset == 1 && fs::exists(pathOf(fd).replace_filename("cleared")) &&
+      !fs::exists(pathOf(fd).replace_filename("idle-user")))
+    offset = 2;
   return REAL(lseek)(fd, in_log ? (offset - 1) * kRecordBytes : offset, whence);
 }
 
-// The log keeps what is cleared, and /dev/cleared gets each such command of its one user.
+// The log keeps all else that is cleared, and /dev/cleared gets each such command of its one user.
 ssize_t write(int fd, const void* bytes, size_t size) {
   static const auto real = REAL(write);
   const std::string_view command(static_cast<const char*>(bytes), size);

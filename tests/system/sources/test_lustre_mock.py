@@ -198,8 +198,7 @@ def test_a_file_whose_open_was_logged_before_the_first_backup_is_watched(repo, l
 
 
 @pytest.mark.parametrize("name", ["results", "one"])
-@pytest.mark.parametrize("days_old, logged", [(5, True), (0, False), pytest.param(5, False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="stated limit: until its log is cleared, Lustre drops a second ACL"))])
+@pytest.mark.parametrize("days_old, logged", [(5, True), (0, False)])
 def test_a_new_access_acl_is_saved(repo, lustre, tmp_path, name, days_old, logged):
     """Only its new ctime is logged, unless the object has had a record since the log was last cleared."""
     write(lustre.path / "results", b"text")
@@ -210,6 +209,47 @@ def test_a_new_access_acl_is_saved(repo, lustre, tmp_path, name, days_old, logge
     assert lustre.night()["mode"] == "log"
     repo("restore", "latest", tmp_path / "copy", *FEW, code=None)
     assert "user:1234:r" in run("getfacl", "-n", tmp_path / "copy" / name).stdout
+
+
+def has_acl(repo, tmp_path):
+    repo("restore", "latest", tmp_path / "copy", *FEW, code=None)
+    return "user:1234:r" in run("getfacl", "-n", tmp_path / "copy/results").stdout
+
+
+def test_an_acl_that_comes_late_in_a_night_is_saved_while_another_user_lags(repo, lustre, tmp_path):
+    """The server logs it only after a clear that it accepts, which is none below the user's last."""
+    file, cleared = write(lustre.path / "results", b"text"), lustre.devices / "cleared"
+    lustre.record(CREATE, fid(file), fid(lustre.path), "results")
+    lustre.night(days_old=5)
+    before = [int(line.split(":")[2]) for line in cleared.read_text().split()]
+    lustre.record(CTIME, fid(file))
+    lustre.record(CREATE, fid(new := write(lustre.path / "new", b"text")), fid(lustre.path), "new")
+    repo.env["LUSTRE_DAYS_OLD"] = "5"
+    with held_at(new, repo, lustre.path, "--changelog-user", "cl1", "--rescan-every", 0, reads=0) as backup:
+        since = [int(line.split(":")[2]) for line in cleared.read_text().split()[len(before):]]
+    backup.wait()
+    run("setfacl", "-m", "user:1234:r", file)
+    if max(since) >= max(before):
+        lustre.record(CTIME, fid(file))
+    assert lustre.night(days_old=5)["mode"] == "log"
+    assert has_acl(repo, tmp_path)
+
+
+@pytest.mark.parametrize("user", ["stays", "goes"])
+def test_an_acl_is_saved_while_another_user_has_never_cleared(repo, lustre, tmp_path, user):
+    """Up to Lustre 2.14, no other user's clear counts then."""
+    file, idle = write(lustre.path / "results", b"text"), write(lustre.devices / "idle-user")
+    night_with_opens(lustre)
+    lustre.start_server(8)
+    for _ in range(2):
+        night = night_with_opens(lustre)
+    run("setfacl", "-m", "user:1234:r", file)
+    if user == "goes":
+        idle.unlink()
+    night_with_opens(lustre)
+    assert has_acl(repo, tmp_path)
+    assert "never cleared" in night["rescan_reason"]
+    assert ("rescan_reason" in night_with_opens(lustre)) == (user == "stays")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a client cannot see who else uses a user")
