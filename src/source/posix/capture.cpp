@@ -100,7 +100,7 @@ bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
 
 bool goesByServersClock(const Parts& parts) {
   const Traits& traits = parts.traits();
-  return parts.versions->trust() == Trust::Versions::kTimes && !traits.local && !traits.image && !traits.in_memory;
+  return parts.versions->trust() != Trust::Versions::kExact && !traits.local && !traits.image && !traits.in_memory;
 }
 
 void requireReadable(const Found& file) {

@@ -12,9 +12,9 @@ class FrozenVersions : public TimeVersions {
 
   Trust::Versions trust() const override { return Trust::Versions::kFrozen; }
 
-  Version of(const Node& /*node*/, Status& status, Moment /*moment*/, std::optional<uint64_t> known) const override {
+  Version of(const Node& /*node*/, Status& status, Moment moment, std::optional<uint64_t> known) const override {
     Version version{.number = versionOf(status)};
-    if (known != version.number) view_ages_->judge(status, version);
+    if (known != version.number) view_ages_->judge(status, moment.stood_for, version);
     return version;
   }
 

@@ -1,5 +1,6 @@
 #include "source/versions/times.h"
 
+#include <sys/sysmacros.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -29,6 +30,15 @@ uint64_t versionOf(const Status& status) {
                              uint64_t{status.stx_uid} << 32 | status.stx_gid,
                              uint64_t{status.stx_nlink} << 32 | status.stx_mode};
   return XXH3_64bits(fields, sizeof fields);
+}
+
+// A kind of disk that is not known is no more `local` than a server. Lustre makes up a device number, and Storage Scale
+// a device's name.
+bool TimeVersions::isOfServer(const Volume& volume) {
+  const Traits& traits = volume.traits();
+  const Mount& mount = volume.mount();
+  const bool is_disk = mount.type == "zfs" || (major(mount.number) != 0 && mount.device.starts_with("/dev/"));
+  return !traits.local && !traits.image && !traits.in_memory && !is_disk;
 }
 
 // Inode numbers that are not known to last may differ between the machines that read one file. So there only the low
@@ -67,7 +77,7 @@ Version TimeVersions::of(const Node& node, Status& status, Moment moment, std::o
   // Whatever could tear this copy could also change the file after it, with no new time.
   if (S_ISREG(status.stx_mode) && version.second_read) version.settled = false;
   // A directory is settled if this run would see its next change.
-  if (view_ages_ && !S_ISDIR(status.stx_mode)) view_ages_->judge(status, version);
+  if (view_ages_ && !S_ISDIR(status.stx_mode)) view_ages_->judge(status, moment.stood_for, version);
   // The status that is fetched after the reading may be a cached one.
   version.second_read |= !traits_.known;
   if (!traits_.known) version.lasting_bits = joinHalves(UINT64_MAX, 0);

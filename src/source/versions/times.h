@@ -11,7 +11,7 @@ class TimeVersions : public Versions {
  public:
   explicit TimeVersions(const Volume& volume, const std::optional<Making>& making = std::nullopt)
       : traits_(volume.traits()), readings_left_(volume.mount().keeps_status ? kMostReadingsOfClock : 0) {
-    if (making) view_ages_.emplace(*making);
+    if (making) view_ages_.emplace(*making, isOfServer(volume));
   }
 
   Trust::Versions trust() const override { return Trust::Versions::kTimes; }
@@ -44,6 +44,7 @@ class TimeVersions : public Versions {
   mutable std::optional<ViewAges> view_ages_;
 
  private:
+  static bool isOfServer(const Volume& volume);
   void judgeRemote(const Status& status, Moment moment, std::optional<uint64_t> known, Version& version) const;
   Mappings::Finding findMappings(const Node& file, uint64_t size, Duration age) const;
   void readServersClock(const Node& file) const;

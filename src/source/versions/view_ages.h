@@ -8,10 +8,11 @@ namespace sheaf::posix {
 // came within the same tick, shows in the next view with the same times.
 class ViewAges {
  public:
-  explicit ViewAges(const Making& making) : making_(making) {}
+  // A server's clock may be behind by any amount.
+  ViewAges(const Making& making, bool is_of_server) : making_(making), is_of_server_(is_of_server) {}
 
   // Any thread may call it.
-  void judge(const Status& status, Version& version) {
+  void judge(const Status& status, Duration stood_for, Version& version) {
     const Time ctime = timeOf(status.stx_ctime);
     const Duration age = ageOf(ctime, making_.began);
     Duration margin = tickOf(ctime);
@@ -20,7 +21,9 @@ class ViewAges {
     // btrfs writes a file out page by page while its writers go on. It tells only when the making ended.
     version.written_in_view = making_.ended && age < tickOf(ctime) + (making_.watched ? 0s : kLongestLocalWrite);
     version.written_near_view = making_.ended && !making_.watched && age < kLongestRemoteWrite;
-    if (making_.ended || age >= kWorstClockError) return;
+    // The newest files of a still tree never age by its own stamps. Only a later night's equal status settles them.
+    const bool may_be_young = is_of_server_ && S_ISREG(status.stx_mode) && stood_for <= margin;
+    if (making_.ended || (age >= kWorstClockError && !may_be_young)) return;
     // The command may only have picked an older snapshot, and the clock may be a server's. That clock had at least
     // reached the latest ctime in the snapshot.
     Duration least = least_age_;
@@ -30,7 +33,8 @@ class ViewAges {
 
  private:
   Making making_;
-  std::atomic<Duration> least_age_{kWorstClockError};
+  bool is_of_server_;
+  std::atomic<Duration> least_age_{Duration::max()};
 };
 
 }  // namespace sheaf::posix
