@@ -105,6 +105,11 @@ class Files:
     def check_equal(self, earlier: "Files", is_extract: bool) -> Iterator[str]:
         wanted = {file for file in earlier.files
                   if not is_extract or any(lies_in(old_path(file.path), project) for project in CLASS)}
+        # So may be a directory that has left the class, if a part of it was not listed.
+        stale = {"/".join(line["path"].split("/")[:3]) for line in [*self.skipped, *earlier.skipped]
+                 if line["reason"] in ("pending", "unlisted", "lookup_failed") and line["path"].count("/") >= 2}
+        wanted |= {file for file in set(self.files) & set(earlier.files)
+                   if any(lies_in(old_path(file.path), directory) for directory in stale)}
         erasable = self.erasable | earlier.erasable
         self.counts["extracts compared" if is_extract else "restores compared"] += 1
         if differing := sorted(file for file in wanted ^ set(self.files) if file.serial not in erasable):

@@ -1,10 +1,13 @@
 #include "upkeep/extract/members.h"
 
+#include <ranges>
+
 #include "backup/run/table_ids.h"
 #include "base/retry.h"
 #include "browse/tree_walk.h"
 #include "catalog/lineage.h"
 #include "exclude/literal.h"
+#include "format/lack.h"
 #include "upkeep/filter/tasks.h"
 
 namespace sheaf {
@@ -33,6 +36,24 @@ void visitSelected(SnapshotReader& snapshot, Sealer& sealer, const std::vector<B
       }
     }
   }
+}
+
+ObjectId parentOf(SnapshotReader& snapshot, ObjectId directory) {
+  ObjectId parent;
+  snapshot.forEachPlace(directory, [&](const Place& place) { return parent = place.parent, false; });
+  return parent;
+}
+
+// The directories whose names may be older than the snapshot.
+std::set<ObjectId> staleDirectories(SnapshotReader& snapshot) {
+  std::set<ObjectId> found;
+  for (Cursor rows = snapshot.notes().scan({}); rows.row(); rows.next(), yieldIfBusy()) {
+    const auto note = decode<Note>(rows.row()->value);
+    const Lack lack = lackOf(note);
+    if (!note.id && note.place.parent && lack.leaves_tree_stale) found.insert(note.place.parent);
+    if (note.id && note.reason == Note::kUnlisted) found.insert(note.id);
+  }
+  return found;
 }
 
 }  // namespace
@@ -106,6 +127,27 @@ std::set<std::string> ClassMembers::departures(const std::function<bool(const Sn
   return found;
 }
 
+// A file may have moved within the class before its directory left it. Until either of its places is listed, the
+// snapshot has it only under its old name.
+void ClassMembers::addStaleLeavers(const Seen& own, const filter::Matcher& matcher, std::set<Bytes>& paths) {
+  SnapshotReader reader(cache_, own.snapshot);
+  std::vector<ObjectId> stale;
+  std::ranges::copy(staleDirectories(reader), std::back_inserter(stale));
+  reader.learnPaths(stale);
+  std::erase_if(stale, [&](ObjectId id) { return matcher.covers(reader.pathOf(id)); });
+  for (const Seen& other : std::span(seen_.data(), &own)) {
+    SnapshotReader earlier(cache_, other.snapshot);
+    earlier.learnPaths(stale);
+    const auto wasMember = [&](ObjectId id) {
+      return sharesId(other.snapshot, own.snapshot, id) && matcher.covers(earlier.pathOf(id)) && earlier.record(id);
+    };
+    for (ObjectId id : stale | std::views::filter(wasMember)) {
+      for (ObjectId above; id != reader.root() && wasMember(above = parentOf(reader, id));) id = above;
+      if (id != reader.root()) paths.insert(reader.pathOf(id));
+    }
+  }
+}
+
 std::vector<Bytes> ClassMembers::patternsFor(const SnapshotInfo& info) {
   const Seen& own = seen(info);
   SnapshotReader reader(cache_, own.snapshot);
@@ -125,6 +167,7 @@ std::vector<Bytes> ClassMembers::patternsFor(const SnapshotInfo& info) {
   }
   const filter::Selection selection{.projects = class_.projects};
   const filter::Matcher matcher(selection, repository_.sealer());
+  addStaleLeavers(own, matcher, paths);
   std::vector<Bytes> patterns = class_.projects;
   for (const Bytes& path : paths) {
     if (!matcher.covers(path)) patterns.push_back(literalPattern(path));

@@ -8,6 +8,10 @@
 
 namespace sheaf {
 
+namespace filter {
+class Matcher;
+}
+
 // As damageIn(), and also if an object is missing.
 std::optional<std::string> lossIn(const std::function<void()>& call);
 
@@ -23,7 +27,7 @@ class ClassMembers {
   // unnoticed. Only the snapshots that `count` are asked.
   std::set<std::string> departures(const std::function<bool(const SnapshotInfo&)>& counts);
   // For an extract of one of the snapshots: the class's patterns, and the paths in it of all that belongs to the class
-  // in any of them, by the present patterns or by those of its own time.
+  // in any of them, by the present patterns or by those of its own time. Also of what has left it, and was not listed.
   std::vector<Bytes> patternsFor(const SnapshotInfo& info);
   uint64_t filesOf(const SnapshotInfo& info, const std::vector<Bytes>& patterns);
 
@@ -41,6 +45,7 @@ class ClassMembers {
 
   std::vector<Top> select(const Snapshot& snapshot, const std::vector<Bytes>& patterns);
   const Seen& seen(const SnapshotInfo& info) const;
+  void addStaleLeavers(const Seen& own, const filter::Matcher& matcher, std::set<Bytes>& paths);
 
   Repository& repository_;
   const RetentionClass& class_;

@@ -89,6 +89,25 @@ def test_a_young_project_does_not_leave_its_class_unasked_and_is_asked_about_onc
     site.forget()
 
 
+@needs_root
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_directory_that_leaves_the_class_unlisted_takes_no_file_out_of_its_extract(site, is_listed):
+    site.repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    thesis = write(site.path / "trial-a/old/drafts/thesis", b"years of work")
+    site.nights("01-30")
+    (site.path / "trial-a/closed").mkdir(mode=0)
+    thesis.rename(site.path / "trial-a/closed/thesis")
+    thesis.parent.chmod(0o700 * is_listed)
+    (site.path / "trial-a/old").rename(site.path / "other/old")
+    for day in ("01-31", "02-01"):
+        site.repo("backup", "--time", f"2020-{day}", *SMALL, code=3)
+    site.forget()
+    extract = [line["id"] for line in site.repo.json("snapshots") if line["source"] == "site.long"][-1]
+    archive = site.repo("dump", extract, ".", "--with-lost", code=3).out
+    assert b"years of work" in archive and b"other/results" not in archive
+    assert (b"other/old" in archive) != is_listed
+
+
 def test_extracts_go_by_their_class_but_for_the_rule_that_is_typed(site):
     site.configure("/trial-a", rules="keep-monthly = 120\nkeep-daily = 30")
     site.nights("01-27", "02-26", "02-27", "03-27", "04-27")

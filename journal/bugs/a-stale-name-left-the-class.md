@@ -1,0 +1,15 @@
+# An extract lacked a file whose old name had left the class
+
+**Found by** a storm. A file moved between two directories of a class's project, and its old directory then moved to a project outside the class. A short night found that directory at its new place, and listed neither of the two.
+So the snapshot had the file only under its old name, outside the class, and the extract had none. The period's last whole night makes up for that only if it had the file, and an error in place of the deadline has no such night.
+
+**Cause.** An extract went by paths alone, and took a stale name for a true one.
+
+**Fix** (`ClassMembers::addStaleLeavers`). An extract also takes a directory that was in the class in the last extract or in a snapshot since, and that its own snapshot has not wholly listed. It takes the outermost one that has left, so that a large tree is one pattern.
+
+**Not chosen.** An extract of each short night of the period. A site whose nights are all short would keep every night for ten years.
+
+**Cost.** One extract has what left the class with that directory, as it has a project that was taken out. `forget` looks each unlisted directory up in the snapshots since the last extract.
+The storms' checker now allows those further files, where the snapshot lists such a directory.
+
+**Test.** `test_a_directory_that_leaves_the_class_unlisted_takes_no_file_out_of_its_extract`.
