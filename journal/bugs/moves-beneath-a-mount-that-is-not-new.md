@@ -1,9 +1,33 @@
-# What moves beneath a mount that is made again loses its last copy
+# What moved beneath a mount that was not new lost its last copy
 
-**Open. Found by** a tester of the rule for new mounts. A disk is unmounted, a folder is moved into its bare mount point, and the disk is mounted again, all between two nights. Or a file is renamed, and another is bound over it. The backup takes that for a deletion, and `forget` removes the last copy of a file that still exists.
+**Found by** a tester of the rule for new mounts. A disk is unmounted, a folder is moved into its bare mount point, and the disk is mounted again, all between two nights. Or a file is renamed, and another is bound over it.
+A second reader added a move by way of another mount, which on a server is any other client. The backup took each for a deletion, and `forget` removed the last copy of a file that still existed.
 
-**Cause,** by reading. `mayHideMoves` passes over a name that was a mount the night before, and over all but directories.
+**Cause.** The walk asked only about a directory that was no mount the night before. It did not ask on a night with new ids, where `forget` drops the snapshot before once the old ids are back.
 
-**No fix was tried.** Root can look beneath any mount on a night that has dropped something. But stray files lie beneath many mount points for years, so it must also tell whether that directory has changed since the last night. A plain user cannot look, and would have to go by the mount's id.
+**Fix** (`backup/seal/covers.h`). One stage before the seal goes through the table of mounts, whatever the kind of night. Each mount must show that it hides nothing which the night has dropped.
 
-**Test.** `test_what_moves_beneath_any_mount_keeps_a_copy` is expected to fail.
+| What is known | It is in doubt if |
+|---|---|
+| All that lies beneath, with lasting ids: for root, and for anybody in a view | The last snapshot or its `~lost` has one of those ids, and tonight's has not. The doubt ends when they are seen again. |
+| The same, but ids go by path or are new | The names or a directory's ctime differ from last night's. With no record of that, if a ctime is later than the last snapshot. |
+| Only the first 20,000 entries | Either of those, or the next row |
+| Nothing | It is new, or has another unique mount id while the root's mount has the same |
+
+That night is `partial` and has a `~lost`, and `forget` keeps the snapshot before. A night that drops nothing and has not seen the whole tree hands its suspicion on.
+The walk's rule for new mounts stays: a joining machine may have a mount that the lead lacks, and after a damaged catalog there is nothing to compare.
+
+| Option | Why not |
+|---|---|
+| Any file beneath counts | Strays lie there for years, and every night would be `partial`. |
+| Only ctimes | Other clients may use a covered directory daily. A short night may drop a file long after its move. |
+| Open each dropped file by its id | It costs a call for each deletion, does not tell where the file is, and needs ids that open. |
+| Every new mount id counts | Each reboot and each container would keep a snapshot until a person decides. |
+
+**What cannot be known.** For a plain user, take `mv f door/disk/` and `rm f`, with a mount on `disk` that stays. No call that this user may make answers differently. The only safe answer keeps every night with a deletion.
+The same holds across a reboot, before Linux 6.8, and for a mount that is made again every day, of which only the first day counts. Past 20,000 entries root could look on, but each night would walk a whole old filesystem that a mount covers.
+`test_what_moves_beneath_a_mount_that_stays_keeps_a_plain_users_copy` is expected to fail.
+
+**Cost.** A source with mounts has one more stage, and a look beneath each. A plain user's remount on a day with any deletion costs one `partial` night, and one question of `forget` after 30 days. NFS, ZFS and autofs were not tried.
+
+**Tests.** `test_new_mounts.py`, from `test_what_moves_beneath_any_mount_keeps_a_copy` on.

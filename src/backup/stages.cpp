@@ -32,6 +32,7 @@
 #include "backup/relist/proof.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/blind_places.h"
+#include "backup/seal/covers.h"
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
 #include "backup/seal/lost_nights.h"
@@ -336,6 +337,8 @@ const Row kStages[] = {
                                 .chores = kListingUnexcluded},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
                                 .plan = planLastCopies},
+  {.id = "seal/covers",         .shown = "seal", .due = hasCoversToCheck, .reads = {kCatalog},
+                                .plan = planCheckingCovers},
   {.id = "seal/new damage",     .shown = "seal", .due = hasBase, .plan = planListingNewDamage},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .reads = {kStirsTable, kStillTable}, .drains = {kNotesTable},

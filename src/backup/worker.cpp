@@ -15,6 +15,7 @@
 #include "backup/relist/passes.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/blind_places.h"
+#include "backup/seal/covers.h"
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
 #include "backup/seal/lost_nights.h"
@@ -46,6 +47,7 @@ class BackupWorker final : public Worker {
     addListTasks(kinds_, walk_);
     addClosingTasks(kinds_, walk_);
     addBlindPlaceTasks(kinds_, walk_);
+    addCoverTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
     addDatingTasks(kinds_, walk_);
     addUnplacedMountTasks(kinds_, walk_);

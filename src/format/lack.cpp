@@ -109,7 +109,7 @@ void applyTag(const Note& note, Lack& lack) {
   } else if (is(Note::kHidden, EXDEV)) {
     outOfReach("is hidden behind a mount now; exclude it, or give --cross-mounts");
   } else if (is(Note::kHidden, Note::kNewMountErrno)) {
-    outOfReach("is a new mount, which may cover files that have gone since the last backup");
+    outOfReach("is a mount that may cover files which have gone since the last backup");
   } else if (is(Note::kUnreadable, Note::kDamagedCopyErrno)) {
     lack.word = "damaged";
     lack.meaning = "was found damaged in the repository; the next backup stores it again";

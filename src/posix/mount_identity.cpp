@@ -11,13 +11,6 @@
 namespace sheaf::posix {
 namespace {
 
-std::optional<uint64_t> uniqueMountId(const Node& node) {
-  constexpr unsigned kUniqueMountId = 0x4000;  // since Linux 6.8
-  Status status{};
-  const bool told = ::statx(node.fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, kUniqueMountId, &status) == 0;
-  return told && (status.stx_mask & kUniqueMountId) != 0 ? std::optional(status.stx_mnt_id) : std::nullopt;
-}
-
 // Empty if the table has no such mount. The table is read only when it has changed.
 std::string pointOfMount(uint64_t id) {
   // Never destroyed, since a thread of the pool may outlive main().
@@ -56,6 +49,13 @@ bool isMountRoot(const Node& node, const Status& status) {
   // A file that was opened by its handle may have no known name, and then shows as "/".
   if (path == "/" && !S_ISDIR(status.stx_mode)) return false;
   return path == point || path == point + " (deleted)";
+}
+
+std::optional<uint64_t> uniqueMountId(const Node& node) {
+  constexpr unsigned kUniqueMountId = 0x4000;  // since Linux 6.8
+  Status status{};
+  const bool told = ::statx(node.fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, kUniqueMountId, &status) == 0;
+  return told && (status.stx_mask & kUniqueMountId) != 0 ? std::optional(status.stx_mnt_id) : std::nullopt;
 }
 
 Mounting::Mounting(const std::string& path) {

@@ -10,6 +10,9 @@ namespace sheaf::posix {
 // `status` is the node's.
 bool isMountRoot(const Node& node, const Status& status);
 
+// Of the node's mount, until the machine restarts. Nothing before Linux 6.8.
+std::optional<uint64_t> uniqueMountId(const Node& node);
+
 // The mount that shows at a path. It differs from every later one, also of the same disk. Before Linux 6.8 that takes
 // holding the mount, which is then busy, so that its id is not used again.
 class Mounting {

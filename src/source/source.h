@@ -15,6 +15,7 @@
 #include "base/throttle.h"
 #include "model/listing.h"
 #include "model/trust.h"
+#include "source/beneath.h"
 #include "source/changes/change_log.h"
 #include "source/view.h"
 
@@ -249,6 +250,11 @@ class Source {
   }
   // The directory that holds this one now; kMountPoint at the top of its filesystem. The source must open by id.
   virtual Outcome parentOf(const Handle& /*directory*/, ObjectId& /*parent*/) { return {Outcome::kFailed, ENOTSUP}; }
+
+  // The paths of the mounts below the root, crossed or not, and of those that a view lacks. It asks no server.
+  virtual std::vector<Bytes> mountPoints() const { return {}; }
+  // For one of them. It is gone unless that covers a part of the source. No cap holds it up.
+  virtual Outcome lookBeneath(ByteView /*path*/, Beneath& /*beneath*/) { return {Outcome::kAbsent}; }
 
   // May put off finding that the directory is gone until its first call.
   virtual Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) = 0;

@@ -31,6 +31,7 @@ struct tagged::Schema<Handover> {
     visit(optional(41), &Handover::rereads_when_met);
     visit(optional(42), &Handover::view_made);
     visit(optional(43), &Handover::view_since);
+    visit(optional(47), &Handover::covers);
     visit(optional(50), &Handover::opens);
   }
 };

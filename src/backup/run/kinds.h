@@ -182,6 +182,9 @@ enum class BackupTask : uint8_t {
   // seal/twins
   kWriteTwins = 216,
 
+  // seal/covers
+  kCheckCovers = 218,
+
   // night/unplaced_mounts
   kMarkUnplaced = 219,
 

@@ -18,6 +18,7 @@
 #include "backup/run/orphans.h"
 #include "backup/run/project_patterns.h"
 #include "backup/seal/blind_places.h"
+#include "backup/seal/covers.h"
 #include "backup/seal/dating.h"
 #include "backup/seal/lineage.h"
 #include "backup/walk/look_entries.h"
@@ -131,6 +132,7 @@ Handover handoverAfter(Planner& run, const SnapshotInfo& info) {
   handOnLook(run, info, next);
   handOnView(run, next);
   next.lost = nightsInLost(run);
+  next.covers = coversAfter(run, info);
   carryTables(run.stage.tables, parameters.changes.has_value(), next);
   if (info.pending == 0) next.tables.pages = {};
   handOnWriters(run, next);
@@ -295,8 +297,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, Walk& walk)
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       counter_(context, stage),
       left_unproved_(state_.missesRecords() || windDownOf(stage.counters) != WindDown::kNone),
-      has_dropped_(state_.lacks_history || (state_.base && counter(stage.counters, kDroppedObjectsCounter) > 0) ||
-                   hasRows(walk.baseSnapshot().tables, kLostObjectsTable)),
+      has_dropped_(mayHaveDropped(state_, stage.counters, walk.baseSnapshot())),
       packs_(context, stage, state_, catalog_, left_unproved_ || state_.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {

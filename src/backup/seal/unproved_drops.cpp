@@ -4,7 +4,9 @@
 
 #include "backup/keep/lost.h"
 #include "backup/run/orphans.h"
+#include "backup/seal/covers.h"
 #include "backup/seal/tally.h"
+#include "backup/walk/observe.h"
 #include "base/retry.h"
 #include "catalog/lineage.h"
 
@@ -13,13 +15,6 @@ namespace {
 
 // Every later manifest carries them. With more, only a person ends the doubt.
 constexpr size_t kMostAwaited = 256;
-
-bool hasEntriesOrBytes(CatalogView& catalog, ObjectId id) {
-  const ObjectRecord record = catalog.record(id).value_or(ObjectRecord{});
-  if (record.attributes.type == FileType::kDirectory)
-    return catalog.names.scan(prefixRange(idKey(id))).row() != nullptr;
-  return record.data != ObjectRecord::kMissing && record.attributes.size > 0;
-}
 
 // Nothing that happens to its mount point tells what has become of a mount's files. Only a rule gives them up.
 void addGoneMounts(CatalogView& last, CatalogView& tonight, std::set<ObjectId>& tops) {
@@ -87,10 +82,10 @@ void updateUnprovedDrops(Planner& run, const Snapshot& last, const SnapshotInfo&
     addCoveredByNewMounts(before, catalog, tops);
     addDroppedHidden(run, catalog, tops);
     // No night ever sees that id.
-    if (counter(run.stage.counters, kNewCoversCounter) > 0 &&
-        (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || hasRows(last.tables, kLostObjectsTable)))
+    if (counter(run.stage.counters, kNewCoversCounter) > 0 && mayHaveDropped(run.state, run.stage.counters, last))
       tops.insert(kLostId);
   }
+  addCovered(run, tops);
   if (run.state.lacks_history && mayMissAnything(run, last, catalog))
     doubtAllSnapshots(run, tonight.nightTime(), doubts);
   if (tops.size() > kMostAwaited) tops = {kLostId};

@@ -77,12 +77,6 @@ bool hasEntries(CatalogView& catalog, ObjectId directory) {
   return catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
 }
 
-bool hasEntriesOrBytes(CatalogView& catalog, ObjectId id) {
-  const std::optional<ObjectRecord> record = catalog.record(id);
-  if (!record || record->attributes.type == FileType::kDirectory) return hasEntries(catalog, id);
-  return record->data != ObjectRecord::kMissing && record->attributes.size > 0;
-}
-
 bool coversSaved(Walk& walk, const Facts& facts) {
   const std::optional<NameRow>& held = facts.entry->held;
   const bool covers = facts.captured->code == Outcome::kMountPoint || facts.captured->code == Outcome::kHidden;
@@ -192,6 +186,12 @@ ObjectId mountPointId(ObjectId parent, ByteView name) {
   const Bytes key = nameKey(parent, name);
   const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
   return {hash.high64, hash.low64};
+}
+
+bool hasEntriesOrBytes(CatalogView& catalog, ObjectId id) {
+  const std::optional<ObjectRecord> record = catalog.record(id);
+  if (!record || record->attributes.type == FileType::kDirectory) return hasEntries(catalog, id);
+  return record->data != ObjectRecord::kMissing && record->attributes.size > 0;
 }
 
 Facts listedFacts(const Source& source, const Filter& filter, const Node& parent, const Entry& entry) {

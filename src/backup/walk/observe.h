@@ -9,6 +9,8 @@ namespace sheaf {
 
 // One filesystem can be mounted in many places, each of which is an empty directory of its own.
 ObjectId mountPointId(ObjectId parent, ByteView name);
+// Whether a mount that covers the object, or its own mount's absence, would cost anything.
+bool hasEntriesOrBytes(CatalogView& catalog, ObjectId id);
 
 // Answers that were fetched ahead, for many entries at once.
 struct Prefetched {

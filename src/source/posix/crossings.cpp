@@ -66,6 +66,16 @@ bool comesByItself(const Mount& mount, const Mount& beneath) {
   return beneath.type == "autofs" || (beneath.type == mount.type && traits.known && !traits.local && !traits.image);
 }
 
+std::set<uint64_t> thoseThatCameByThemselves(const std::vector<Mount>& mounts) {
+  std::map<uint64_t, const Mount*> by_id;
+  for (const Mount& mount : mounts) by_id[mount.id] = &mount;
+  std::set<uint64_t> found;
+  for (const Mount& mount : mounts) {
+    if (by_id.contains(mount.parent) && comesByItself(mount, *by_id[mount.parent])) found.insert(mount.id);
+  }
+  return found;
+}
+
 // Only root can look, through a private copy of the mount beneath.
 bool mayCoverFiles(const Status& top) {
   const std::vector<Mount> mounts = listMounts();
@@ -77,8 +87,7 @@ bool mayCoverFiles(const Status& top) {
   bool covers = true;
   std::ignore = Dispatcher::guarded([&] {
     const auto [above, name] = splitPath(mount->point);
-    const int flags = AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC;
-    const Node copy = checked(Node(::open_tree(openAbsolute(above).fd(), "", flags), O_PATH));
+    const Node copy = withoutMountsBelow(openAbsolute(above));
     const Node covered = checked(copy.open(Bytes(name).c_str(), O_PATH));
     const Status status = covered.status();
     const auto place = [](const Status& of) { return std::tuple(of.stx_dev_major, of.stx_dev_minor, of.stx_ino); };
@@ -100,6 +109,10 @@ std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mou
   return points;
 }
 
+Node withoutMountsBelow(const Node& directory) {
+  return checked(Node(::open_tree(directory.fd(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC), O_PATH));
+}
+
 Crossings::Crossings(const Node& root, const SourceOptions& options)
     : root_(root),
       root_mount_(root.mountId()),
@@ -118,6 +131,7 @@ void Crossings::readTable() const {
   const std::vector<Mount> mounts = listMounts();
   // One that has been unmounted lazily may still be open here, and its id is not used again before it is closed.
   for (const Mount& mount : mounts) self_bound_.erase(mount.id);
+  automatic_ = thoseThatCameByThemselves(mounts);
   if (const auto own = std::ranges::find(mounts, root_mount_, &Mount::id); own != mounts.end()) {
     attached_ = true;
     root_path_ = root_.realPath();
@@ -179,6 +193,12 @@ bool Crossings::isSelfBound(uint64_t mount) const {
   const std::lock_guard lock(mutex_);
   refresh();
   return self_bound_.contains(mount);
+}
+
+bool Crossings::cameByItself(uint64_t mount) const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  return automatic_.contains(mount);
 }
 
 bool Crossings::passesSelfBound(ByteView path) const {

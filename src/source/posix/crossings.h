@@ -14,6 +14,9 @@ namespace sheaf::posix {
 // The paths from `directory`, an absolute path, of those mounts that lie below it.
 std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mounts);
 
+// The same directory in a private copy of its mount, which only root can make. It throws Refusal.
+Node withoutMountsBelow(const Node& directory);
+
 // Whether a directory keeps its inode number.
 inline bool hasLastingNumbers(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
 
@@ -38,6 +41,8 @@ class Crossings {
   bool isSelfBound(uint64_t mount) const;
   // Whether the path leads through such a mount, as of the last look at the table.
   bool passesSelfBound(ByteView path) const;
+  // Whether an automounter has made it, or the kernel may have for a server's other filesystem.
+  bool cameByItself(uint64_t mount) const;
   // From the root.
   Bytes pathOf(ByteView absolute_path) const;
   // Where the mounts below the root are, also those that another one covers.
@@ -75,6 +80,7 @@ class Crossings {
   mutable std::string root_path_;
   mutable std::set<Bytes, std::less<>> points_;
   mutable std::map<uint64_t, Bytes> self_bound_;  // their paths, by the kernel's id
+  mutable std::set<uint64_t> automatic_;
   // Those that can hang, or whose inode numbers do not last. The root's is among them if its numbers do not.
   mutable std::set<Bytes, std::less<>> unsteady_;
   mutable MountMarks marks_;  // without their holders

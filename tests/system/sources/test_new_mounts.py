@@ -1,15 +1,22 @@
-"""What has gone since the last backup may lie beneath a mount that has come since."""
+"""What has gone since the last backup may lie beneath a mount."""
 
 import hashlib
+import os
+import re
 import shutil
 
 import pytest
 
 from mounts import Bound, Local, Overlay, needs_root, unmount
-from odd_sources import BY_PATHS, FEW, listed
+from odd_sources import BY_PATHS, FEW, Quirky, listed
+from programs import run
 from trees import write
 
 pytestmark = [needs_root, pytest.mark.parametrize("options", [FEW, (*FEW, "--cross-mounts")], ids=["", "crossing"])]
+
+
+def has_unique_mount_ids():
+    return [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 8]
 
 
 def has_thesis(repo, snapshot):
@@ -71,27 +78,150 @@ def test_after_a_damaged_catalog_any_mount_counts_as_new(repo, owned, options, h
     assert has_thesis(repo, sound) == hides
 
 
+class Site:
+    """A tree with a disk in it, over stray files. `door` is another mount of the tree, without that disk."""
+
+    def __init__(self, repo, owned, options, ids="lasting", strays=1):
+        self.repo, self.owned, self.options = repo, owned, options
+        self.door = owned(Local, "tmpfs").path
+        self.disk = write(owned(Local, "tmpfs").path / "data").parent
+        write(self.door / "still")
+        write(self.door / "thesis", b"years of work")
+        (self.door / "disk/deep").mkdir(parents=True)
+        for number in range(strays):
+            (self.door / f"disk/deep/stray-{number}").touch()
+        if ids == "by path":
+            mock = owned(Quirky, "lookup-numbers")
+            shutil.copytree(self.door, mock.shown, dirs_exist_ok=True)
+            self.door, self.path = mock.shown, mock.path
+        else:
+            self.path = owned(Bound, self.door, owned(Local, "tmpfs").path).path
+            run("mount", "--make-private", self.path)
+        owned(Bound, self.disk, self.path / "disk")
+
+    def remount(self):
+        unmount(self.path / "disk")
+        self.owned(Bound, self.disk, self.path / "disk")
+
+    def night(self, *options, code=0):
+        """Something is always deleted."""
+        write(self.door / "another").rename(self.door / "still")
+        return self.repo.backup(self.path, *self.options, *options, code=code)
+
+    def left_by_forget(self):
+        self.repo("forget", "--keep-last", 1)
+        return [has_thesis(self.repo, line["id"]) for line in self.repo.json("snapshots")]
+
+
+@pytest.mark.parametrize("way, prefix, ids, strays", [
+    ("made again", [], "lasting", 1), ("made again", BY_PATHS, "lasting", 1),
+    ("on a file", [], "lasting", 1), ("on a file", BY_PATHS, "lasting", 1),
+    ("by another mount", [], "lasting", 1), ("by another mount", [], "lasting", 20_001),
+    ("by another mount", [], "by path", 1)])
+def test_what_moves_beneath_any_mount_keeps_a_copy(repo, owned, options, way, prefix, ids, strays):
+    if way == "made again" and prefix and not has_unique_mount_ids():
+        pytest.skip("before Linux 6.8, a plain user cannot tell one mount from the next")
+    repo.prefix = prefix
+    site = Site(repo, owned, options, ids, strays)
+    site.night()
+    if way == "on a file":
+        owned(Bound, site.disk / "data", (site.path / "thesis").rename(site.path / "covered"))
+    else:
+        (site.door / "thesis").rename(site.door / "disk/deep/thesis")
+    if way == "made again":
+        site.remount()
+    assert site.night(code=3)["out_of_reach"] == 1
+    assert has_thesis(repo, "latest")
+    site.night()
+    site.night()
+    assert site.left_by_forget() == [True, False]
+
+
+@pytest.mark.parametrize("prefix, ids, is_in_container", [
+    ([], "lasting", False), ([], "by path", True), (BY_PATHS, "lasting", False), (BY_PATHS, "lasting", True)])
+def test_old_strays_and_new_containers_cost_nothing(repo, owned, options, prefix, ids, is_in_container):
+    repo.prefix = ["unshare", "--mount"] * is_in_container + prefix
+    site = Site(repo, owned, options, ids)
+    for _ in range(3):
+        site.night()
+        if is_in_container or not prefix:
+            site.remount()
+    assert site.left_by_forget() == [True]
+
+
+def test_a_covered_directory_that_is_in_use_costs_nothing(repo, owned, options):
+    site = Site(repo, owned, options)
+    for night in range(3):
+        write(site.door / f"disk/log-{night}", b"text")
+        site.night()
+    assert site.left_by_forget() == [True]
+
+
+def test_a_mount_that_is_made_again_every_day_costs_a_plain_user_one_night(repo, owned, options):
+    repo.prefix = BY_PATHS
+    site = Site(repo, owned, options)
+    for night in range(4):
+        site.night(code=3 if night == 1 and has_unique_mount_ids() else 0)
+        site.remount()
+    assert len(site.left_by_forget()) <= 2
+
+
+def test_the_doubt_ends_when_the_file_is_back(repo, owned, options):
+    site = Site(repo, owned, options)
+    site.night()
+    hidden = (site.door / "thesis").rename(site.door / "disk/thesis")
+    site.night(code=3)
+    hidden.rename(site.door / "back")
+    site.night()
+    assert site.left_by_forget() == [True]
+
+
+def test_what_waits_in_lost_and_then_moves_beneath_a_mount_keeps_a_copy(repo, owned, options):
+    repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    site = Site(repo, owned, options)
+    site.night()
+    closed = site.door / "closed"
+    closed.mkdir(mode=0)
+    (site.door / "thesis").rename(closed / "thesis")
+    site.night(code=3)
+    (closed / "thesis").rename(site.door / "disk/thesis")
+    closed.rmdir()
+    site.night(code=3)
+    site.night()
+    assert site.left_by_forget() == [True, False]
+
+
+@pytest.mark.parametrize("views", [(True, True, True), (False, True, False)], ids=["views", "new-ids"])
+@pytest.mark.parametrize("moves", [True, False])
+def test_a_view_shows_what_has_moved_beneath_a_mount(repo, owned, options, views, moves):
+    home = owned(Local, "btrfs").path / "home"
+    run("btrfs", "subvolume", "create", home)
+    write(home / "thesis", b"years of work")
+    write(home / "disk/stray", b"text")
+    disk = write(owned(Local, "tmpfs").path / "data").parent
+    view = ("--make-view", f"cd {home.parent} && btrfs -q subvolume snapshot -r home $SHEAF_VIEW_NAME && "
+                           "realpath $SHEAF_VIEW_NAME")
+    for night, has_view in enumerate(views):
+        write(home / "another").rename(home / "still")
+        if night == 1 and moves:
+            (home / "thesis").rename(home / "disk/thesis")
+        owned(Bound, disk, home / "disk")
+        repo.backup(home, *options, *view * has_view, code=3 if night == 1 and moves else 0)
+        unmount(home / "disk")
+    repo("forget", "--keep-last", 1)
+    assert has_thesis(repo, repo.json("snapshots")[0]["id"])
+
+
 class LastCopyLost(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=LastCopyLost, reason="known issue: only a new mount on a directory counts")
-@pytest.mark.parametrize("mount", ["again", "on a file"])
-def test_what_moves_beneath_any_mount_keeps_a_copy(repo, owned, options, mount):
-    tree, disk = (owned(Local, "tmpfs").path for _ in range(2))
-    write(tree / "still")
-    thesis = write(tree / "thesis", b"years of work")
-    stray = write(disk / "stray")
-    (tree / "disk").mkdir()
-    owned(Bound, disk, tree / "disk")
-    repo.backup(tree, *options)
-    if mount == "again":
-        unmount(tree / "disk")
-        thesis.rename(tree / "disk/thesis")
-        owned(Bound, disk, tree / "disk")
-    else:
-        owned(Bound, stray, thesis.rename(tree / "covered"))
-    repo.backup(tree, *options, code=None)
-    repo("forget", "--keep-last", 1, code=None)
-    if not any(has_thesis(repo, line["id"]) for line in repo.json("snapshots")):
+@pytest.mark.xfail(strict=True, raises=LastCopyLost, reason="stated limit: a plain user cannot look beneath a mount")
+def test_what_moves_beneath_a_mount_that_stays_keeps_a_plain_users_copy(repo, owned, options):
+    repo.prefix = BY_PATHS
+    site = Site(repo, owned, options)
+    site.night()
+    (site.door / "thesis").rename(site.door / "disk/thesis")
+    site.night(code=None)
+    if not any(site.left_by_forget()):
         raise LastCopyLost

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "source/posix/tree.h"
+
+namespace sheaf::posix {
+
+// Source::lookBeneath(). It blocks, and throws Refusal.
+Beneath lookBeneath(const Tree& tree, const Bytes& path);
+
+}  // namespace sheaf::posix
