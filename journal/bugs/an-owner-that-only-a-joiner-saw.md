@@ -21,7 +21,8 @@ Such a mount looks right on each file of the owner that it leaves alone, so no s
 **Fix.** The command has a second look at every new or changed object. A task asks once, at its end, so that it waits for one round and not for one per file. If an owner differs, the task is run again, and asks about that object as above.
 These questions have a queue and a rest of their own, and are answered after the others, since only those cost a remark if they time out.
 
-**Cost.** On a server's mount, each task of a joiner that meets a change ends 0.1 to 0.4 s later, and the command's machine makes one lookup for each such object, which counts against `--max-ops`. A walker asks about 64 KiB of handles at a time, which by that latency is a few thousand files a second. Without an answer it waits 10 s, and then asks nothing for a minute. None of this was timed at scale.
+**Cost.** On a server's mount, each task of a joiner that meets a change ends 0.1 to 0.4 s later, and the command's machine makes one lookup for each such object, which counts against `--max-ops`. A walker asks about 64 KiB of handles at a time, which by that latency is a few thousand files a second. None of this was timed at scale.
+Without an answer it waits 4 s, and leaves a key by which no walker asks until a command has removed that. A closing run asks nothing. At first each walker waited 10 s in each minute, and a tester's night of 20 s ended without a snapshot once its command had died.
 
 **Open.** Without an answer a known owner is believed. A run that a joiner finishes alone gets the same answers on a sound site and on this one ([the proof](owners-on-another-mount.md#why-no-check-can-find-every-such-mount)), and to list all that it reads would put a remark on every restored file.
 

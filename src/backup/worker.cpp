@@ -68,8 +68,11 @@ class BackupWorker final : public Worker {
   size_t width() const override { return source_.info().width; }
 
   void run(const Task& task, Step& step) override {
-    if (closer_.closing() ? closer_.admits(task) : !log_watch_.drops(task, step))
+    if (closer_.closing()) {
+      if (closer_.admits(task)) kinds_.run(task, step);
+    } else if (!log_watch_.drops(task, step)) {
       source_.owners->runChecked(step, source_.throttle(), [&] { kinds_.run(task, step); });
+    }
     closer_.account(task, step);
   }
 

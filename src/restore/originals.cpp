@@ -343,8 +343,11 @@ int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& fi
 int Originals::linkIntoLimbo(const TargetDirectory& in, TargetObject& file, const Attributes& status,
                              absl::FunctionRef<int()> call) {
   if (status.links > 1) return call();
+  // No cap covers the reading, and no checkpoint. Without notes, such a kill only keeps the file.
+  constexpr uint64_t kMostBytesRead = kMiB;
+  const bool is_cheap = status.size <= kMostBytesRead || file.dataVersion();
   std::vector<Bytes> notes;
-  if (parameters_.overwrite != Overwrite::kNever && isAsAtFirst(in, file, status)) {
+  if (parameters_.overwrite != Overwrite::kNever && is_cheap && isAsAtFirst(in, file, status)) {
     Attributes attributes = file.attributes();
     attributes.ctime = status.ctime;
     notes = notesOnFile(in, file, attributes);
@@ -352,7 +355,7 @@ int Originals::linkIntoLimbo(const TargetDirectory& in, TargetObject& file, cons
   try {
     for (const Bytes& note : notes) addNote(note);
   } catch (const TargetError& failure) {
-    // Replacing it may be what makes room. Without the notes, a kill only keeps it.
+    // Replacing it may be what makes room.
     if (failure.error != ENOSPC && failure.error != EDQUOT) throw;
   }
   if (file.status().ctime != status.ctime) return EEXIST;

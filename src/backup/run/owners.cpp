@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kPoll = 200ms;
 constexpr Duration kPatienceWithCommand = 10s;
+// Nearly every task waits for second looks, also in a short night.
+constexpr Duration kPatienceForSecondLooks = 4s;
 constexpr Duration kPatienceWithMount = 3s;
 // After a question that nobody has answered, nothing waits for so long.
 constexpr Duration kRest = 1min;
@@ -23,6 +25,9 @@ constexpr size_t kExchangesAtOnce = 16;
 constexpr long kMostLooksOut = 64;
 // Of the keys of second looks. It sorts behind the others, which are answered first.
 constexpr std::string_view kSecondPrefix = "second-";
+// While this key stands, no walker asks for second looks. One that has waited in vain makes it, and a command that
+// lives removes it.
+constexpr const char* kNoAnswers = "unanswered";
 
 struct Seen {
   Ownership owner;
@@ -78,7 +83,8 @@ OwnerDoubts::OwnerDoubts(Repository& repository, const BackupParameters& paramet
       folder_(folderOf(parameters)),
       has_doubts_(parameters.sure_owners.has_value()),
       sure_(parameters.sure_owners.value_or(std::set<Ownership>())),
-      second_looks_{std::string(kSecondPrefix)} {}
+      first_looks_{"", kPatienceWithCommand},
+      second_looks_{std::string(kSecondPrefix), kPatienceForSecondLooks} {}
 
 bool OwnerDoubts::doubts(const Attributes& shown, const Attributes* last) const {
   if (!has_doubts_) return false;
@@ -90,11 +96,14 @@ void OwnerDoubts::exchange(Line& line, Batch& batch) {
   if (now() < std::max(line.unanswered_until, first_looks_.unanswered_until)) return;
   Ledger& ledger = repository_.ledger();
   Sealer& sealer = repository_.sealer();
+  bool is_in_vain = false;
+  if (&line == &second_looks_) tolerateLedger([&] { is_in_vain = ledger.get(folder_ + kNoAnswers).version != Ledger::kAbsent; });
+  if (is_in_vain) return;
   const std::string key = folder_ + line.prefix + randomName();
   const std::string aside =
       ledger.keepsOldValues() ? persist([&] { return putAside(repository_, source_, encode(batch.asked)); }) : "";
   const Bytes question = sealer.seal(key, encode(aside.empty() ? Exchange{batch.asked} : Exchange{.aside = aside}));
-  for (const Instant began = now(); batch.seen.empty() && now() < began + kPatienceWithCommand;) {
+  for (const Instant began = now(); batch.seen.empty() && now() < began + line.patience;) {
     tolerateLedger([&] {
       const Ledger::Value value = ledger.get(key);
       if (value.version == Ledger::kAbsent) {
@@ -109,7 +118,9 @@ void OwnerDoubts::exchange(Line& line, Batch& batch) {
     ledger.remove(key);
     if (!aside.empty()) repository_.store().remove({aside});
   });
-  if (batch.seen.empty()) line.unanswered_until = now() + kRest;
+  if (!batch.seen.empty()) return;
+  line.unanswered_until = now() + kRest;
+  tolerateLedger([&] { ledger.swap(folder_ + kNoAnswers, Ledger::kAbsent, sealer.seal(folder_ + kNoAnswers, {})); });
 }
 
 OwnerDoubts::Question OwnerDoubts::put(Line& line, const Handle& handle) {
@@ -191,6 +202,7 @@ void answerOwnerDoubts(Repository& repository, const BackupParameters& parameter
   const auto reader = std::make_shared<StatusReader>(
       makeStatusReader({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view}));
   const auto answer = [&](const std::string& key, const Ledger::Value& value, bool is_first) {
+    if (key == folderOf(parameters) + kNoAnswers) return void(ledger.remove(key));
     auto exchange = decode<Exchange>(sealer.open(key, value.bytes));
     // Its asker has died. One that lives asks again.
     if (is_first && !exchange.seen.empty()) ledger.remove(key);

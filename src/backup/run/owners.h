@@ -40,6 +40,7 @@ class OwnerDoubts {
   // Questions go out one batch at a time.
   struct Line {
     const std::string prefix;
+    const Duration patience;
     std::shared_ptr<Batch> next;
     Budget turn{1};
     Instant unanswered_until;

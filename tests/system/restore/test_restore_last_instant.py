@@ -139,3 +139,13 @@ def test_without_ids_files_that_look_alike_are_all_replaced(repo, top, tmp_path)
     order = write(tmp_path / "order", b"a\nb\n")
     repo("restore", "latest", aged(top), *OVER, "--in-order", order, *ONE)
     assert [(top / path).read_bytes() for path in paths] == [SAVED] * 3
+
+
+@needs_root
+@pytest.mark.parametrize("where", ["server"])
+def test_a_large_file_is_replaced_unread(repo, top, tmp_path):
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "file")), *ONE)
+    file = aged(tree(top, b"x" * 8 * MIB, "file")) / "file"
+    trace = ("strace", "-f", "-o", log := tmp_path / "trace", "-P", file, "-e", "trace=pread64")
+    repo.start("restore", "latest", top, *OVER, prefix=trace).wait()
+    assert file.read_bytes() == SAVED and '"xxxx' not in log.read_text()

@@ -40,7 +40,9 @@ def test_without_the_command_a_joiner_lists_each_owner_that_it_alone_has_seen(re
     path, elsewhere = mounts
     repo.start("join", *ONE, prefix=elsewhere).wait()
     assert listed(repo) == {f"{directory}/a/b/{name}" for directory in range(16) for name in "01"}
+    assert list(repo.path.glob("ledger/**/*unanswered*")), "other walkers would wait in vain too"
     repo.backup(path, *ONE)
+    assert not list(repo.path.glob("ledger/**/*unanswered*"))
     assert not listed(repo) and len(repo("find", "latest", "--owner", 1042).out.splitlines()) == 16
 
 
