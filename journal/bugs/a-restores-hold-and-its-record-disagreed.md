@@ -16,7 +16,7 @@ The two histories look the same, so neither snapshot may be called complete. A r
 | What happened | Cause | Fix |
 |---|---|---|
 | A large restore that was given up by `hold --release` went on weeks later, with exit 0. If its snapshot had gone, every repeat failed. | Only a restore without a run was doubted | The same rule holds with a run. One whose snapshot is gone starts anew. |
-| One more stop made a stale record good again | The new attempt's hold made the restore look open, and the doubt lived in its process | The doubt is noted in the target first. |
+| One more stop made a stale record good again | The new attempt's hold made the restore look open, and the doubt lived in its process | The doubt is noted in the target first. A tester of that found that the note outlived an `abort`; the next beginning now removes it. |
 | A second stop after a day left no hold, though `sheaf hold` listed one | A hold is written once, and a lapsed one had its key | Each stop replaces it. Lapsed holds are not listed. |
 | "The same command again restores the latest" was false without `--overwrite` | That repeat keeps the old files | The message names the option. |
 

@@ -14,6 +14,12 @@ Sharing small files in the backup too would be one line. But it would mend no sn
 - An erasure by owner was spared the search. But `--everywhere` also takes a file's versions of later owners, and those have namesakes.
 - Directories counted as one if they had ever had one name. So an equal file in a second folder that was once called `new` went too. Each name now carries the snapshots in which it led there.
 
-**Cost.** `erase --path` makes two more lookups for each file. This was not measured at scale.
+**A tester of that** found two regressions.
+- Whatever had ever had the path counted. So another project's equal file went too, since both had come through one inbox. Now a file counts only if it is first seen where the other was last seen, and later.
+- A folder that is made anew each night cost the cube of the nights: 87 s for 100 files and 30 nights. Each of its ids searched all the others. Below the selected path all is chosen anyway, so nothing is searched there.
 
-**Tests.** `test_files_count_that_had_the_same_path_and_bytes`, and the two after it.
+It also found that a successor with other holes, or with a digest of another algorithm, was missed. Up to 4 MiB the bytes are now compared. **For larger files that is open:** both would have to be read, perhaps from tape, which no erasure may touch.
+
+**Cost.** `erase --path` makes three more lookups for each file. This was not measured at scale.
+
+**Tests.** `test_files_count_that_had_the_same_path_and_bytes`, and those after it. The large case of `test_a_successor_counts_that_differs_only_in_its_holes` is expected to fail.

@@ -17,7 +17,13 @@ void addNote(Target& target, const RestoreParameters& parameters, ByteView note)
 
 void noteAsUnheld(Target& target, const RestoreParameters& parameters) { addNote(target, parameters, kUnheld); }
 
-void noteAsInDoubt(Target& target, const RestoreParameters& parameters) { addNote(target, parameters, kInDoubt); }
+void noteWhetherInDoubt(Target& target, const RestoreParameters& parameters, bool is_in_doubt) {
+  if (is_in_doubt) return addNote(target, parameters, kInDoubt);
+  restoring::insist(parameters, "prepare", [&] {
+    restoring::Staging staging = restoring::stagingOf(target, parameters);
+    if (staging.hasNote(kInDoubt)) staging.removeNote(kInDoubt);
+  });
+}
 
 bool isForgotten(Repository& repository, const SnapshotInfo& snapshot) {
   bool is_gone = false;

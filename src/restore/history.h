@@ -41,7 +41,7 @@ RestoreHistory gatherHistory(Repository& repository, EarlierRun run, Target* tar
 // For a restore with checkpoints that cannot write to the repository. Its record then never gets old.
 void noteAsUnheld(Target& target, const RestoreParameters& parameters);
 // Before a new hold makes the restore look as if it had been open all along.
-void noteAsInDoubt(Target& target, const RestoreParameters& parameters);
+void noteWhetherInDoubt(Target& target, const RestoreParameters& parameters, bool is_in_doubt);
 bool isForgotten(Repository& repository, const SnapshotInfo& snapshot);
 
 }  // namespace sheaf

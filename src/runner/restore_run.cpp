@@ -81,7 +81,8 @@ class RestoreRun {
     }
     const bool may_have_hold = parameters_.record.since || !parameters_.record.holder.empty();
     nameHolder();
-    if (!doubt_.empty()) noteAsInDoubt(*target_, parameters_);
+    if (!doubt_.empty() || earlier_.state == EarlierRun::kAborted)
+      noteWhetherInDoubt(*target_, parameters_, !doubt_.empty());
     const NotedBeginning beginning(caller_, parameters_);
     beginning.makeRoom();
     ScratchRun scratch(caller_, request_.runner, small_);

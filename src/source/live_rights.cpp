@@ -6,6 +6,7 @@
 
 #include "posix/dispatcher.h"
 #include "posix/volume.h"
+#include "source/posix/left_out.h"
 
 namespace sheaf {
 
@@ -18,17 +19,24 @@ bool liesInAnother(ByteView path, const View& view) {
   return false;
 }
 
-std::optional<Attributes> liveRightsAt(const std::string& live, const Bytes& path) {
-  Attributes attributes;
+LiveRights liveRightsAt(const std::string& live, const Bytes& path, const std::optional<Bytes>& anchor) {
+  LiveRights found;
   const Outcome outcome = posix::Dispatcher::runOnPool([&] {
     const posix::Node root = checked(posix::Node(::open(live.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH));
-    const posix::Node directory = checked(root.openBeneath(path, O_PATH | O_DIRECTORY));
-    posix::copyStatus(directory.status(AT_STATX_FORCE_SYNC), attributes);
+    const posix::Node directory = root.openBeneath(path, O_PATH | O_DIRECTORY);
+    found.has_left = !directory && (errno == ENOENT || errno == ENOTDIR);
+    if (!directory) posix::refuseErrno();
     const posix::Mount mount = posix::mountOf(directory);
+    const posix::Traits& traits = posix::traitsOf(mount.type);
+    found.has_left =
+        anchor && !anchor->starts_with(posix::anchorOf(directory, {}, /*is_subvolume=*/false, traits.local));
+    Attributes& rights = found.rights.emplace();
+    posix::copyStatus(directory.status(AT_STATX_FORCE_SYNC), rights);
     int lacks = 0;
-    posix::Volume(directory, mount, posix::traitsOf(mount.type)).readExtras(directory, attributes, &lacks);
+    posix::Volume(directory, mount, traits).readExtras(directory, rights, &lacks);
   });
-  return outcome.ok() ? std::optional(attributes) : std::nullopt;
+  if (!outcome.ok()) found.rights.reset();
+  return found;
 }
 
 }  // namespace sheaf

@@ -33,9 +33,13 @@ def has_concluded(asked: Line) -> bool:
 
 
 def has_ended(asked: Line) -> bool:
-    """A deadline can come between a backup's publishing and its end. Its summary then has no stages."""
-    return has_concluded(asked) and all(line.get("stages") != 0 for line in asked["lines"]
-                                        if asked["words"][0] == "backup" and line["type"] == "summary")
+    """A deadline or a signal can come between a backup's publishing and its end. Its summary then has no stages."""
+    words = asked["words"]
+    if words[0] != "backup" or not has_concluded(asked):
+        return has_concluded(asked)
+    night = float(words[words.index("--stop-at") + 1].rstrip("s")) if "--stop-at" in words else NEVER
+    was_cut = asked["struck"] or asked["ended"] - asked["began"] >= night
+    return not was_cut or all(line.get("stages") != 0 for line in asked["lines"] if line["type"] == "summary")
 
 
 def may_be_open(attempts: list[Line], during: Line) -> bool:

@@ -21,6 +21,7 @@ void holdBeforeTheEntry(const std::function<void(Site&, const SnapshotInfo&)>& c
     holdForRun(site.repository, site.repository.findSnapshot("latest"), "restore-x", "being restored");
     carry_on(site, info);
     releaseForRun(site.repository, "restore-x");
+    site.startRun(randomName());
     site.write(1, 3000);
     site.publish();
     const std::vector<Listed> listing = site.repository.listing();

@@ -29,7 +29,11 @@ LeftOut::LeftOut(const Node& view_root, const View& view)
     placeholders_.insert({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
   }
   if (!paths_.empty()) live_ = Node(::open(view.live.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH);
-  if (live_) is_local_ = traitsOf(mountOf(live_).type).local;
+  if (!live_) return;
+  is_local_ = traitsOf(mountOf(live_).type).local;
+  // Such as the bare mount point of the source.
+  const auto root = anchors_.find("");
+  if (root != anchors_.end() && root->second != anchorOf(live_, {}, /*is_subvolume=*/false, is_local_)) live_ = {};
 }
 
 bool LeftOut::holds(ByteView path) const {

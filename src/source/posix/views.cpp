@@ -166,6 +166,7 @@ void addIfUnplaced(const Node& live, const Node& root, const Bytes& path, bool i
 void addAnchors(const Node& live, View& view) {
   const Traits& traits = traitsOf(mountOf(live).type);
   if (!hasLastingNumbers(traits)) return;
+  view.anchors[""] = anchorOf(live, {}, /*is_subvolume=*/false, traits.local);
   for (const Bytes& path : view.mounts) {
     if (liesInAnother(path, view)) continue;
     const auto [above, name] = splitPath(path);

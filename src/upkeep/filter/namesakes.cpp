@@ -2,51 +2,92 @@
 
 #include <xxhash.h>
 
-namespace sheaf::filter {
+#include "format/lost.h"
 
-ObjectVersions Namesakes::versionsOf(ObjectId id) {
-  VersionCursor objects = tools_.history().objects().scan(prefixRange(idKey(id)));
-  return {objects, id};
+namespace sheaf::filter {
+namespace {
+
+// With zeros for its holes.
+Bytes bytesOf(ContentReader& reader, const ObjectRecord& record) {
+  const Buffer stored = reader.read(record.content);
+  ByteView rest = stored;
+  if (record.spans.empty()) return Bytes(rest);
+  Bytes whole(record.attributes.size, '\0');
+  for (const Span& span : record.spans) {
+    if (span.offset > whole.size() || span.size > rest.size()) Decoder::malformed();
+    whole.replace(span.offset, span.size, rest.substr(0, span.size));
+    rest.remove_prefix(span.size);
+  }
+  return whole;
 }
 
-Namesakes::Objects Namesakes::at(const Versions<Bytes>& backlinks) {
-  Objects found;
-  for (const auto& [backlink, snapshots] : backlinks) {
-    const ObjectKey place = parseObjectKey(backlink);
-    for (const auto& [directory, while_there] : directories_.at({place.parent, snapshots})) {
-      const Bytes key = nameKey(directory, place.name);
-      for (VersionCursor rows = tools_.history().names().scan({key, key + '\0'}); rows.row(); rows.next()) {
-        const NameRow entry = decodeName(rows.row()->value);
-        if (!entry.excluded && rows.won().meets(while_there)) found[entry.id].add(rows.won() & while_there);
-      }
+}  // namespace
+
+void Namesakes::lookUp(const Objects& directories, ByteView name, Objects& found) {
+  for (const auto& [directory, while_there] : directories) {
+    const Bytes key = nameKey(directory, name);
+    for (VersionCursor rows = tools_.history().names().scan({key, key + '\0'}); rows.row(); rows.next()) {
+      const NameRow entry = decodeName(rows.row()->value);
+      if (!entry.excluded && rows.won().meets(while_there)) found[entry.id].add(rows.won() & while_there);
     }
+  }
+}
+
+const Namesakes::Directory& Namesakes::directory(ObjectId id, size_t snapshot) {
+  const Subject& subject = tools_.state.snapshots[snapshot];
+  // Up to one that is known, with the name of each.
+  std::vector<std::pair<ObjectId, Bytes>> way;
+  while (!directories_.contains({id, snapshot})) {
+    Directory& fresh = directories_[{id, snapshot}] = {{{id, tools_.all()}}, Bytes()};
+    if (id == subject.root) {
+      for (const Subject& each : tools_.state.snapshots) fresh.namesakes[each.root] = tools_.all();
+      fresh.state = tools_.matcher.rootState(subject.info.location);
+      break;
+    }
+    VersionCursor rows = tools_.history().objects().scan(partRange(id, ObjectPart::kBacklink));
+    while (rows.row() && !rows.won().has(snapshot)) rows.next();
+    if (!rows.row()) break;
+    const ObjectKey place = parseObjectKey(rows.row()->key);
+    way.emplace_back(std::exchange(id, place.parent), place.name);
+    yieldIfBusy();
+  }
+  const Directory* above = &directories_.at({id, snapshot});
+  for (; !way.empty(); way.pop_back(), yieldIfBusy()) {
+    const auto& [child, name] = way.back();
+    Directory& below = directories_.at({child, snapshot});
+    below.state = above->state;
+    if (below.state && tools_.matcher.step(*below.state, name, /*is_directory=*/true)) below.state.reset();
+    if (below.state) lookUp(above->namesakes, name, below.namesakes);
+    above = &below;
+  }
+  return *above;
+}
+
+Time Namesakes::startOf(const SnapshotSet& snapshots) const {
+  return tools_.state.snapshots[snapshots.places().front()].info.started;
+}
+
+Namesakes::Life Namesakes::lifeOf(ObjectId id) {
+  VersionCursor objects = tools_.history().objects().scan(prefixRange(idKey(id)));
+  Life life{{objects, id}};
+  std::erase_if(life.versions.backlinks, [](const auto& each) { return isInLost(parseObjectKey(each.first).parent); });
+  std::map<Time, SnapshotSet> by_start;
+  for (const auto& [key, snapshots] : life.versions.backlinks) {
+    for (const size_t place : snapshots.places()) by_start[tools_.state.snapshots[place].info.started].add(place);
+  }
+  if (!by_start.empty())
+    std::tie(life.first, life.last) = std::pair(by_start.begin()->second, by_start.rbegin()->second);
+  return life;
+}
+
+Namesakes::Objects Namesakes::atItsPaths(const Life& life, const SnapshotSet& snapshots) {
+  Objects found;
+  for (const auto& [key, when] : life.versions.backlinks) {
+    if (!when.meets(snapshots)) continue;
+    const ObjectKey place = parseObjectKey(key);
+    lookUp(directory(place.parent, (when & snapshots).places().front()).namesakes, place.name, found);
   }
   return found;
-}
-
-// With all above it, those first.
-void Namesakes::learn(const Directory& directory) {
-  if (roots_.empty()) {
-    for (const Subject& subject : tools_.state.snapshots) roots_[subject.root] = tools_.all();
-  }
-  if (directories_.contains(directory)) return;
-  for (std::vector way{directory}; !way.empty(); yieldIfBusy()) {
-    const auto [id, when] = way.back();
-    Objects& namesakes = directories_[way.back()];
-    if (roots_.contains(id)) namesakes = roots_;
-    namesakes[id] = tools_.all();
-    Versions<Bytes> backlinks = versionsOf(id).backlinks;
-    for (auto& [key, snapshots] : backlinks) snapshots.keep(when);
-    std::erase_if(backlinks, [](const auto& each) { return each.second.empty(); });
-    const auto above = [](const auto& each) { return Directory(parseObjectKey(each.first).parent, each.second); };
-    const auto isUnknown = [&](const auto& each) { return !directories_.contains(above(each)); };
-    if (const auto unknown = std::ranges::find_if(backlinks, isUnknown); unknown != backlinks.end()) {
-      way.push_back(above(*unknown));
-      continue;
-    }
-    for (const auto& [other, snapshots] : at(backlinks)) namesakes[other].add(snapshots);
-    way.pop_back();
-  }
 }
 
 Namesakes::Pieces Namesakes::piecesOf(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots) {
@@ -68,17 +109,16 @@ Namesakes::Pieces Namesakes::piecesOf(ObjectId id, const ObjectRecord& record, c
 // As far as the records tell, and so not by their chunks.
 bool Namesakes::mayBeAlike(const ObjectRecord& one, const ObjectRecord& other) {
   const auto looks = [](const ObjectRecord& record) {
-    return std::tie(record.data, record.attributes.uid, record.attributes.size, record.content.size, record.spans);
+    return std::tuple(record.data, record.attributes.uid, record.attributes.size, record.content.size > 0);
   };
   if (looks(one) != looks(other)) return false;
   if (one.data == ObjectRecord::kChunked) return true;
-  if (!one.digest.empty() && !other.digest.empty()) return one.digest == other.digest;
+  const bool have_digests = !one.digest.empty() && !other.digest.empty();
+  if (have_digests && one.digest.algorithm == other.digest.algorithm && one.spans == other.spans)
+    return one.digest == other.digest;
   // What cannot be compared may be the same.
   bool are_equal = true;
-  damageIn([&] {
-    const Buffer bytes = tools_.contents().read(one.content);
-    are_equal = ByteView(bytes) == ByteView(tools_.contents().read(other.content));
-  });
+  damageIn([&] { are_equal = bytesOf(tools_.contents(), one) == bytesOf(tools_.contents(), other); });
   return are_equal;
 }
 
@@ -86,22 +126,32 @@ std::vector<ContentRef> Namesakes::contentsLike(ObjectId id, const ObjectRecord&
   std::vector<ContentRef> contents;
   if (record.content.size == 0 && record.data != ObjectRecord::kChunked) return contents;
   std::optional<Pieces> own;
-  std::set seen{id};
-  for (std::vector<Versions<Bytes>> open{versionsOf(id).backlinks}; !open.empty(); yieldIfBusy()) {
-    const Versions<Bytes> backlinks = std::move(open.back());
-    open.pop_back();
-    for (const auto& [key, when] : backlinks) learn({parseObjectKey(key).parent, when});
-    for (const auto& [namesake, while_there] : at(backlinks)) {
-      if (!seen.insert(namesake).second) continue;
-      ObjectVersions other = versionsOf(namesake);
-      const size_t before = contents.size();
-      for (const auto& [version, when] : other.records) {
-        if (!mayBeAlike(record, version)) continue;
-        if (!own) own = piecesOf(id, record, snapshots);
-        const Pieces pieces = piecesOf(namesake, version, when);
-        if (pieces.hash == own->hash && pieces.first.size > 0) contents.push_back(pieces.first);
+  const auto addIfAlike = [&](ObjectId other, const Life& life) {
+    const size_t before = contents.size();
+    for (const auto& [version, when] : life.versions.records) {
+      if (!mayBeAlike(record, version)) continue;
+      if (!own) own = piecesOf(id, record, snapshots);
+      const Pieces pieces = piecesOf(other, version, when);
+      if (pieces.hash == own->hash && pieces.first.size > 0) contents.push_back(pieces.first);
+    }
+    return contents.size() > before;
+  };
+  const Life start = lifeOf(id);
+  for (const bool forwards : {false, true}) {
+    std::set seen{id};
+    for (std::vector open{start}; !open.empty(); yieldIfBusy()) {
+      const Life life = std::move(open.back());
+      open.pop_back();
+      const SnapshotSet& end = forwards ? life.last : life.first;
+      for (const auto& [namesake, while_there] : atItsPaths(life, end)) {
+        if (seen.contains(namesake)) continue;
+        Life other = lifeOf(namesake);
+        const SnapshotSet& other_end = forwards ? other.first : other.last;
+        if (!while_there.meets(other_end)) continue;
+        if (forwards ? startOf(other_end) <= startOf(end) : startOf(other_end) >= startOf(end)) continue;
+        seen.insert(namesake);
+        if (addIfAlike(namesake, other)) open.push_back(std::move(other));
       }
-      if (contents.size() > before) open.push_back(std::move(other.backlinks));
     }
   }
   return contents;

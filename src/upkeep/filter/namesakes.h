@@ -1,7 +1,7 @@
 #pragma once
 
-// Two files share their stored contents only if one has replaced the other between two nights, and is not small. Other
-// files with the same path and bytes have nothing in common by which an erasure could get from one to the other.
+// Two files share their stored contents only if one has replaced the other between two nights, and is not small. After
+// `--full`, or a deletion and a restore, only their path and their bytes lead from one to the other.
 
 #include "repository/contents.h"
 #include "upkeep/filter/tasks.h"
@@ -13,29 +13,40 @@ class Namesakes {
  public:
   explicit Namesakes(Tools& tools) : tools_(tools) {}
 
-  // For a version of a file, which those snapshots have: a piece of each other file that has had one of its paths, its
-  // owner and its bytes. Their paths count in turn.
+  // For a version of a file, which those snapshots have: a piece of each file with its owner and its bytes that has
+  // replaced it, or that it has replaced, and so on. A file replaces one that was last seen where it is first seen.
   std::vector<ContentRef> contentsLike(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots);
 
  private:
   using Objects = std::map<ObjectId, SnapshotSet>;
-  using Directory = std::pair<ObjectId, SnapshotSet>;  // at the paths that it has in those
+  // In one snapshot.
+  struct Directory {
+    Objects namesakes;           // itself, and the others while they had its path
+    std::optional<Bytes> state;  // the Matcher's. Unset if all at that path is chosen, and then it has no namesakes.
+  };
+  struct Life {
+    ObjectVersions versions;
+    SnapshotSet first;  // an extract has the time of its snapshot
+    SnapshotSet last;
+  };
   // Of one version.
   struct Pieces {
     uint64_t hash = 0;  // of the chunks' places and digests
     ContentRef first;   // that is no hole
   };
 
-  // What has had one of those names, in the same directory or in another at its path.
-  Objects at(const Versions<Bytes>& backlinks);
-  void learn(const Directory& directory);
-  ObjectVersions versionsOf(ObjectId id);
+  // Adds what has that name in any of those.
+  void lookUp(const Objects& directories, ByteView name, Objects& found);
+  const Directory& directory(ObjectId id, size_t snapshot);
+  Life lifeOf(ObjectId id);
+  // What has ever had one of the paths that it has in those snapshots.
+  Objects atItsPaths(const Life& life, const SnapshotSet& snapshots);
+  Time startOf(const SnapshotSet& snapshots) const;
   Pieces piecesOf(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots);
   bool mayBeAlike(const ObjectRecord& one, const ObjectRecord& other);
 
   Tools& tools_;
-  Objects roots_;
-  std::map<Directory, Objects> directories_;  // each with itself, and with the others while they had its path
+  std::map<std::pair<ObjectId, size_t>, Directory> directories_;
 };
 
 }  // namespace sheaf::filter

@@ -72,9 +72,25 @@ def test_nor_is_one_after_a_large_restore_was_given_up_by_its_hold(repo, tmp_pat
     if forgotten:
         repo("forget", snapshot, "--force")
     if stops_again:
-        repo(*command, "--max-rate", "1k", "--stop-at", "3s", code=4)
+        repo(*command, "--max-rate", 2, "--stop-at", "3s", code=4)
     assert "this " in repo(*command, "--max-rate", "1G", code=3).stderr
     assert (out / "file").read_bytes() == (SAVED + b"later" if forgotten else SAVED)
+
+
+@needs_faketime
+def test_an_abort_ends_the_doubt(repo, tmp_path):
+    file, out = write(tmp_path / "source/file", SAVED), tmp_path / "out"
+    snapshot = repo.backup(file.parent, *ONE)["snapshot"]
+    command = ("restore", "latest", out, "--scratch", tmp_path / "scratch")
+    interrupt(start_until(repo, "files", *command))
+    repo("hold", "--release", snapshot)
+    repo.backup(write(file, SAVED + b"later").parent, *ONE)
+    repo.prefix = WEEKS_LATER
+    repo(*command, "--max-rate", 2, "--stop-at", "3s", code=4)
+    repo("abort", "--scratch", tmp_path / "scratch")
+    repo(*command, "--max-rate", 3, "--stop-at", "3s", code=4)
+    repo(*command, "--max-rate", "1G")
+    assert (out / "file").read_bytes() == SAVED + b"later"
 
 
 @needs_root

@@ -197,6 +197,28 @@ def test_a_directory_that_has_become_private_above_a_live_mount_is_closed(repo, 
     assert_restores_as(repo, home)
 
 
+def test_so_is_one_that_has_left_with_its_mount_after_that_was_read(repo, home):
+    run("btrfs", "subvolume", "create", home / "a/data")
+    secret = write(home / "a/data/secret", b"text")
+    with held_at(secret, repo, home, *made_by_command(home), "--cross-mounts") as backup:
+        run("sh", "-c", "mkdir -m 700 private && mv a private && mkdir a", cwd=home)
+    backup.wait(3)
+    assert "a" in {line["path"] for line in repo.json("skipped", "latest") if line["reason"] == "closed"}
+
+
+def test_a_kept_backup_of_a_view_asks_nothing_of_the_live_source(repo, owned, home):
+    owned(Local, "tmpfs", home / "a/b/data")
+    fill(home / "a/b/data/inner")
+    with held_at(home / "a/b/data/inner", repo, home, *made_by_command(home), "--cross-mounts",
+                 "--checkpoint-interval", 0.1) as backup:
+        backup.wait_for("checkpoint", lambda line: line["saved"] == 3)
+        backup.process.send_signal(signal.SIGINT)
+    backup.wait(4)
+    repo.prefix = ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs none {home} && exec "$@"', "sh"]
+    repo("abort", "--keep")
+    assert "closed" not in {line["reason"] for line in repo.json("skipped", "latest")}
+
+
 @pytest.mark.parametrize("options", [[], ["--cross-mounts", "--exclude", "data"]])
 def test_a_mount_that_is_not_to_be_read_may_move_after_the_view_is_made(repo, owned, home, options):
     fill(owned(Local, "tmpfs", home / "a/data").path / "inner")

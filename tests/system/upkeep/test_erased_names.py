@@ -128,6 +128,36 @@ def test_they_count_too_for_a_file_that_the_owner_has_handed_over(plain, tmp_pat
     assert holders(plain.path) == []
 
 
+@pytest.mark.parametrize("side_by_side", [True, False])
+def test_an_equal_file_stays_if_it_has_only_come_through_the_same_path(plain, tmp_path, side_by_side):
+    home = tmp_path / "home"
+    for project in ("first", "second"):
+        file = write(home / "inbox/data", text(b"equal", 30000))
+        back_up(plain, home)
+        (home / project).mkdir()
+        file.rename(home / project / "data")
+        back_up(plain, home)
+        if project == "first" and not side_by_side:
+            shutil.rmtree(home / project)
+    plain(*ERASE, "--path", "first", "--everywhere")
+    assert plain("dump", "latest", "second/data").out == text(b"equal", 30000)
+
+
+@pytest.mark.parametrize("size", [MIB, pytest.param(9 * MIB, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: large files are compared by their digests"))])
+def test_a_successor_counts_that_differs_only_in_its_holes(plain, tmp_path, size):
+    home = tmp_path / "home"
+    file = write(home / "leaver/image", b"SECRET" + bytes(size))
+    back_up(plain, home)
+    file.rename(home / "image")
+    back_up(plain, home)
+    run("sh", "-c", "cp --sparse=always image new && mv new image", cwd=home)
+    back_up(plain, home, "--full")
+    plain(*ERASE, "--path", "leaver", "--everywhere")
+    plain("prune")
+    assert holders(plain.path) == []
+
+
 def test_an_equal_file_stays_if_only_its_directory_has_had_the_same_path(plain, tmp_path):
     home = tmp_path / "home"
     for name in ("trial", "thesis"):
