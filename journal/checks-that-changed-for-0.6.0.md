@@ -74,6 +74,19 @@ No test was lost: each of the 12 names that are gone has a successor.
 | `test_a_damaged_version_hides…`, `test_damage_that_a_comparison…`, `test_tiny_files…`, `Lock.ItGoesOn…` | Digests now tell equal small files, so the scenes change the bytes or take `--full`. Spent ballots are removed first. | As strict. The assertions are the same. |
 | `NightsThatGain`, `Publishing`, `PrivateBytes`, `UnsureRules`, `test_restore_seeded_users.py` *, other removed expected failures | More scenes and seeds. | Stricter. |
 
+## After aade1b69: the simulator
+
+Its author lists these. They await a second reader.
+
+| Check | Change | What it found |
+|---|---|---|
+| `keepJob` | A job may fail in three ways, each by the simulator's own record: its run has ended, the ledger has gone back since the run was opened, or the ledger had known that snapshot and was behind it while the job lived. Before, any error passed after a run's end or a loss, and in `old-ledger` even before the loss. | [A false "the run has ended"](bugs/a-forgotten-run-said-to-have-ended.md), in 2 of 3,000 seeds |
+| `simulate nights`: open files | Every seed holds files open from before the first night. Two thirds of the sources name them, as simfs does. The others are as Lustre, with a rolling rescan and servers that restart. **One new excuse:** with a deadline, those may be `partial` for a late rescan. It deals the seeds anew. | [A stale file under `complete`](bugs/a-stale-file-that-left-its-name.md), in 3 of 6,000 |
+| `simulate nights`: unproved | It takes a rescan that lacked a log, and a directory that has changed since the snapshot's time. An `incomplete` verdict is no cause any more. | Nothing |
+| `simulate nights`: errors | None from before a rescan outlasts it, and none comes back once a snapshot has been without it. | Nothing |
+| The model of erasures | It has the excluded names, and they are compared. It had taken an owner's erasure of nothing but those for one that finds nothing, in 5 of 600 seeds. | Nothing |
+| Storms: `closed` | In a complete night with a log, only a file that came from outside has a cause. It has a planted fault, and was tried on one record. | Nothing |
+
 ## What is still eased
 
 Worst first, with the easings from before b7fa57a1.
@@ -81,11 +94,11 @@ Worst first, with the easings from before b7fa57a1.
 | Check | What it lets pass | Could hide |
 |---|---|---|
 | Secrets | The seeded oracle excuses a version for good after two changes on its way in a night without records. Its seeds change a directory's rights only once. Mounts and storms have no such check. | Private bytes at an open path, as the manual's limits say. Nothing checks that the next whole backup drops them. |
-| `simulate nights`, `EqualNights` | A file is held open while a log has no reader only where the source can tell of it. | A stale file under `complete`. Only fixed scenes on Lustre's mock show that this is mended. |
+| `EqualNights` | Its source tells of open files after a gap, as simfs does. No seeded test has both gaps and a source that cannot. | A stale file under `complete` after a gap on Lustre. Fixed scenes on the mock cover that. |
 | Clocks | Mounts hold the clock. `MemorySource` has no doubt of a true clock. | An overrun deadline, or a long rescan that ends unproved. |
-| Causes of `closed` | Storms take any change or move. Mounts take any `chmod` of a directory above, any change in a cut night, and any move without a log. The judge takes any earlier move of what a short night skipped, and before the first complete snapshot anything below a directory that was pending. Those two also take a lost link. | A needless loss of rights, or of a directory's owner, though listed. |
-| Excuses for errors | A long rescan may repeat an error of one of its own nights, and stay unproved if one of them lacked a log. | A `partial` whose cause has ended. |
-| `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. A job of an ended run may fail with the very refusal that any command would get. | A count that is slightly too high, or a false refusal. |
+| Causes of `closed` | Storms take any change or move in a night that is short or has no log. Mounts take any `chmod` of a directory above, any change in a cut night, and any move without a log. The judge takes any earlier move of what a short night skipped, and before the first complete snapshot anything below a directory that was pending. Those two also take a lost link. | A needless loss of rights, or of a directory's owner, though listed. |
+| Excuses for errors | A long rescan may repeat an error of one of its own nights, as its snapshot is of its beginning. | A `partial` whose cause has ended. |
+| `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. | A count that is slightly too high. |
 | The full btrfs | It does not assert that its fault struck. | The return of that bug. |
 | On purpose | `Guard` closes open files that it saw no write to. A vault's policy alone keeps what 0.4.0 copied. Holds in format 1 show to 0.2.0. | Only what that says. |
 | Costs | `Retention`'s removed assertion, a plain user's mappings, and `forget --source`. | Too many snapshots, mappings or reads, but no loss. |

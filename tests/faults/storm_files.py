@@ -140,12 +140,17 @@ class Files:
 
     def check_modes(self, last: "Files | None", since: float) -> Iterator[str]:
         """A file may be closed to others if it is listed so, and has come, moved or changed unseen. So may a last copy
-        that the night before had behind a guard."""
+        that the night before had behind a guard. All directories are open, and a whole log shows that: there only a
+        file from outside has a cause."""
         for file in self.files:
             if file.mode == mode_of(file.serial):
                 continue
-            has_changed = any(change["ended"] >= since for change in self.history.states(file.serial, since, self.end))
-            has_cause = has_changed or not self.history.fixed_path(file.serial, since, self.end)
+            changes = {change["change"] for change in self.history.states(file.serial, since, self.end)
+                       if change["ended"] >= since}
+            if self.complete and self.snapshot["proof"] == "log":
+                has_cause = bool(changes & {"create", "replace"})
+            else:
+                has_cause = bool(changes) or not self.history.fixed_path(file.serial, since, self.end)
             has_cause |= bool(last and not self.complete and self.is_listed(file.serial) and last.guards(file.serial))
             owns_up = lies_in(file.path, LOST) or file.path in self.closed
             self.counts["closed files"] += 1

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Callable
 
 from programs import Line
+from storm_files import seconds
 from storm_users import LINE_BYTES, Found, contents, inventory
 
 if TYPE_CHECKING:
@@ -92,6 +93,19 @@ def close_a_quiet_file_in_a_short_night(checker: "Checker") -> None:
     files, file = restore_of(checker, lambda asked, snapshot: snapshot["verdict"] != "complete"
                              and "." not in snapshot["source"])
     files.append(file._replace(mode=0o600))
+
+
+@brings("mode")
+def close_and_list_a_file_that_is_written_in_an_open_directory(checker: "Checker") -> None:
+    files, file = restore_of(checker, lambda asked, snapshot: (snapshot["verdict"], snapshot["proof"]) == (
+        "complete", "log") and "." not in snapshot["source"] and checker.told_of(snapshot["id"], "skipped") is not None)
+    files.append(file._replace(mode=0o600))
+    assert checker.only
+    for asked in checker.requests("skipped"):
+        if asked["snapshot"] == checker.only["id"]:
+            asked["lines"].append({"type": "skipped", "path": file.path, "reason": "closed", "error": False})
+    changes, now = checker.histories[checker.only["source"]].changes[file.serial], seconds(checker.only["finished"])
+    changes.append({**changes[0], "change": "write", "began": now, "ended": now})
 
 
 @brings("altered")
