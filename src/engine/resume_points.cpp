@@ -7,6 +7,7 @@
 #include "engine/losses.h"
 #include "engine/run_clock.h"
 #include "engine/shard_tracker.h"
+#include "repository/fences.h"
 #include "repository/listing.h"
 #include "store/listing_lag.h"
 
@@ -114,8 +115,7 @@ bool hasSnapshot(Workspace& workspace, const Run& run) {
 
 // That, or a prune has taken it for dead.
 bool storeShowsEnd(Workspace& workspace, const Run& run) {
-  return tolerate(Fault::kNotFound, [&] { workspace.store.size(stored::kAbandonedRuns.key(run.id)); }) ||
-         hasSnapshot(workspace, run);
+  return isFenced(workspace.store, run.id) || hasSnapshot(workspace, run);
 }
 
 // The ledger names each point before the store has it. So one that lacks it has been put back from a copy.

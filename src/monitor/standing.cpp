@@ -21,8 +21,8 @@ std::string idOf(const std::optional<SnapshotInfo>& head) { return head ? head->
 // The failure counts, whatever becomes of its message.
 std::string unlessStoreFails(const std::function<std::string()>& call) try {
   std::string text;
-  within(kPatienceWithStore, [&] { text = call(); });
-  return text;
+  if (within(kPatienceWithStore, [&] { text = call(); })) return text;
+  return "see the backup's log, since the store was too slow for its message";
 } catch (const Error& error) {
   return fmt::format("see the backup's log, since the store has not kept its message: {}", error.what());
 }

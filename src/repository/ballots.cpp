@@ -7,6 +7,7 @@
 
 #include "base/retry.h"
 #include "format/snapshot.h"
+#include "repository/fences.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 
@@ -105,6 +106,9 @@ std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const
       if (choice.empty() || !canFill(store, sealer, seat, choice)) {
         publisher.require_decided();
         choice = manifest;
+        if (!publisher.run.empty() && isFenced(store, publisher.run)) failAsFenced();
+        if (!choice.empty() && !canFill(store, sealer, seat, choice))
+          fail(Fault::kDamaged, "{} is missing or damaged, and cannot be published", choice);
       }
       store.put(fmt::format("{}-{}", key, voteFor(choice)), {});
       seen = look();

@@ -58,11 +58,30 @@ void removeHolds(Store& store, std::vector<std::string> keys) {
   removeWithTwins(store, keys);
 }
 
-enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten };
+// If not, none can be for as long as the hold lasts.
+bool isLaterEditionChosen(Repository& repository, const SnapshotInfo& snapshot) {
+  Store& store = repository.store();
+  const Seat next{snapshot.source, snapshot.sequence, snapshot.edition + 1};
+  std::set<Seat> seats;
+  if (isCalled(store, next)) seats.insert(next);
+  // An erasure passes over the edition of one that was lost.
+  for (const auto& [seat, ballots] : listBallots(store, snapshot.source)) {
+    if (seat.sequence == next.sequence && seat >= next) seats.insert(seat);
+  }
+  return std::ranges::any_of(seats,
+                             [&](const Seat& seat) { return !chooseManifest(store, repository.sealer(), seat).empty(); });
+}
+
+std::string beingErased(const SnapshotInfo& snapshot) {
+  return fmt::format("`sheaf erase` is writing snapshot {} anew: let it end, or repeat it if it has stopped", snapshot.id);
+}
+
+enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten, kBeingErased };
 
 // A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back. Another hold
 // proves nothing: it may be as late.
-Lateness withdrawIfLate(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
+Lateness withdrawIfLate(Repository& repository, const std::string& key, const SnapshotInfo& snapshot,
+    bool is_being_erased) {
   for (const Listed& listed : readListing(repository, snapshot.source)) {
     if (listed.id != snapshot.id || (listed.tombstones.empty() && listed.edition() <= snapshot.edition)) continue;
     removeHolds(repository.store(), {key});
@@ -70,7 +89,9 @@ Lateness withdrawIfLate(Repository& repository, const std::string& key, const Sn
     const bool others = std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; });
     return others ? Lateness::kHeldByOthers : Lateness::kForgotten;
   }
-  return Lateness::kInTime;
+  if (!is_being_erased) return Lateness::kInTime;
+  removeHolds(repository.store(), {key});
+  return Lateness::kBeingErased;
 }
 
 // The last part of a key has no dash.
@@ -84,11 +105,6 @@ void writeRunsHold(Repository& repository, const std::string& key, Hold hold) {
   putSealed(repository.store(), repository.sealer(), key, hold);
 }
 
-void requireInTime(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
-  if (withdrawIfLate(repository, key, snapshot) == Lateness::kForgotten)
-    fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
-}
-
 bool succeeds(const std::function<void()>& call) {
   try {
     call();
@@ -96,6 +112,15 @@ bool succeeds(const std::function<void()>& call) {
   } catch (const Error&) {
     return false;
   }
+}
+
+// Neither an erasure that has stopped, nor keys that may not ballot, must hold up a restore.
+void requireInTime(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
+  bool is_being_erased = false;
+  succeeds([&] { is_being_erased = isLaterEditionChosen(repository, snapshot); });
+  const Lateness lateness = withdrawIfLate(repository, key, snapshot, is_being_erased);
+  if (lateness == Lateness::kForgotten) fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
+  if (lateness == Lateness::kBeingErased) warnUser("going on without a hold, since " + beingErased(snapshot));
 }
 
 }  // namespace
@@ -106,7 +131,8 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   hold.is_alarm = is_alarm;
   putSealed(repository.store(), repository.sealer(), key, hold);
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
-  const Lateness lateness = withdrawIfLate(repository, key, snapshot);
+  const Lateness lateness = withdrawIfLate(repository, key, snapshot, isLaterEditionChosen(repository, snapshot));
+  if (lateness == Lateness::kBeingErased) fail(Fault::kNotFound, "{}", beingErased(snapshot));
   if (lateness != Lateness::kInTime) {
     fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,
          lateness == Lateness::kHeldByOthers ? ", and stays only for as long as its present holds do" : "");

@@ -1,14 +1,15 @@
 #pragma once
 
 // A hold is an object beside a snapshot's entry, and outweighs a tombstone. Whoever places one writes it first and
-// then looks for a tombstone, so a forget at the same moment either fails the hold or has no effect.
+// then looks for a tombstone, so a forget at the same moment either fails the hold or has no effect. It also outbids
+// the ballots for a later edition, and an erasure looks for holds once its ballot is stored. So one of the two yields.
 
 #include "format/upkeep.h"
 #include "repository/repository.h"
 
 namespace sheaf {
 
-// Throws Error(kNotFound) if the snapshot has been forgotten.
+// Throws Error(kNotFound) if the snapshot has been forgotten, or an erasure has come first.
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason, bool is_alarm = false);
 // Whether the hold with that key has been placed in full, and no release of it has begun.
 bool isKnownAsPlaced(Store& store, const std::string& hold);

@@ -7,6 +7,7 @@
 #include "engine/resume_points.h"
 #include "engine/survey.h"
 #include "repository/config.h"
+#include "repository/fences.h"
 #include "repository/markers.h"
 #include "repository/pack_layers.h"
 #include "repository/places.h"
@@ -104,6 +105,35 @@ size_t abortRunsIfStale(Repository& repository) {
   return aborted;
 }
 
+// Each run that has its parameters in the store removes those of its predecessors.
+bool hasSuccessor(Store& store, const Run& run) {
+  if (run.parameters_object.empty()) return false;
+  const auto isThere = [&] { return tolerate(Fault::kNotFound, [&] { store.size(run.parameters_object); }); };
+  return !isThere() && !listKeys(store, stored::kParameters.folder(run.name)).empty() &&
+         !awaitListed(store, "a part of the open run", isThere);
+}
+
+// A ledger that was put back shows runs as live which have ended since.
+void endDeadRuns(Repository& repository, const std::string& source, const std::vector<SnapshotInfo>& heads) {
+  Store& store = repository.store();
+  Workspace workspace = workspaceOf(repository);
+  std::vector<Run> runs;
+  tolerate(Fault::kDamaged, [&] { runs = listRuns(workspace); });
+  for (const Run& run : runs) {
+    if (!run.live() || !run.legible() || (!source.empty() && run.name != run.kind + '-' + source)) continue;
+    const bool is_decided = run.state == Run::kDecided;
+    bool is_dead = false;
+    tolerate(Fault::kDamaged, [&] { is_dead = isFenced(store, run.id) || (is_decided && hasSuccessor(store, run)); });
+    if (!is_dead) continue;
+    warnUser(fmt::format("the store shows that {} has ended, which the ledger had missed", run.name));
+    withReserve(store, [&] {
+      // It may have made its snapshot the head, and not have listed it.
+      if (is_decided) tolerate(Fault::kFailed, [&] { repository.relist(repository.listingUpTo(heads, source)); });
+      tolerate(Fault::kDenied, [&] { is_decided ? disownRun(workspace, run) : abortRun(workspace, run.name, run.id); });
+    });
+  }
+}
+
 }  // namespace
 
 std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::vector<Run>& runs,
@@ -124,9 +154,10 @@ std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::st
 
 void admit(Repository& repository, const std::string& source) {
   Store& store = repository.store();
-  source.empty() ? void(repository.heads()) : void(repository.headsOf(source));
+  const std::vector<SnapshotInfo> heads = source.empty() ? repository.heads() : repository.headsOf(source);
   requireRecordedLedger(repository);
   withReserve(store, [&] { requireKnownPlace(repository); });
+  endDeadRuns(repository, source, heads);
   settlePublishing(repository, source);
   Workspace workspace = workspaceOf(repository);
   for (const std::string& name : source.empty() ? runsWithResumePoints(workspace) : std::set{"backup-" + source})

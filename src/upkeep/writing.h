@@ -15,7 +15,7 @@ std::vector<SnapshotInfo> settlePublishing(Repository& repository, const std::st
 
 // The gate that whatever writes or deletes must pass. It throws unless the ledger is this repository's, is the one that
 // the store names, and knows every snapshot, and unless this location is no copy of the repository's files. Then it
-// settles the publishing, and brings back the open backups, that only the store knows. It works on a full disk.
+// ends the runs, settles the publishing, and brings back the backups, as only the store knows. It works on a full disk.
 // Who touches only one `source` is held to no other.
 void admit(Repository& repository, const std::string& source = {});
 

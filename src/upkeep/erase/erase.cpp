@@ -117,13 +117,15 @@ class Erase final : public filter::Filter {
     auto result = decode<EraseResult>(last.state);
     if (result.outcome != EraseResult::kErased || parameters_.dry_run) return;
     Store& store = repository.store();
-    storeErasure(repository, result.erasure);
-    putWithTwin(store, unprunedKey(result.erasure), {});
     std::map<std::string, SnapshotInfo> editions;
     forEachPrepared(last, [&](ByteView prepared) {
       const auto info = decode<SnapshotInfo>(prepared);
       editions[info.id] = info;
     });
+    if (editions.empty() && !std::ranges::all_of(result.erasure.shares, &Erasure::Share::is_left))
+      return requireFinished(result.erasure);
+    storeErasure(repository, result.erasure);
+    putWithTwin(store, unprunedKey(result.erasure), {});
     for (const Listed& listed : listingOf(repository.heads())) {
       if (editions.contains(listed.id) && listed.holds.empty())
         repository.publishEdition(listed, editions[listed.id], {services.run, services.require_decided});
@@ -156,6 +158,16 @@ class Erase final : public filter::Filter {
     }
     std::erase_if(listing, std::mem_fn(&Listed::forgotten));
     return listing;
+  }
+
+  // Its last stage has gone, as it does when the run ends. A ledger that was put back does not know that.
+  void requireFinished(const Erasure& erasure) {
+    const auto isFinished = [&] {
+      return std::ranges::any_of(listErasures(repository, erasure.source),
+                                 [&](const Erasure& other) { return other.id == erasure.id && other.is_finished; });
+    };
+    if (!awaitListed(repository.store(), "a receipt of the erasure", isFinished))
+      fail(Fault::kDamaged, "the erasure's run has lost its last stage");
   }
 
   static void noteAsLeft(const Listed& listed, Erasure& erasure) {
