@@ -55,6 +55,16 @@ bool canFill(Store& store, Sealer& sealer, const Seat& seat, const std::string& 
   return seat == Seat{info.source, info.sequence, info.edition};
 }
 
+// The ledger's answer explains the most. But it may have been put back to a time before a prune.
+void requireMayVote(Store& store, const std::string& manifest, const Publisher& publisher) {
+  const auto isThere = [&] { return tolerate(Fault::kNotFound, [&] { readEither(store, manifest, [](ByteView) {}); }); };
+  const bool is_fenced = !publisher.run.empty() && isFenced(store, publisher.run);
+  const bool is_lost = !is_fenced && !manifest.empty() && !awaitListed(store, manifest, isThere);
+  publisher.require_decided();
+  if (is_fenced) failAsFenced();
+  if (is_lost) fail(Fault::kDamaged, "{} is missing, and cannot be published", manifest);
+}
+
 }  // namespace
 
 std::map<Seat, Ballots> listBallots(Store& store, const std::string& source) {
@@ -104,11 +114,8 @@ std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const
     if (seen.highest <= ballot) {
       std::string choice = seen.manifest;
       if (choice.empty() || !canFill(store, sealer, seat, choice)) {
-        publisher.require_decided();
+        requireMayVote(store, manifest, publisher);
         choice = manifest;
-        if (!publisher.run.empty() && isFenced(store, publisher.run)) failAsFenced();
-        if (!choice.empty() && !canFill(store, sealer, seat, choice))
-          fail(Fault::kDamaged, "{} is missing or damaged, and cannot be published", choice);
       }
       store.put(fmt::format("{}-{}", key, voteFor(choice)), {});
       seen = look();

@@ -58,18 +58,20 @@ void removeHolds(Store& store, std::vector<std::string> keys) {
   removeWithTwins(store, keys);
 }
 
-// If not, none can be for as long as the hold lasts.
-bool isLaterEditionChosen(Repository& repository, const SnapshotInfo& snapshot) {
+// If not, none can be for as long as the hold lasts. Who `trusts_listing` waits for no lag if the ballots seem ended.
+bool isLaterEditionChosen(Repository& repository, const SnapshotInfo& snapshot, bool trusts_listing) {
   Store& store = repository.store();
   const Seat next{snapshot.source, snapshot.sequence, snapshot.edition + 1};
-  std::set<Seat> seats;
-  if (isCalled(store, next)) seats.insert(next);
-  // An erasure passes over the edition of one that was lost.
-  for (const auto& [seat, ballots] : listBallots(store, snapshot.source)) {
-    if (seat.sequence == next.sequence && seat >= next) seats.insert(seat);
-  }
-  return std::ranges::any_of(seats,
-                             [&](const Seat& seat) { return !chooseManifest(store, repository.sealer(), seat).empty(); });
+  std::map<Seat, Ballots> seats = listBallots(store, snapshot.source);
+  if (isCalled(store, next)) seats.try_emplace(next);
+  return std::ranges::any_of(seats, [&](const auto& each) {
+    const auto& [seat, ballots] = each;
+    // An erasure passes over the edition of one that was lost.
+    if (seat.sequence != next.sequence || seat < next) return false;
+    const bool has_ended = !ballots.highest.empty() && ballots.highest_voter == ballots.highest;
+    if (trusts_listing && has_ended && ballots.manifest.empty()) return false;
+    return !chooseManifest(store, repository.sealer(), seat).empty();
+  });
 }
 
 std::string beingErased(const SnapshotInfo& snapshot) {
@@ -117,7 +119,7 @@ bool succeeds(const std::function<void()>& call) {
 // Neither an erasure that has stopped, nor keys that may not ballot, must hold up a restore.
 void requireInTime(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
   bool is_being_erased = false;
-  succeeds([&] { is_being_erased = isLaterEditionChosen(repository, snapshot); });
+  succeeds([&] { is_being_erased = isLaterEditionChosen(repository, snapshot, /*trusts_listing=*/true); });
   const Lateness lateness = withdrawIfLate(repository, key, snapshot, is_being_erased);
   if (lateness == Lateness::kForgotten) fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
   if (lateness == Lateness::kBeingErased) warnUser("going on without a hold, since " + beingErased(snapshot));
@@ -131,7 +133,7 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   hold.is_alarm = is_alarm;
   putSealed(repository.store(), repository.sealer(), key, hold);
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
-  const Lateness lateness = withdrawIfLate(repository, key, snapshot, isLaterEditionChosen(repository, snapshot));
+  const Lateness lateness = withdrawIfLate(repository, key, snapshot, isLaterEditionChosen(repository, snapshot, /*trusts_listing=*/false));
   if (lateness == Lateness::kBeingErased) fail(Fault::kNotFound, "{}", beingErased(snapshot));
   if (lateness != Lateness::kInTime) {
     fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,

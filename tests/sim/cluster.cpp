@@ -176,6 +176,10 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   } catch (const NewRunWanted&) {  // NOLINT(bugprone-empty-catch): judged below
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
+  if (revives_runs && run.live()) {
+    run.state = Run::kAborted;
+    drive.ended.notifyAll();
+  }
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
   if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
     return world.complain("the run has begun anew");
@@ -203,7 +207,7 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         world.trace("fails after the end of its run: {}", error.what());
       }
       if (!ended || !drive.run.live()) return;
-      if (ended->live() || encode(*ended) != encode(findRun(drive.servers.records, ended->name).value())) {
+      if (ended->live() || (!revives_runs && encode(*ended) != encode(findRun(drive.servers.records, ended->name).value()))) {
         world.complain("a job has told of an end that the ledger does not have");
       }
       drive.run = *ended;

@@ -59,6 +59,7 @@ class Cluster : public Servers {
   uint64_t files_withdrawn = 0;  // from the source after the run had gone back, so it cannot read them again
   bool driven = true;            // or all jobs only join, and go by the run's clock
   bool has_lost_ledger = false;  // so a job may fail, and the operator then repeats the command
+  bool revives_runs = false;     // which were given up, so that an end is not for good
   std::map<std::string, Counters> decided_with;  // for runs whose records the ledger has lost since
   // What a backup does before it opens its run.
   std::function<void(Repository&)> repeat_command;

@@ -30,10 +30,11 @@ constexpr const char* kName = "site";
 
 class ErasingSite {
  public:
-  explicit ErasingSite(Simulation& simulation)
+  ErasingSite(Simulation& simulation, bool holds_late)
       : world_(simulation.world),
         cluster_(simulation.cluster),
         nemesis_(simulation.nemesis),
+ holds_late_(holds_late),
         filesystem_(world_.below(UINT64_MAX), {.names = world_.between(3, 6),
                                                .large_share = world_.chance(0.15) ? 0.1 : 0,
                                                .logged = world_.chance(0.6),
@@ -232,15 +233,19 @@ class ErasingSite {
                                .selection = selectionOfPath(truth.sealer(), fmt::to_string(fmt::join(path, "/")))};
     if (world_.chance(0.25)) parameters.selection = {.owner = world_.below(2)};
     parameters.selection.elsewhere = world_.pick(std::array{Elsewhere::kRefuse, Elsewhere::kChoose, Elsewhere::kLeave});
-    const SnapshotInfo held = world_.chance(0.15) ? world_.pick(truth.snapshots()) : SnapshotInfo();
+    SnapshotInfo held = !holds_late_ && world_.chance(0.15) ? world_.pick(truth.snapshots()) : SnapshotInfo();
     if (!held.id.empty()) holdForRun(truth, held, "court", "");
+    const std::string held_before = held.id;
 
     world_.trace("erasing {}, owner {}, choice {}", fmt::join(path, "/"), parameters.selection.owner.has_value(),
                  static_cast<int>(parameters.selection.elsewhere));
     Run run;
     const Work rival = maybe([&] { &servers == &cluster_ ? backUp() : copyNothing(); });
+    Group holding;
+    if (holds_late_) holding.spawn([&] { held = holdLate(servers, run); });
     harass({[&] { run = cluster_.driveIn(servers, jobs_, runName(kEraseKind), encode(parameters), makeErase); }, rival,
             maybe([&] { prune(servers); }), maybe([&] { check(servers); })});
+    holding.wait();
     const EraseResult result = run.state == Run::kClosed ? decode<EraseResult>(run.result)
                                                          : EraseResult{EraseResult::kRefused, "it is open no more"};
     // A prune that is just being opened has a name, and no record yet.
@@ -248,13 +253,37 @@ class ErasingSite {
         (rival && result.refusal.find(" is open") != std::string::npos)) {
       ++world_.seen[run.state == Run::kClosed ? "erasure refused for a run" : "erasure given up for a run"];
     } else {
-      judge(servers, result, ModelledErasure(searched(servers, result), path, parameters.selection), held.id,
+      judge(servers, result, ModelledErasure(searched(servers, result), path, parameters.selection), held.id, held_before,
             parameters.selection);
     }
     checkSnapshots();
-    releaseForRun(truth, "court");
+    for (const Listed& listed : truth.listing()) releaseHolds(truth, listed);
     const bool covers_all = held.id.empty() && result.erasure.snapshots == expected_[&servers].size();
     if (result.outcome == EraseResult::kErased && covers_all && world_.chance(0.7)) requireGone(servers);
+  }
+
+  // Returns the snapshot, unless its hold was refused. `ended` is set once the erasure has.
+  SnapshotInfo holdLate(Servers& servers, const Run& ended) {
+    const SnapshotInfo snapshot = world_.pick(servers.truth.snapshots());
+    while (findRun(servers.records, runName(kEraseKind)).value_or(Run{}).state != Run::kDecided) {
+      if (!ended.id.empty()) return {};
+      sleepFor(10 * world_.usual_latency);
+    }
+    sleepFor(world_.usual_latency * static_cast<int64_t>(world_.below(120)));
+    // It takes its time, but is not killed: what a killed command has left may count or not.
+    struct Slow final : ForwardingStore {
+      Slow(World& world, Store& inner) : ForwardingStore(inner), world(world) {}
+      void put(const std::string& key, ByteView bytes) override {
+        sleepFor(world.spread(world.usual_latency, 20 * world.usual_latency));
+        ForwardingStore::put(key, bytes);
+        sleepFor(world.spread(world.usual_latency, 20 * world.usual_latency));
+      }
+      World& world;
+    } store(world_, servers.truth.store());
+    Repository repository(store, servers.truth.ledger(), servers.key);
+    const bool is_held = tolerate(Fault::kNotFound, [&] { placeHold(repository, snapshot, "court"); });
+    ++world_.seen[is_held ? "late hold" : "hold refused"];
+    return is_held ? snapshot : SnapshotInfo();
   }
 
   // A pull that brought what the copy alone has erased would be refused.
@@ -272,11 +301,11 @@ class ErasingSite {
     return rows;
   }
 
-  void judge(Servers& servers, const EraseResult& result, const ModelledErasure& model, const std::string& held,
+  void judge(Servers& servers, const EraseResult& result, const ModelledErasure& model, const std::string& held, const std::string& held_before,
              const filter::Selection& selection) {
     // It takes up one that has left a held snapshot.
     if (model.outcome == EraseResult::kAbsent && world_.seen.contains("erasure beside a hold")) return;
-    const bool is_hindered = selection.elsewhere == Elsewhere::kChoose && model.with_other_names.contains(held);
+    const bool is_hindered = selection.elsewhere == Elsewhere::kChoose && model.with_other_names.contains(held_before);
     if (result.outcome != (is_hindered ? EraseResult::kRefused : model.outcome))
       fail(Fault::kFailed, "the erasure has the outcome {}, not {}: {}", int{result.outcome}, int{model.outcome},
            result.refusal);
@@ -314,6 +343,7 @@ class ErasingSite {
   World& world_;
   Cluster& cluster_;
   Nemesis& nemesis_;
+  bool holds_late_;
   MemoryFilesystem filesystem_;
   std::vector<std::unique_ptr<Source>> sources_;
   std::vector<std::unique_ptr<Repository>> origins_;
@@ -328,6 +358,8 @@ class ErasingSite {
 
 }  // namespace
 
-void erasuresWorkload(Simulation& simulation) { ErasingSite(simulation).live(); }
+void erasuresWorkload(Simulation& simulation) { ErasingSite(simulation, /*holds_late=*/false).live(); }
+
+void lateHoldWorkload(Simulation& simulation) { ErasingSite(simulation, /*holds_late=*/true).live(); }
 
 }  // namespace sheaf::sim

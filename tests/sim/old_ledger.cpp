@@ -3,6 +3,7 @@
 
 #include "backup/program.h"
 #include "base/warnings.h"
+#include "engine/local.h"
 #include "engine/survey.h"
 #include "repository/config.h"
 #include "sim/archive.h"
@@ -44,7 +45,7 @@ class Site {
   void live() {
     const WarningListener listener([this](const std::string& message) { world_.trace("warns: {}", message); });
     for (uint64_t nights = world_.between(1, 3); nights > 0; --nights) {
-      if (!within(20min, [this] { backUp(); })) fail(Fault::kFailed, "the night does not end");
+      if (!within(20min, [this] { cluster_.revives_runs ? backUpAfterRevival() : backUp(); })) fail(Fault::kFailed, "the night does not end");
       archive_.checkSnapshots();
       requireAllSegments();
       change();
@@ -94,18 +95,24 @@ class Site {
     rebuildLedger(repository);
   }
 
-  void backUp() {
-    Oracle oracle(filesystem_);
-    const BackupParameters parameters{
-        .name = kName, .location = "/site", .identity = "memory", .reader = "sheaf", .started = wallClock()};
-    cluster_.command([this](Repository& repository, Workspace&) { admit(repository); });
-    const auto make = [this](auto& repository, ByteView bytes, auto& services) {
+  static BackupParameters parametersNow() {
+    return {.name = kName, .location = "/site", .identity = "memory", .reader = "sheaf", .started = wallClock()};
+  }
+
+  Run drive(const BackupParameters& parameters) {
+    return cluster_.drive(jobs_, kRunName, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
       sources_.push_back(makeMemorySource(filesystem_));
       return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services);
-    };
+    });
+  }
+
+  void backUp() {
+    Oracle oracle(filesystem_);
+    const BackupParameters parameters = parametersNow();
+    cluster_.command([this](Repository& repository, Workspace&) { admit(repository); });
     // An old ledger may show an earlier night as it published. A backup finishes that first.
     if (findRun(cluster_.records, kRunName).value_or(Run{}).state == Run::kDecided)
-      cluster_.drive(jobs_, kRunName, encode(parameters), make);
+      drive(parameters);
     is_over_ = false;
     cluster_.files_withdrawn = 0;
     Group mishap;
@@ -113,7 +120,7 @@ class Site {
       strikes_publisher_ ? pausePublisher() : awaitAnyMoment();
       loseLedger();
     });
-    const Run run = cluster_.drive(jobs_, kRunName, encode(parameters), make);
+    const Run run = drive(parameters);
     is_over_ = true;
     wrote_.notifyAll();
     mishap.wait();
@@ -124,6 +131,69 @@ class Site {
     if (info.sequence > 1 && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "the night could not go on in the log");
     archive_.note(info);
+  }
+
+  // The run may make a snapshot or not, but whatever is listed must be whole.
+  void backUpAfterRevival() {
+    Oracle oracle(filesystem_);
+    const BackupParameters parameters = parametersNow();
+    is_over_ = false;
+    Group mishap;
+    Group pruning;
+    mishap.spawn([&] {
+      world_.chance(0.5) ? pausePublisher() : wrote_.await([this] { return is_over_ || hasAcknowledged(); });
+      giveUpAndRevive(pruning);
+    });
+    drive(parameters);
+    is_over_ = true;
+    wrote_.notifyAll();
+    mishap.wait();
+    Run run;
+    // One that the old ledger shows as decided may be of before the night.
+    for (int closed = 0; closed < 2; closed += run.state == Run::kClosed ? 1 : 0) {
+      cluster_.command([this](Repository& repository, Workspace&) { admit(repository); });
+      run = drive(parameters);
+    }
+    pruning.wait();
+    for (const SnapshotInfo& info : cluster_.truth.snapshots()) archive_.note(info);
+    if (const std::string broken = oracle.check(cluster_.truth, cluster_.truth.findSnapshot(run.id)); !broken.empty())
+      fail(Fault::kFailed, "{}", broken);
+  }
+
+  void giveUpAndRevive(Group& pruning) {
+    const Run run = findRun(cluster_.records, kRunName).value();
+    if (!run.live()) return;
+    ++world_.seen[run.state == Run::kDecided ? "revived while publishing" : "revived while open"];
+    const SimLedger::Copy live = cluster_.ledger.copy();
+    for (SimProcess* process : std::vector(world_.processes)) {
+      if (world_.chance(0.7)) process->pause(world_.spread(1s, kLongestFault));
+    }
+    // A decided run is given up in a ledger that has lost the decision. An abort may be killed before it has tidied.
+    auto [record, version] = readRecord<Run>(cluster_.records, runKey(kRunName));
+    world_.trace("FAULT the run is given up");
+    if (run.state == Run::kOpen && world_.chance(0.3)) {
+      abortRun(cluster_.records, kRunName);
+    } else {
+      record.state = Run::kAborted;
+      prepareSwap(cluster_.records, runKey(kRunName), version, record)();
+    }
+    pruning.spawn([this] {
+      cluster_.command([this](Repository& repository, Workspace&) {
+        admit(repository);
+        const std::unique_ptr<Store> scratch = makeMemoryStore();
+        SegmentCache cache(*scratch, repository.sealer());
+        Services services{randomName(), repository.sealer(), cache};
+        // It refuses a ledger that is older than the store.
+        tolerate(Fault::kFailed,
+                 [&] { runLocally(*makePrune(repository, encode(PruneParameters{}), services), {}, services, *scratch); });
+      });
+    });
+    sleepFor(world_.usual_latency * static_cast<int64_t>(world_.below(300)));
+    for (SimProcess* process : std::vector(world_.processes)) {
+      if (process->name.starts_with("command") && world_.chance(0.5)) process->pause(world_.spread(1s, kLongestFault));
+    }
+    world_.trace("FAULT the ledger goes back");
+    cluster_.ledger.putBack(live);
   }
 
   bool hasAcknowledged() {
@@ -216,5 +286,10 @@ class Site {
 void oldLedgerWorkload(Simulation& simulation) { Site(simulation, /*strikes_publisher=*/false).live(); }
 
 void latePublisherWorkload(Simulation& simulation) { Site(simulation, /*strikes_publisher=*/true).live(); }
+
+void revivedRunWorkload(Simulation& simulation) {
+  simulation.cluster.revives_runs = true;
+  Site(simulation, /*strikes_publisher=*/true).live();
+}
 
 }  // namespace sheaf::sim

@@ -74,6 +74,14 @@ TEST(Simulator, NoSnapshotChangesAfterItsLeadWasPaused) {
   sweepUntilSeen(latePublisherWorkload, "late-publisher", 40, {"lost while publishing", "rebuilt ledger", "prune"});
 }
 
+TEST(Simulator, ARunThatAPruneTookForDeadStaysSo) {
+  sweepUntilSeen(revivedRunWorkload, "revived-run", 30, {"revived while open", "revived while publishing"});
+}
+
+TEST(Simulator, AHoldBesideAnErasureIsRefusedOrKept) {
+  sweepUntilSeen(lateHoldWorkload, "late-hold", 6, {"late hold", "hold refused"});
+}
+
 TEST(Simulator, ANewLeadHearsOfACommitThatTheLedgerHasLost) { sweep(oldLedgerWorkload, "old-ledger", 1, 91019071); }
 
 TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {

@@ -40,6 +40,8 @@ void lostStageWorkload(Simulation& simulation);
 void oldLedgerWorkload(Simulation& simulation);
 // The same, always while the lead is paused in the midst of publishing.
 void latePublisherWorkload(Simulation& simulation);
+// A backup is given up, and a slow prune begins. Then the ledger goes back to where the backup was live.
+void revivedRunWorkload(Simulation& simulation);
 // One server of the source is down. However many jobs pass its tasks around, the night waits for it once.
 void outageWorkload(Simulation& simulation);
 // One machine loses its link to one server of the source. The others must save all that lies there.
@@ -52,6 +54,8 @@ void nightsWorkload(Simulation& simulation);
 // The same with many large files, in a cold repository and a cold copy. It ends in a restore from tape.
 void tapeWorkload(Simulation& simulation);
 void erasuresWorkload(Simulation& simulation);
+// The same, with a hold that is placed while each erasure publishes.
+void lateHoldWorkload(Simulation& simulation);
 
 struct Trial {
   std::string failure;  // empty if it passed

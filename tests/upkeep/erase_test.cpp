@@ -218,6 +218,57 @@ TEST(Erase, NeverTakesWhatAHoldThatWasPausedAtAnyCallHasPromised) {
       /*least_calls=*/2);
 }
 
+TEST(Erase, LeavesWhatAHoldAtAnyOfItsCallsHasPromised) {
+  for (const bool is_killed : {false, true}) {
+    sweep([&](ErasingSite& site, uint64_t call) {
+      const SnapshotInfo last = site.repository.snapshots().back();
+      bool is_held = false;
+      const auto hold = [&] {
+        is_held = tolerate(Fault::kNotFound, [&] { placeHold(site.repository, last, "court"); });
+        if (is_killed) fail(Fault::kExpired, "killed");
+      };
+      if (!site.interrupt(call, hold, [&] { site.erase(); })) return false;
+      if (is_killed) site.erase();
+      site.prune(0);
+      EXPECT_EQ(site.repository.listing().back().holds.empty(), !is_held);
+      EXPECT_EQ(site.read(site.repository.snapshots().back()).contains(kErased), is_held);
+      EXPECT_EQ(listErasures(site.repository).back().leavesNothing(), !is_held);
+      return true;
+    });
+  }
+}
+
+TEST(Erase, ThatHasStoppedBeforeAnEntryHoldsUpNoRestore) {
+  simulate(0, [] {
+    ErasingSite site;
+    const SnapshotInfo first = site.repository.snapshots().front();
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "put" && key.find("-v1.") != std::string::npos) fail(Fault::kExpired, "killed");
+    };
+    EXPECT_EQ(faultOf([&] { site.erase(); }), Fault::kExpired);
+    site.store.before = [](auto, auto&) {};
+    EXPECT_THAT(errorOf([&] { placeHold(site.repository, first, "court"); }).what(), testing::HasSubstr("erase"));
+    holdForRun(site.repository, first, "restore", "");
+    site.erase();
+    site.expectErasedAndPruned();
+  });
+}
+
+TEST(Erase, ThatHasLostItsLastStageBlamesNoHold) {
+  simulate(0, [] {
+    ErasingSite site;
+    const EraseParameters parameters{"home", selectionOfPath(site.repository.sealer(), Site::nameOf(kErased))};
+    const Stage ending{.state = site.drive(makeErase, kEraseKind, parameters).state, .last = true};
+    SegmentCache cache(site.store, site.repository.sealer());
+    Services services{listErasures(site.repository).at(0).id, site.repository.sealer(), cache};
+    const auto conclude = [&] { makeErase(site.repository, encode(parameters), services)->conclude(ending); };
+    conclude();
+    removeWithTwins(site.store, listKeys(site.store, "erasures/"));
+    EXPECT_EQ(faultOf(conclude), Fault::kDamaged);
+    EXPECT_TRUE(listErasures(site.repository).empty());
+  });
+}
+
 TEST(Erase, LeavesASnapshotThatIsHeldBeforeItPublishes) {
   simulate(0, [] {
     ErasingSite site;

@@ -135,6 +135,22 @@ TEST(Publishing, AnEditionThatLandsLateIsWholeAndReplacesNoOther) {
   }
 }
 
+TEST(Publishing, AnEditionThatWasPrunedIsNotListedThoughTheLedgerHasItsDecisionAgain) {
+  atEachRequest([](Paused& site, size_t request) {
+    Snapshot edition = site.repository.load(site.first);
+    ++edition.info.edition;
+    site.store.put(stored::kRunStates.folder(site.run) + "stage", "x");
+    const SnapshotInfo lost = site.repository.stageManifest(edition, site.run);
+    const Listed listed = readListing(site.repository).at(0);
+    const auto erase = [&](const Publisher& lead) {
+      tolerate(Fault::kDamaged, [&] { site.repository.publishEdition(listed, lost, {lead.run}); });
+    };
+    if (!site.interrupt(request, erase, [&] { site.prune(); })) return false;
+    site.expectAllRestore();
+    return true;
+  });
+}
+
 TEST(Publishing, NeitherJunkNorAVoteForADamagedManifestStopsIt) {
   simulate(1, [] {
     Paused site;
