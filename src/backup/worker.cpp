@@ -9,6 +9,7 @@
 #include "backup/keep/tidy.h"
 #include "backup/list/following.h"
 #include "backup/night/closing.h"
+#include "backup/night/live_ways.h"
 #include "backup/night/reread.h"
 #include "backup/night/unplaced_mounts.h"
 #include "backup/relist/passes.h"
@@ -48,6 +49,7 @@ class BackupWorker final : public Worker {
     addDamageTasks(kinds_, walk_);
     addDatingTasks(kinds_, walk_);
     addUnplacedMountTasks(kinds_, walk_);
+    addLiveWayTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
     addKeepingLostTasks(kinds_, context, stage, walk_);
     addNewRuleTasks(kinds_, context, walk_);
@@ -64,7 +66,8 @@ class BackupWorker final : public Worker {
   size_t width() const override { return source_.info().width; }
 
   void run(const Task& task, Step& step) override {
-    if (closer_.closing() ? closer_.admits(task) : !log_watch_.drops(task, step)) kinds_.run(task, step);
+    if (closer_.closing() ? closer_.admits(task) : !log_watch_.drops(task, step))
+      source_.owners->runChecked(step, source_.throttle(), [&] { kinds_.run(task, step); });
     closer_.account(task, step);
   }
 

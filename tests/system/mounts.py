@@ -19,14 +19,17 @@ def unmount(path: Path) -> None:
     run("umount", "--recursive", "--lazy", path, code=None)
 
 
+IN_MEMORY = ("tmpfs", "ramfs")
+
+
 class Local:
-    """A new ext4, XFS or btrfs in an image file, or a tmpfs."""
+    """A new ext4, XFS or btrfs in an image file, or a tmpfs or ramfs."""
 
     def __init__(self, folder: Path, kind: str, path: Path | None = None, size: str = "2G") -> None:
         self.kind, self.image, self.path = kind, folder / "image", path or folder / "mount"
         folder.mkdir(parents=True)
         self.path.mkdir(parents=True, exist_ok=True)
-        if kind != "tmpfs":
+        if kind not in IN_MEMORY:
             run("truncate", f"--size={size}", self.image)
             run(f"mkfs.{kind}", "-q", self.image)
         if (refusal := self.mount()) is not None:
@@ -34,7 +37,7 @@ class Local:
 
     def mount(self, device: object = None) -> str | None:
         """Returns why not, if it can't. Every read moves the atime here, unless the reader prevents it."""
-        what: list[object] = ["-t", "tmpfs", "tmpfs"] if self.kind == "tmpfs" else [device or self.image]
+        what: list[object] = ["-t", self.kind, self.kind] if self.kind in IN_MEMORY else [device or self.image]
         result = run("mount", "-o", "strictatime", *what, self.path, code=None)
         return result.stderr if result.code else None
 

@@ -122,13 +122,21 @@ void unlistIfTrulyClosed(Walk& walk, const Previous& previous, const Attributes&
   if (rows.row() && !isTonights(walk, *rows.row())) step.erase(kNotesTable, key);
 }
 
-void confirmOwner(Walk& walk, const Handle& handle, const std::optional<Previous>& previous, Capture& capture) {
+void confirmOwner(Walk& walk, const Handle& known, const std::optional<Previous>& previous, Capture& capture,
+                  const Step& step) {
+  OwnerDoubts& owners = *walk.source.owners;
   const Attributes& shown = capture.attributes;
-  const Attributes* last = previous && previous->id == handle.id ? &previous->record.attributes : nullptr;
-  if (shown.type == FileType::kUnknown || !walk.source.owners->doubts(shown, last)) return;
-  const bool is_as_saved = last != nullptr && last->uid == shown.uid && last->gid == shown.gid &&
-                           !walk.table(kNotesTable).get(noteKey({.reason = Note::kLacksAttributes, .id = handle.id}));
-  if (!is_as_saved) walk.source.owners->ask(capture.handle.id ? capture.handle : handle, capture);
+  if (shown.type == FileType::kUnknown) return;
+  const Handle& handle = capture.handle.id ? capture.handle : known;
+  const Attributes* last = previous && previous->id == known.id ? &previous->record.attributes : nullptr;
+  const bool is_as_saved = last != nullptr && last->uid == shown.uid && last->gid == shown.gid;
+  const auto was_listed = [&] {
+    return walk.table(kNotesTable).get(noteKey({.reason = Note::kLacksAttributes, .id = known.id})).has_value();
+  };
+  if (owners.isSuspect(step, handle.id) || (owners.doubts(shown, last) && (!is_as_saved || was_listed())))
+    return owners.ask(handle, capture);
+  if (!is_as_saved || last->ctime != shown.ctime || !previous->record.settled)
+    owners.wantSecondLook(step, handle, shown);
 }
 
 bool mayBeWrittenLate(const BackupState& state, const Attributes& attributes) {
@@ -382,7 +390,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   }
   if (previous && previous->id == id && !walk.source.info().trust.all_xattrs)
     keepHiddenXattrs(previous->record, attributes);
-  confirmOwner(walk, file.node.handle, previous, capture);
+  confirmOwner(walk, file.node.handle, previous, capture, step);
   if (previous && previous->id == id && outcome.ok() && file.reading != FileTask::kSpare)
     unlistIfTrulyClosed(walk, *previous, attributes, step);
   if (previous && previous->id == id && capture.lacks == EOVERFLOW)
