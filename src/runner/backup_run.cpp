@@ -16,7 +16,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   if (parameters.reader.empty()) parameters.reader = logReader(access.id, parameters.name);
   if (const auto last = caller.repository().newest(parameters.name); last && !last->extract_of.empty())
     fail(Fault::kUsage, "{} holds the extracts of {}: give the source another --name", last->source, last->extract_of);
-  finishErasure(runner, parameters.name);
+  finishErasure(caller.repository(), runner, parameters.name);
   const auto prepare = [&](NewRun& run) {
     const std::optional<SnapshotInfo> head = snapshotToBuildOn(caller.repository(), parameters);
     if (head) requireKinship(caller.repository(), source, parameters, *head);

@@ -72,7 +72,7 @@ class Pull {
 
   CopyOutcome run() && {
     for (const Run& run : listRuns(runner_.workspace())) {
-      if (run.kind == kEraseKind && run.live()) finishErasure(runner_, run.name.substr(eraseRunName("").size()));
+      if (run.kind == kEraseKind && run.live()) finishErasure(copy_, runner_, run.name.substr(eraseRunName("").size()));
     }
     bringTrails();
     const size_t holds_before = countLastingHolds(copy_);

@@ -1,6 +1,7 @@
 #include "runner/erase_run.h"
 
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "browse/snapshot_reader.h"
 #include "engine/records.h"
 #include "monitor/standing.h"
@@ -143,12 +144,17 @@ void tidyAfterErasure(Repository& repository, const RunReport& report) {
   }
 }
 
-void finishErasure(Runner& runner, const std::string& source) {
+void finishErasure(Repository& repository, Runner& runner, const std::string& source) {
   const std::optional<Run> run = findRun(runner.workspace(), eraseRunName(source));
   if (!run || run->state != Run::kDecided) return;
   const RunReport report = runner.join(withParameters(runner.workspace(), *run));
   if (report.exit != Exit::kComplete)
     fail(Fault::kUnavailable, "{} must be finished first: {}", run->name, report.failure);
+  try {
+    tidyAfterErasure(repository, report);
+  } catch (const Error& error) {
+    warnUser(fmt::format("records may still name what {} has erased, so repeat that command: {}", run->name, error.what()));
+  }
 }
 
 }  // namespace sheaf

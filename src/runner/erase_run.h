@@ -10,6 +10,6 @@ RunReport runErase(Caller& caller, const EraseParameters& parameters, const Runn
 void tidyAfterErasure(Repository& repository, const RunReport& report);
 
 // For a command that will build on the source's snapshots: finishes an erasure that was stopped while it published.
-void finishErasure(Runner& runner, const std::string& source);
+void finishErasure(Repository& repository, Runner& runner, const std::string& source);
 
 }  // namespace sheaf

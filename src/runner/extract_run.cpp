@@ -11,7 +11,7 @@ namespace sheaf {
 RunReport runExtracts(Caller& caller, const ExtractParameters& parameters, const RunnerOptions& options) {
   beginWriting(caller.repository(), Use::kWrite);
   Runner runner(caller, options);
-  finishErasure(runner, parameters.source);
+  finishErasure(caller.repository(), runner, parameters.source);
   for (;;) {
     const OpenedRun opened = runner.open({extractRunName(parameters.source), kExtractKind, encode(parameters)});
     RunReport report = runner.drive(opened.run);

@@ -168,7 +168,7 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   } catch (const NewRunWanted&) {  // NOLINT(bugprone-empty-catch): judged below
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
-  if (revives_runs && run.live()) {
+  if (given_up.contains(run.id) && run.live()) {
     run.state = Run::kAborted;
     drive.ended.notifyAll();
   }
@@ -184,6 +184,8 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
 bool Cluster::hasTrueCause(const Error& error, const Drive& drive, Instant job_began) const {
   const std::string_view message = error.what();
   if (message == "the run has ended, and another has taken its place") return !drive.run.live();
+  // It loses its objects and its place at any moment.
+  if (given_up.contains(drive.run.id)) return true;
   if (message.starts_with("the ledger no longer knows this run")) return ledger_losses_ > drive.earlier_losses;
   constexpr std::string_view kTooOld = "the ledger is older than the store: it does not know snapshot ";
   if (!message.starts_with(kTooOld) || !had_lost_head) return false;
@@ -210,7 +212,7 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         return;
       }
       if (!ended || !drive.run.live()) return;
-      if (ended->live() || (!revives_runs && encode(*ended) != encode(findRun(drive.servers.records, ended->name).value()))) {
+      if (ended->live() || (!given_up.contains(ended->id) && encode(*ended) != encode(findRun(drive.servers.records, ended->name).value()))) {
         world.complain("a job has told of an end that the ledger does not have");
       }
       drive.run = *ended;

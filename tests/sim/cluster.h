@@ -60,7 +60,7 @@ class Cluster : public Servers {
   bool outlives_ledger = false;  // every run, as a backup does
   uint64_t files_withdrawn = 0;  // from the source after the run had gone back, so it cannot read them again
   bool driven = true;            // or all jobs only join, and go by the run's clock
-  bool revives_runs = false;     // which were given up, so that an end is not for good
+  std::set<std::string> given_up;  // runs that an old ledger may show as live again
   std::map<std::string, Counters> decided_with;  // for runs whose records the ledger has lost since
   // What a backup does before it opens its run.
   std::function<void(Repository&)> repeat_command;

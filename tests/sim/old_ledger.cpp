@@ -42,10 +42,10 @@ class Site {
   }
   ~Site() { cluster_.ledger.watchers.pop_back(); }
 
-  void live() {
+  void live(bool revives = false) {
     const WarningListener listener([this](const std::string& message) { world_.trace("warns: {}", message); });
     for (uint64_t nights = world_.between(1, 3); nights > 0; --nights) {
-      if (!within(20min, [this] { cluster_.revives_runs ? backUpAfterRevival() : backUp(); })) fail(Fault::kFailed, "the night does not end");
+      if (!within(20min, [&] { revives ? backUpAfterRevival() : backUp(); })) fail(Fault::kFailed, "the night does not end");
       archive_.checkSnapshots();
       requireAllSegments();
       change();
@@ -192,6 +192,7 @@ class Site {
     // A decided run is given up in a ledger that has lost the decision. An abort may be killed before it has tidied.
     auto [record, version] = readRecord<Run>(cluster_.records, runKey(kRunName));
     world_.trace("FAULT the run is given up");
+    cluster_.given_up.insert(run.id);
     if (run.state == Run::kOpen && world_.chance(0.3)) {
       abortRun(cluster_.records, kRunName);
     } else {
@@ -311,8 +312,7 @@ void oldLedgerWorkload(Simulation& simulation) { Site(simulation, /*strikes_publ
 void latePublisherWorkload(Simulation& simulation) { Site(simulation, /*strikes_publisher=*/true).live(); }
 
 void revivedRunWorkload(Simulation& simulation) {
-  simulation.cluster.revives_runs = true;
-  Site(simulation, /*strikes_publisher=*/true).live();
+  Site(simulation, /*strikes_publisher=*/true).live(/*revives=*/true);
 }
 
 }  // namespace sheaf::sim

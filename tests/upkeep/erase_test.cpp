@@ -254,6 +254,20 @@ TEST(Erase, ThatHasStoppedBeforeAnEntryHoldsUpNoRestore) {
   });
 }
 
+TEST(Erase, EndsItsRunWithKeysThatMayNotDeleteAndSaysThatItIsUnfinished) {
+  simulate(0, [] {
+    ErasingSite site;
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "remove" && key.find("snapshots/") != std::string::npos) fail(Fault::kDenied, "denied");
+    };
+    site.erase();
+    EXPECT_FALSE(listErasures(site.repository).at(0).is_finished);
+    site.store.before = [](auto, auto&) {};
+    site.erase();
+    site.expectErasedAndPruned();
+  });
+}
+
 TEST(Erase, ThatHasLostItsLastStageBlamesNoHold) {
   simulate(0, [] {
     ErasingSite site;

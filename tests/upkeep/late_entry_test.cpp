@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "engine/records.h"
+#include "repository/holds.h"
 #include "upkeep/site.h"
 #include "upkeep/writing.h"
 
@@ -149,6 +150,31 @@ TEST(Publishing, AnEditionThatWasPrunedIsNotListedThoughTheLedgerHasItsDecisionA
     site.expectAllRestore();
     return true;
   });
+}
+
+TEST(Publishing, AHeadWithoutAnEntryGetsOneThoughAHoldShowsIt) {
+  enum Next : uint8_t { kResumed, kRebuilt, kReplaced, kReplacedWithoutHold };
+  for (const Next next : {kResumed, kRebuilt, kReplaced, kReplacedWithoutHold}) {
+    SCOPED_TRACE(next);
+    simulate(1, [&] {
+      Paused site;
+      const SnapshotInfo head = site.stage();
+      site.store.before = [](std::string_view call, const std::string& key) {
+        if (call == "put" && key.find("snapshots/") != std::string::npos) fail(Fault::kExpired, "killed");
+      };
+      EXPECT_FALSE(tolerate(Fault::kExpired, [&] { site.repository.publish(head); }));
+      site.store.before = [](auto, auto&) {};
+      site.startRun(randomName());
+      if (next != kReplacedWithoutHold) holdForRun(site.repository, head, "restore", "");
+      if (next == kResumed) site.repository.publish(head);
+      if (next == kRebuilt) site.repository.relist(site.repository.listingUpTo(site.repository.heads()));
+      if (next >= kReplaced) site.publish();
+      releaseForRun(site.repository, "restore");
+      const std::vector<Listed> listing = readListing(site.repository);
+      ASSERT_GE(listing.size(), 2);
+      EXPECT_EQ(listing[1].entries.size(), 1);
+    });
+  }
 }
 
 TEST(Publishing, NeitherJunkNorAVoteForADamagedManifestStopsIt) {

@@ -3,6 +3,7 @@
 #include "backup/run/handover.h"
 #include "backup/run/parameters.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "browse/snapshot_reader.h"
 #include "engine/partition.h"
 #include "engine/resume_points.h"
@@ -133,7 +134,9 @@ class Erase final : public filter::Filter {
     }
     outwaitListingLag(store, "so that nobody overlooks the new editions");
     for (const Listed& listed : listingOf(repository.heads())) {
-      removeWithTwins(store, entriesBefore(listed, listed.edition()));
+      // A backup finishes the run, and needs only the new editions.
+      if (!tolerate(Fault::kDenied, [&] { removeWithTwins(store, entriesBefore(listed, listed.edition())); }))
+        return warnUser("the erasure stays unfinished, since these keys may not delete: repeat it with others");
       if (!editions.contains(listed.id) || listed.edition() < editions[listed.id].edition)
         noteAsLeft(listed, result.erasure);
     }
@@ -155,7 +158,7 @@ class Erase final : public filter::Filter {
     repository.addUnlistedTombstones(listing);
     for (Listed& listed : listing) {
       const std::vector<std::string> lapsed = takeLapsedHolds(repository, listed);
-      if (!parameters_.dry_run && !lapsed.empty()) releaseHolds(repository, {.holds = lapsed});
+      if (!parameters_.dry_run && !lapsed.empty()) tolerate(Fault::kDenied, [&] { releaseHolds(repository, {.holds = lapsed}); });
     }
     std::erase_if(listing, std::mem_fn(&Listed::forgotten));
     return listing;
