@@ -182,10 +182,10 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
 
 // By what the simulator has done and seen, and not by Sheaf's own checks.
 bool Cluster::hasTrueCause(const Error& error, const Drive& drive, Instant job_began) const {
-  const std::string_view message = error.what();
-  if (message == "the run has ended, and another has taken its place") return !drive.run.live();
   // It loses its objects and its place at any moment.
   if (given_up.contains(drive.run.id)) return true;
+  const std::string_view message = error.what();
+  if (message == "the run has ended, and another has taken its place") return !drive.run.live();
   if (message.starts_with("the ledger no longer knows this run")) return ledger_losses_ > drive.earlier_losses;
   constexpr std::string_view kTooOld = "the ledger is older than the store: it does not know snapshot ";
   if (!message.starts_with(kTooOld) || !had_lost_head) return false;
