@@ -57,7 +57,9 @@ bool canFill(Store& store, Sealer& sealer, const Seat& seat, const std::string& 
 
 // The ledger's answer explains the most. But it may have been put back to a time before a prune.
 void requireMayVote(Store& store, const std::string& manifest, const Publisher& publisher) {
-  const auto isThere = [&] { return tolerate(Fault::kNotFound, [&] { readEither(store, manifest, [](ByteView) {}); }); };
+  const auto isThere = [&] {
+    return tolerate(Fault::kNotFound, [&] { readEither(store, manifest, [](ByteView) {}); });
+  };
   const bool is_fenced = !publisher.run.empty() && isFenced(store, publisher.run);
   const bool is_lost = !is_fenced && !manifest.empty() && !awaitListed(store, manifest, isThere);
   publisher.require_decided();

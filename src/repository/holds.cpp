@@ -75,7 +75,8 @@ bool isLaterEditionChosen(Repository& repository, const SnapshotInfo& snapshot, 
 }
 
 std::string beingErased(const SnapshotInfo& snapshot) {
-  return fmt::format("`sheaf erase` is writing snapshot {} anew: let it end, or repeat it if it has stopped", snapshot.id);
+  return fmt::format("`sheaf erase` is writing snapshot {} anew: let it end, or repeat it if it has stopped",
+                     snapshot.id);
 }
 
 enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten, kBeingErased };
@@ -83,7 +84,7 @@ enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten, kBeingErased
 // A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back. Another hold
 // proves nothing: it may be as late.
 Lateness withdrawIfLate(Repository& repository, const std::string& key, const SnapshotInfo& snapshot,
-    bool is_being_erased) {
+                        bool is_being_erased) {
   for (const Listed& listed : readListing(repository, snapshot.source)) {
     if (listed.id != snapshot.id || (listed.tombstones.empty() && listed.edition() <= snapshot.edition)) continue;
     removeHolds(repository.store(), {key});
@@ -133,7 +134,8 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   hold.is_alarm = is_alarm;
   putSealed(repository.store(), repository.sealer(), key, hold);
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
-  const Lateness lateness = withdrawIfLate(repository, key, snapshot, isLaterEditionChosen(repository, snapshot, /*trusts_listing=*/false));
+  const Lateness lateness =
+      withdrawIfLate(repository, key, snapshot, isLaterEditionChosen(repository, snapshot, /*trusts_listing=*/false));
   if (lateness == Lateness::kBeingErased) fail(Fault::kNotFound, "{}", beingErased(snapshot));
   if (lateness != Lateness::kInTime) {
     fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,

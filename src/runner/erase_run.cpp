@@ -153,7 +153,8 @@ void finishErasure(Repository& repository, Runner& runner, const std::string& so
   try {
     tidyAfterErasure(repository, report);
   } catch (const Error& error) {
-    warnUser(fmt::format("records may still name what {} has erased, so repeat that command: {}", run->name, error.what()));
+    warnUser(
+        fmt::format("records may still name what {} has erased, so repeat that command: {}", run->name, error.what()));
   }
 }
 

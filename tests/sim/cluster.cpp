@@ -212,7 +212,8 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         return;
       }
       if (!ended || !drive.run.live()) return;
-      if (ended->live() || (!given_up.contains(ended->id) && encode(*ended) != encode(findRun(drive.servers.records, ended->name).value()))) {
+      if (ended->live() || (!given_up.contains(ended->id) &&
+                            encode(*ended) != encode(findRun(drive.servers.records, ended->name).value()))) {
         world.complain("a job has told of an end that the ledger does not have");
       }
       drive.run = *ended;

@@ -34,7 +34,7 @@ class ErasingSite {
       : world_(simulation.world),
         cluster_(simulation.cluster),
         nemesis_(simulation.nemesis),
- holds_late_(holds_late),
+        holds_late_(holds_late),
         filesystem_(world_.below(UINT64_MAX), {.names = world_.between(3, 6),
                                                .large_share = world_.chance(0.15) ? 0.1 : 0,
                                                .logged = world_.chance(0.6),
@@ -253,8 +253,8 @@ class ErasingSite {
         (rival && result.refusal.find(" is open") != std::string::npos)) {
       ++world_.seen[run.state == Run::kClosed ? "erasure refused for a run" : "erasure given up for a run"];
     } else {
-      judge(servers, result, ModelledErasure(searched(servers, result), path, parameters.selection), held.id, held_before,
-            parameters.selection);
+      judge(servers, result, ModelledErasure(searched(servers, result), path, parameters.selection), held.id,
+            held_before, parameters.selection);
     }
     checkSnapshots();
     for (const Listed& listed : truth.listing()) releaseHolds(truth, listed);
@@ -301,8 +301,8 @@ class ErasingSite {
     return rows;
   }
 
-  void judge(Servers& servers, const EraseResult& result, const ModelledErasure& model, const std::string& held, const std::string& held_before,
-             const filter::Selection& selection) {
+  void judge(Servers& servers, const EraseResult& result, const ModelledErasure& model, const std::string& held,
+             const std::string& held_before, const filter::Selection& selection) {
     // It takes up one that has left a held snapshot.
     if (model.outcome == EraseResult::kAbsent && world_.seen.contains("erasure beside a hold")) return;
     const bool is_hindered = selection.elsewhere == Elsewhere::kChoose && model.with_other_names.contains(held_before);

@@ -32,7 +32,7 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"lost-stage", lostStageWorkload},
                                                     {"old-ledger", oldLedgerWorkload},
                                                     {"late-publisher", latePublisherWorkload},
-{"revived-run", revivedRunWorkload},
+                                                    {"revived-run", revivedRunWorkload},
                                                     {"stuck", stuckUnderCapWorkload},
                                                     {"firewall", firewallWorkload},
                                                     {"takeover", takeoverWorkload},
@@ -43,7 +43,7 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"wide-outage", wideOutageWorkload},
                                                     {"tape", tapeWorkload},
                                                     {"erasures", erasuresWorkload},
-{"late-hold", lateHoldWorkload},
+                                                    {"late-hold", lateHoldWorkload},
                                                     {"nights", nightsWorkload}};
 
 // Shared by the worker processes.

@@ -45,7 +45,8 @@ class Site {
   void live(bool revives = false) {
     const WarningListener listener([this](const std::string& message) { world_.trace("warns: {}", message); });
     for (uint64_t nights = world_.between(1, 3); nights > 0; --nights) {
-      if (!within(20min, [&] { revives ? backUpAfterRevival() : backUp(); })) fail(Fault::kFailed, "the night does not end");
+      if (!within(20min, [&] { revives ? backUpAfterRevival() : backUp(); }))
+        fail(Fault::kFailed, "the night does not end");
       archive_.checkSnapshots();
       requireAllSegments();
       change();
@@ -121,10 +122,11 @@ class Site {
   }
 
   Run drive(const BackupParameters& parameters) {
-    return cluster_.drive(jobs_, kRunName, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
-      sources_.push_back(makeMemorySource(filesystem_));
-      return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services);
-    });
+    return cluster_.drive(jobs_, kRunName, encode(parameters),
+                          [this](auto& repository, ByteView bytes, auto& services) {
+                            sources_.push_back(makeMemorySource(filesystem_));
+                            return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services);
+                          });
   }
 
   void backUp() {
@@ -132,8 +134,7 @@ class Site {
     const BackupParameters parameters = parametersNow();
     cluster_.command([this](Repository& repository, Workspace&) { admit(repository); });
     // An old ledger may show an earlier night as it published. A backup finishes that first.
-    if (findRun(cluster_.records, kRunName).value_or(Run{}).state == Run::kDecided)
-      drive(parameters);
+    if (findRun(cluster_.records, kRunName).value_or(Run{}).state == Run::kDecided) drive(parameters);
     is_over_ = false;
     cluster_.files_withdrawn = 0;
     Group mishap;
@@ -206,8 +207,9 @@ class Site {
         SegmentCache cache(*scratch, repository.sealer());
         Services services{randomName(), repository.sealer(), cache};
         // It refuses a ledger that is older than the store.
-        tolerate(Fault::kFailed,
-                 [&] { runLocally(*makePrune(repository, encode(PruneParameters{}), services), {}, services, *scratch); });
+        tolerate(Fault::kFailed, [&] {
+          runLocally(*makePrune(repository, encode(PruneParameters{}), services), {}, services, *scratch);
+        });
       });
     });
     sleepFor(world_.usual_latency * static_cast<int64_t>(world_.below(300)));
@@ -311,8 +313,6 @@ void oldLedgerWorkload(Simulation& simulation) { Site(simulation, /*strikes_publ
 
 void latePublisherWorkload(Simulation& simulation) { Site(simulation, /*strikes_publisher=*/true).live(); }
 
-void revivedRunWorkload(Simulation& simulation) {
-  Site(simulation, /*strikes_publisher=*/true).live(/*revives=*/true);
-}
+void revivedRunWorkload(Simulation& simulation) { Site(simulation, /*strikes_publisher=*/true).live(/*revives=*/true); }
 
 }  // namespace sheaf::sim

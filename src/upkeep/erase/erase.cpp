@@ -158,7 +158,8 @@ class Erase final : public filter::Filter {
     repository.addUnlistedTombstones(listing);
     for (Listed& listed : listing) {
       const std::vector<std::string> lapsed = takeLapsedHolds(repository, listed);
-      if (!parameters_.dry_run && !lapsed.empty()) tolerate(Fault::kDenied, [&] { releaseHolds(repository, {.holds = lapsed}); });
+      if (!parameters_.dry_run && !lapsed.empty())
+        tolerate(Fault::kDenied, [&] { releaseHolds(repository, {.holds = lapsed}); });
     }
     std::erase_if(listing, std::mem_fn(&Listed::forgotten));
     return listing;
