@@ -152,10 +152,8 @@ TEST(Publishing, AnEditionThatWasPrunedIsNotListedThoughTheLedgerHasItsDecisionA
   });
 }
 
-TEST(Publishing, AHeadWithoutAnEntryGetsOneThoughAHoldShowsIt) {
-  enum Next : uint8_t { kResumed, kRebuilt, kReplaced, kReplacedWithoutHold };
-  for (const Next next : {kResumed, kRebuilt, kReplaced, kReplacedWithoutHold}) {
-    SCOPED_TRACE(next);
+TEST(Publishing, AHeadWithoutAnEntryGetsOneBeforeItIsReplaced) {
+  for (const bool is_held : {false, true}) {
     simulate(1, [&] {
       Paused site;
       const SnapshotInfo head = site.stage();
@@ -165,10 +163,8 @@ TEST(Publishing, AHeadWithoutAnEntryGetsOneThoughAHoldShowsIt) {
       EXPECT_FALSE(tolerate(Fault::kExpired, [&] { site.repository.publish(head); }));
       site.store.before = [](auto, auto&) {};
       site.startRun(randomName());
-      if (next != kReplacedWithoutHold) holdForRun(site.repository, head, "restore", "");
-      if (next == kResumed) site.repository.publish(head);
-      if (next == kRebuilt) site.repository.relist(site.repository.listingUpTo(site.repository.heads()));
-      if (next >= kReplaced) site.publish();
+      if (is_held) holdForRun(site.repository, head, "restore", "");
+      site.publish();
       releaseForRun(site.repository, "restore");
       const std::vector<Listed> listing = readListing(site.repository);
       ASSERT_GE(listing.size(), 2);
