@@ -10,3 +10,5 @@ The next lead took it for published, and so did `rebuild-ledger`. The restore re
 **Fix** (`lacksEntry` in `repository/listing.h`). Only an entry or a tombstone shows that a snapshot has been listed. A head with nothing but holds counts as unlisted, so publishing, `abort`, `forget` and a rebuild give it its entry, and `check` reports it.
 
 **Tests.** `HeldHead.*`.
+
+**The same mistake elsewhere.** A head without an entry was lost as soon as the next snapshot replaced it, if its run was lost too. A publisher now lists such a head first. `Publishing.AHeadWithoutAnEntryGetsOneBeforeItIsReplaced` shows it.
