@@ -7,6 +7,7 @@
 
 #include "base/retry.h"
 #include "format/snapshot.h"
+#include "repository/fences.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 
@@ -52,6 +53,18 @@ bool canFill(Store& store, Sealer& sealer, const Seat& seat, const std::string& 
   const auto read = [&] { info = getSealed<Snapshot>(store, sealer, manifest).info; };
   tolerate(Fault::kDamaged, [&] { awaitListed(store, manifest, [&] { return tolerate(Fault::kNotFound, read); }); });
   return seat == Seat{info.source, info.sequence, info.edition};
+}
+
+// The ledger's answer explains the most. But it may have been put back to a time before a prune.
+void requireMayVote(Store& store, const std::string& manifest, const Publisher& publisher) {
+  const auto isThere = [&] {
+    return tolerate(Fault::kNotFound, [&] { readEither(store, manifest, [](ByteView) {}); });
+  };
+  const bool is_fenced = !publisher.run.empty() && isFenced(store, publisher.run);
+  const bool is_lost = !is_fenced && !manifest.empty() && !awaitListed(store, manifest, isThere);
+  publisher.require_decided();
+  if (is_fenced) failAsFenced();
+  if (is_lost) fail(Fault::kDamaged, "{} is missing, and cannot be published", manifest);
 }
 
 }  // namespace
@@ -103,7 +116,7 @@ std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const
     if (seen.highest <= ballot) {
       std::string choice = seen.manifest;
       if (choice.empty() || !canFill(store, sealer, seat, choice)) {
-        publisher.require_decided();
+        requireMayVote(store, manifest, publisher);
         choice = manifest;
       }
       store.put(fmt::format("{}-{}", key, voteFor(choice)), {});

@@ -168,6 +168,10 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
   } catch (const NewRunWanted&) {  // NOLINT(bugprone-empty-catch): judged below
   }
   const std::optional<Run> latest = findRun(drive.servers.records, run.name);
+  if (given_up.contains(run.id) && run.live()) {
+    run.state = Run::kAborted;
+    drive.ended.notifyAll();
+  }
   if (!run.live() || (latest && latest->id == run.id && !latest->live())) return;
   if (!tolerate(Fault::kNotFound, [&] { drive.servers.truth.findSnapshot(run.id); }))
     return world.complain("the run has begun anew");
@@ -178,6 +182,8 @@ void Cluster::repeatCommand(Repository& repository, Workspace& workspace, Drive&
 
 // By what the simulator has done and seen, and not by Sheaf's own checks.
 bool Cluster::hasTrueCause(const Error& error, const Drive& drive, Instant job_began) const {
+  // It loses its objects and its place at any moment.
+  if (given_up.contains(drive.run.id)) return true;
   const std::string_view message = error.what();
   if (message == "the run has ended, and another has taken its place") return !drive.run.live();
   if (message.starts_with("the ledger no longer knows this run")) return ledger_losses_ > drive.earlier_losses;
@@ -206,7 +212,8 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         return;
       }
       if (!ended || !drive.run.live()) return;
-      if (ended->live() || encode(*ended) != encode(findRun(drive.servers.records, ended->name).value())) {
+      if (ended->live() || (!given_up.contains(ended->id) &&
+                            encode(*ended) != encode(findRun(drive.servers.records, ended->name).value()))) {
         world.complain("a job has told of an end that the ledger does not have");
       }
       drive.run = *ended;

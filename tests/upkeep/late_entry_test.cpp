@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "engine/records.h"
+#include "repository/holds.h"
 #include "upkeep/site.h"
 #include "upkeep/writing.h"
 
@@ -131,6 +132,43 @@ TEST(Publishing, AnEditionThatLandsLateIsWholeAndReplacesNoOther) {
       EXPECT_TRUE(!is_repeated || site.repository.snapshots() == site.reported);
       site.expectAllRestore();
       return true;
+    });
+  }
+}
+
+TEST(Publishing, AnEditionThatWasPrunedIsNotListedThoughTheLedgerHasItsDecisionAgain) {
+  atEachRequest([](Paused& site, size_t request) {
+    Snapshot edition = site.repository.load(site.first);
+    ++edition.info.edition;
+    site.store.put(stored::kRunStates.folder(site.run) + "stage", "x");
+    const SnapshotInfo lost = site.repository.stageManifest(edition, site.run);
+    const Listed listed = readListing(site.repository).at(0);
+    const auto erase = [&](const Publisher& lead) {
+      tolerate(Fault::kDamaged, [&] { site.repository.publishEdition(listed, lost, {lead.run}); });
+    };
+    if (!site.interrupt(request, erase, [&] { site.prune(); })) return false;
+    site.expectAllRestore();
+    return true;
+  });
+}
+
+TEST(Publishing, AHeadWithoutAnEntryGetsOneBeforeItIsReplaced) {
+  for (const bool is_held : {false, true}) {
+    simulate(1, [&] {
+      Paused site;
+      const SnapshotInfo head = site.stage();
+      site.store.before = [](std::string_view call, const std::string& key) {
+        if (call == "put" && key.find("snapshots/") != std::string::npos) fail(Fault::kExpired, "killed");
+      };
+      EXPECT_FALSE(tolerate(Fault::kExpired, [&] { site.repository.publish(head); }));
+      site.store.before = [](auto, auto&) {};
+      site.startRun(randomName());
+      if (is_held) holdForRun(site.repository, head, "restore", "");
+      site.publish();
+      releaseForRun(site.repository, "restore");
+      const std::vector<Listed> listing = readListing(site.repository);
+      ASSERT_GE(listing.size(), 2);
+      EXPECT_EQ(listing[1].entries.size(), 1);
     });
   }
 }

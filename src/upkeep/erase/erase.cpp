@@ -3,6 +3,7 @@
 #include "backup/run/handover.h"
 #include "backup/run/parameters.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "browse/snapshot_reader.h"
 #include "engine/partition.h"
 #include "engine/resume_points.h"
@@ -118,20 +119,24 @@ class Erase final : public filter::Filter {
     auto result = decode<EraseResult>(last.state);
     if (result.outcome != EraseResult::kErased || parameters_.dry_run) return;
     Store& store = repository.store();
-    storeErasure(repository, result.erasure);
-    putWithTwin(store, unprunedKey(result.erasure), {});
     std::map<std::string, SnapshotInfo> editions;
     forEachPrepared(last, [&](ByteView prepared) {
       const auto info = decode<SnapshotInfo>(prepared);
       editions[info.id] = info;
     });
+    if (editions.empty() && !std::ranges::all_of(result.erasure.shares, &Erasure::Share::is_left))
+      return requireFinished(result.erasure);
+    storeErasure(repository, result.erasure);
+    putWithTwin(store, unprunedKey(result.erasure), {});
     for (const Listed& listed : listingOf(repository.heads())) {
       if (editions.contains(listed.id) && listed.holds.empty())
         repository.publishEdition(listed, editions[listed.id], {services.run, services.require_decided});
     }
     outwaitListingLag(store, "so that nobody overlooks the new editions");
     for (const Listed& listed : listingOf(repository.heads())) {
-      removeWithTwins(store, entriesBefore(listed, listed.edition()));
+      // A backup finishes the run, and needs only the new editions.
+      if (!tolerate(Fault::kDenied, [&] { removeWithTwins(store, entriesBefore(listed, listed.edition())); }))
+        return warnUser("the erasure stays unfinished, since these keys may not delete: repeat it with others");
       if (!editions.contains(listed.id) || listed.edition() < editions[listed.id].edition)
         noteAsLeft(listed, result.erasure);
     }
@@ -153,10 +158,21 @@ class Erase final : public filter::Filter {
     repository.addUnlistedTombstones(listing);
     for (Listed& listed : listing) {
       const std::vector<std::string> lapsed = takeLapsedHolds(repository, listed);
-      if (!parameters_.dry_run && !lapsed.empty()) releaseHolds(repository, {.holds = lapsed});
+      if (!parameters_.dry_run && !lapsed.empty())
+        tolerate(Fault::kDenied, [&] { releaseHolds(repository, {.holds = lapsed}); });
     }
     std::erase_if(listing, std::mem_fn(&Listed::forgotten));
     return listing;
+  }
+
+  // Its last stage has gone, as it does when the run ends. A ledger that was put back does not know that.
+  void requireFinished(const Erasure& erasure) {
+    const auto isFinished = [&] {
+      return std::ranges::any_of(listErasures(repository, erasure.source),
+                                 [&](const Erasure& other) { return other.id == erasure.id && other.is_finished; });
+    };
+    if (!awaitListed(repository.store(), "a receipt of the erasure", isFinished))
+      fail(Fault::kDamaged, "the erasure's run has lost its last stage");
   }
 
   static void noteAsLeft(const Listed& listed, Erasure& erasure) {
