@@ -10,7 +10,7 @@ A restore gives such rights to no directory that is there, and calls the directo
 **Not chosen.** A `partial` verdict: the snapshot is true to the disk, and one user's abandoned restore would fail every night. Saving the directory's earlier rights: it has a new id, and its predecessor may have gone many nights before.
 
 **Without xattrs**, as on NFS 3, there is no mark, and mode 1700 alone may be a user's choice: to list all such would keep a sound project from ever being proved. So the backup looks for a restore's `.sheaf-*` directory above, and then saves the mark that the directory would have had (`source/posix/unmarked.h`). It looks again each night, since the record's going moves no ctime below. A rarer mode would have changed what every resumed restore goes by.
-A user's own 1700 below an open restore is listed too, until that ends. Missed are a directory in a plain restore's last stage, when the record has gone; a record among over 100,000 names; and a mount that drops the sticky bit, as bindfs does.
+A user's own 1700 below an open restore is listed too, until that ends. Missed are a directory in a plain restore's last stage, when the record has gone, and a record among over 100,000 names.
 
 **Cost.** One note for each unfinished directory.
 

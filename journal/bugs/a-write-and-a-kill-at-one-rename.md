@@ -12,7 +12,8 @@
 | NFS, Lustre, FUSE, and a local filesystem that refuses the exchange | A hard link, before the rename |
 | Any, if a directory takes the name | A move |
 
-The link moves the old file's ctime. After a kill before the rename it would count as new work, so its digest is noted first, as for any linked file. Those notes go with the rename, if ids last. At first they always went, and on bindfs a linked file that looked like another lost its own: a tester's script showed up to 47 false `kept` in a restore.
+The link moves the old file's ctime. After a kill before the rename it would count as new work, so its place, looks and digest are noted first. That note goes with the rename.
+At first the notes of linked files served. Removing them took those of a file that looked alike, on bindfs, for up to 47 false `kept` in a restore. Leaving them, or only their directories, filled a tester's tight target.
 The same rule keeps a write to the heir, in the moment in which that is in sight before an exchange is taken back. The looks now include the xattrs, since a tester had lost two in that instant.
 
 | Not taken | Why |

@@ -26,4 +26,6 @@ Without an answer it waits 4 s, and leaves a key by which no walker asks until a
 
 **Open.** Without an answer a known owner is believed. A run that a joiner finishes alone gets the same answers on a sound site and on this one ([the proof](owners-on-another-mount.md#why-no-check-can-find-every-such-mount)), and to list all that it reads would put a remark on every restored file.
 
+A large file whose chunks are read on both machines can end as `busy`, since its version covers its owner. A tester lost one or two of six that way, also before the second look. To take the owner out would change every stored version, and to hand it to each reading was too large a change for this release. It has no test yet.
+
 **Tests.** `test_joiners_owners.py`. Its last test failed before, and is expected to fail without the command.

@@ -55,6 +55,17 @@ std::optional<Bytes> digestOf(TargetObject& file, const Attributes& status) try 
   return std::nullopt;
 }
 
+// That a file was an original when it was about to get a link in limbo. No cap covers the reading, and no checkpoint,
+// so a large file has none, and a kill just then keeps it.
+std::optional<Bytes> noteOnLinking(const TargetDirectory& in, ByteView name, TargetObject& file) {
+  constexpr uint64_t kMostBytesRead = kMiB;
+  const Attributes before = file.look().status;
+  if (before.size > kMostBytesRead && !file.dataVersion()) return std::nullopt;
+  const std::optional<Bytes> digest = digestOf(file, before);
+  if (!digest || file.status().ctime != before.ctime) return std::nullopt;
+  return Bytes(kPassingNote) + encode(in.handle.id) + encode(Bytes(name)) + noteOn(file, before) + *digest;
+}
+
 Bytes noteOnMode(const TargetObject& directory, uint32_t mode) {
   return "mode of " + encode(directory.handle().id) + encode(mode);
 }
@@ -171,7 +182,9 @@ Originals::Proof Originals::proofOf(const TargetDirectory& in, ByteView name, Ta
   const Census::Finding finding = census_.find(CensusEntry::ofName(in.handle.id, name, file, status));
   if (finding == Census::kAbsent || finding == Census::kDoubted || finding == Census::kOther) return Proof::kNone;
   if (finding != Census::kSameButCtime && isUnchanged(in, file, status)) return Proof::kUntouched;
-  return isAsNoted(file) ? Proof::kNoted : Proof::kNone;
+  if (isAsNoted(file)) return Proof::kNoted;
+  const std::optional<Bytes> linking = status.type == FileType::kRegular ? noteOnLinking(in, name, file) : std::nullopt;
+  return linking && hasNote(*linking) ? Proof::kNoted : Proof::kNone;
 }
 
 Overwrite Originals::ruleFor(const TargetDirectory& in, ByteView name, TargetObject& object, const Attributes& status) {
@@ -296,18 +309,14 @@ void Originals::noteQuiet(const TargetDirectory& in, TargetObject& directory) {
 
 void Originals::note(const TargetObject& object, const Attributes& attributes) { addNote(noteOn(object, attributes)); }
 
-// None if it has changed while it was read.
-std::vector<Bytes> Originals::notesOnFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes) {
+// False if it has changed while it was read.
+bool Originals::noteFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes) {
   const Bytes looks = noteOn(file, attributes);
   const std::optional<Bytes> digest = digestOf(file, attributes);
-  if (file.status().ctime != attributes.ctime || !isUnchanged(in, file, attributes)) return {};
-  return digest ? std::vector{noteOnContents(looks, *digest), noteOnContents(looks)} : std::vector{looks};
-}
-
-bool Originals::noteFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes) {
-  const std::vector<Bytes> notes = notesOnFile(in, file, attributes);
-  for (const Bytes& note : notes) addNote(note);
-  return !notes.empty();
+  if (file.status().ctime != attributes.ctime || !isUnchanged(in, file, attributes)) return false;
+  if (digest) addNote(noteOnContents(looks, *digest));
+  addNote(digest ? noteOnContents(looks) : looks);
+  return true;
 }
 
 // One of its other names may have yet to be replaced.
@@ -340,31 +349,22 @@ int Originals::unlink(const TargetDirectory& in, ByteView name, TargetObject& fi
 }
 
 // After a kill between the two, its ctime has moved. For one with several names, unlink() has seen to that.
-int Originals::linkIntoLimbo(const TargetDirectory& in, TargetObject& file, const Attributes& status,
+int Originals::linkIntoLimbo(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
                              absl::FunctionRef<int()> call) {
   if (status.links > 1) return call();
-  // No cap covers the reading, and no checkpoint. Without notes, such a kill only keeps the file.
-  constexpr uint64_t kMostBytesRead = kMiB;
-  const bool is_cheap = status.size <= kMostBytesRead || file.dataVersion();
-  std::vector<Bytes> notes;
-  if (parameters_.overwrite != Overwrite::kNever && is_cheap && isAsAtFirst(in, file, status)) {
-    Attributes attributes = file.attributes();
-    attributes.ctime = status.ctime;
-    notes = notesOnFile(in, file, attributes);
-  }
+  const bool is_original = parameters_.overwrite != Overwrite::kNever && isAsAtFirst(in, file, status);
+  const std::optional<Bytes> note = is_original ? noteOnLinking(in, name, file) : std::nullopt;
+  // Or the note would vouch for new work.
+  if (file.status().ctime != status.ctime) return EEXIST;
   try {
-    for (const Bytes& note : notes) addNote(note);
+    if (note) addNote(*note);
   } catch (const TargetError& failure) {
     // Replacing it may be what makes room.
     if (failure.error != ENOSPC && failure.error != EDQUOT) throw;
   }
   if (file.status().ctime != status.ctime) return EEXIST;
   if (const int error = call()) return error;
-  // Without an id, another file that looks alike has the same notes.
-  if (!file.hasLastingId()) return 0;
-  for (const Bytes& note : notes) {
-    if (unwritten_.erase(note) == 0) staging_.removeNote(note);
-  }
+  if (note && unwritten_.erase(*note) == 0) staging_.removeNote(*note);
   return 0;
 }
 

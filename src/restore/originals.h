@@ -66,7 +66,7 @@ class Originals {
   int unlink(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
              absl::FunctionRef<int()> call);
   // Around a call that gives a file another name before it takes the first away. Likewise.
-  int linkIntoLimbo(const TargetDirectory& in, TargetObject& file, const Attributes& status,
+  int linkIntoLimbo(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status,
                     absl::FunctionRef<int()> call);
 
   // The mode of a directory that is about to be opened to its owner; and that again, from the mode that it has got.
@@ -93,7 +93,6 @@ class Originals {
   // How a file is known to be an original.
   enum class Proof : uint8_t { kNone, kUntouched, kNoted };
   Proof proofOf(const TargetDirectory& in, ByteView name, TargetObject& file, const Attributes& status);
-  std::vector<Bytes> notesOnFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes);
   bool noteFile(const TargetDirectory& in, TargetObject& file, const Attributes& attributes);
   bool isAsNoted(TargetObject& file);
   Bytes noteOnQuiet(const TargetDirectory& in, TargetObject& directory, const Attributes& status) const;

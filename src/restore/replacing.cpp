@@ -42,7 +42,7 @@ class Replacement {
     if (error != ENOTSUP) return error;
     return takeName(context_, directory_, old_, [&] {
       if (old_.seen.status.type != FileType::kRegular) return rename(old_.seen);
-      return context_.originals.linkIntoLimbo(directory_.directory(), old_.object, old_.seen.status,
+      return context_.originals.linkIntoLimbo(directory_.directory(), old_.name, old_.object, old_.seen.status,
                                               [&] { return link(); });
     });
   }

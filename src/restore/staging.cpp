@@ -35,7 +35,7 @@ struct NotePath {
   explicit NotePath(ByteView note) {
     const XXH128_hash_t hash = XXH3_128bits(note.data(), note.size());
     name = fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-    directory = name.substr(0, 2);
+    directory = note.starts_with(kPassingNote) ? "00" : name.substr(0, 2);
   }
   Bytes directory;
   Bytes name;

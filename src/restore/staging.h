@@ -25,6 +25,9 @@ constexpr ByteView kStagingPrefix = ".sheaf-";
 // The end of a large file's temporary name, before its id.
 constexpr ByteView kFilledInfix = ".sheaf-for-";
 
+// The start of a note that is soon removed. These share one directory, so they leave no room taken.
+constexpr ByteView kPassingNote = "passing ";
+
 // The name below which the areas of that restore lie.
 Bytes topNameOf(ByteView restore);
 

@@ -97,7 +97,8 @@ void OwnerDoubts::exchange(Line& line, Batch& batch) {
   Ledger& ledger = repository_.ledger();
   Sealer& sealer = repository_.sealer();
   bool is_in_vain = false;
-  if (&line == &second_looks_) tolerateLedger([&] { is_in_vain = ledger.get(folder_ + kNoAnswers).version != Ledger::kAbsent; });
+  if (&line == &second_looks_)
+    tolerateLedger([&] { is_in_vain = ledger.get(folder_ + kNoAnswers).version != Ledger::kAbsent; });
   if (is_in_vain) return;
   const std::string key = folder_ + line.prefix + randomName();
   const std::string aside =

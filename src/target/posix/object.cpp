@@ -589,6 +589,9 @@ void completeDirectory(const Node& made, const Attributes& attributes) {
   const uint32_t mode = made.status(AT_STATX_DONT_SYNC).stx_mode & ALLPERMS;
   const bool as_made = (mode & ~(S_IRWXU | S_ISGID)) == (attributes.mode & ~S_IRWXU);
   if (as_made && (mode & S_IRWXU) != S_IRWXU) made.setMode(mode | S_IRWXU);
+  // bindfs makes none with the sticky bit, by which a later attempt knows its own.
+  if ((attributes.mode & S_ISVTX) != 0 && (mode & ~S_ISGID) == (attributes.mode & ~S_ISVTX))
+    made.setMode(mode | S_ISVTX);
   if (const std::optional<Bytes> mark = markOf(attributes)) markUnfinished(made, *mark);
 }
 

@@ -88,3 +88,15 @@ def test_a_repair_needs_no_room_for_its_census(repo, owned):
     os.utime(write(disk / "few/written", b"new work"), (1e9, 1e9))
     assert kept(repo(*command, *GO_ON, code=3)) == ["few/written"]
     assert (home / "few/damaged").read_bytes() == b"saved" * 200
+
+
+@needs_root
+def test_a_mount_whose_mkdir_drops_the_sticky_bit_has_its_directories_finished(repo, owned, tmp_path):
+    home = tree(owned(Remote, tmp_path / "export", True).path / "home", SAVED)
+    repo.backup(home, *ONE)
+    shutil.rmtree(home / "ann/thesis")
+    command = ("restore", "latest", home, *OVER, "--scratch", tmp_path / "scratch")
+    interrupt(start_until(repo, "files", *command))
+    shutil.rmtree(tmp_path / "scratch")
+    repo(*command, *GO_ON)
+    assert (home / "ann/thesis").stat().st_mode & 0o7777 == 0o755

@@ -8,7 +8,7 @@ import pytest
 from kernel import needs_strace
 from mounts import SimfsMount, needs_root
 from programs import BIN, wait_until
-from restore.scenes import ONE, Remote, remarks
+from restore.scenes import ONE, Remote, interrupt, remarks
 from restore.test_restore_among_moves import OVER, SAVED, tree
 from restore.test_restore_close_writes import held, let_go
 from restore.test_restore_hidden_writes import aged
@@ -44,6 +44,12 @@ def kill_after_rename(restore, file):
     restore.kill()
 
 
+def kill_before_rename(restore):
+    for pid in set(restore.pids()) - {restore.process.pid}:
+        os.kill(pid, signal.SIGKILL)
+    restore.kill()
+
+
 def files_of(top):
     return {str(path.relative_to(top)): path.read_bytes() for path in top.rglob("*") if path.is_file()}
 
@@ -72,9 +78,7 @@ def test_without_a_write_the_kill_costs_nothing(repo, top, tmp_path, renamed):
     if renamed:
         kill_after_rename(restore, file)
     else:
-        for pid in set(restore.pids()) - {restore.process.pid}:
-            os.kill(pid, signal.SIGKILL)
-        restore.kill()
+        kill_before_rename(restore)
         assert file.read_bytes() == b"damaged"
     repo(*command)
     assert files_of(top) == {"a/file": SAVED} and file.stat().st_nlink == 1
@@ -149,3 +153,30 @@ def test_a_large_file_is_replaced_unread(repo, top, tmp_path):
     trace = ("strace", "-f", "-o", log := tmp_path / "trace", "-P", file, "-e", "trace=pread64")
     repo.start("restore", "latest", top, *OVER, prefix=trace).wait()
     assert file.read_bytes() == SAVED and '"xxxx' not in log.read_text()
+
+
+@needs_root
+@pytest.mark.parametrize("where", ["server"])
+def test_a_replaced_file_leaves_no_note_that_takes_room(repo, top, tmp_path):
+    paths = [f"a/{number}" for number in range(60)]
+    tree(tmp_path / "source", b"saved", *paths)
+    for path in paths:
+        write(top / path, path.encode())
+    # The restore then stops with the first path done, and its notes in place.
+    order = write(tmp_path / "order", b"a\n")
+    write(tmp_path / "source/rest", SAVED)
+    repo.backup(tmp_path / "source", *ONE)
+    restore = repo.start("restore", "latest", aged(top), *OVER, "--in-order", order, *ONE, "--max-rate", "2K")
+    wait_until(lambda: repo.json("receipts"), "the first receipt")
+    interrupt(restore)
+    assert (top / paths[-1]).read_bytes() == b"saved" and 0 < len(list(top.glob(".sheaf-*/theirs/**/*"))) < 40
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, reason="README: its link in limbo has moved the ctime of a file too large to read")
+@pytest.mark.parametrize("where", ["server"])
+def test_a_kill_before_the_rename_costs_a_large_file_nothing(repo, top, tmp_path):
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "file")), *ONE)
+    file = aged(tree(top, b"x" * 2 * MIB, "file")) / "file"
+    kill_before_rename(hold_at_rename(repo, tmp_path, file, *(command := ("restore", "latest", top, *OVER))))
+    repo(*command)
