@@ -11,7 +11,7 @@ A second reader added a move by way of another mount, which on a server is any o
 |---|---|
 | All that lies beneath, with lasting ids: for root, and for anybody in a view | The last snapshot or its `~lost` has one of those ids, and tonight's has not. The doubt ends when they are seen again. |
 | The same, but ids go by path or are new | The names or a directory's ctime differ from last night's. With no record of that, if a ctime is later than the last snapshot. |
-| Only the first 20,000 entries | Either of those, or the next row |
+| Only a part: the first 20,000 entries, or what is not closed | Either of those. The next row counts too, if a directory may lie in the rest. |
 | Nothing | It is new, or has another unique mount id while the root's mount has the same |
 
 That night is `partial` and has a `~lost`, and `forget` keeps the snapshot before. A night that drops nothing and has not seen the whole tree hands its suspicion on.
@@ -28,6 +28,6 @@ The walk's rule for new mounts stays: a joining machine may have a mount that th
 The same holds across a reboot, before Linux 6.8, and for a mount that is made again every day, of which only the first day counts. Past 20,000 entries root could look on, but each night would walk a whole old filesystem that a mount covers.
 `test_what_moves_beneath_a_mount_that_stays_keeps_a_plain_users_copy` is expected to fail.
 
-**Cost.** A source with mounts has one more stage, and a look beneath each. A plain user's remount on a day with any deletion costs one `partial` night, and one question of `forget` after 30 days. NFS, ZFS and autofs were not tried.
+**Cost.** A source with mounts has one more stage, and a look beneath each. A plain user's remount on a day with any deletion costs one `partial` night, and one question of `forget` after 30 days, unless the mount is not crossed and has gone by then. NFS, ZFS and autofs were not tried.
 
 **Tests.** `test_new_mounts.py`, from `test_what_moves_beneath_any_mount_keeps_a_copy` on.

@@ -16,6 +16,7 @@ struct Beneath {
   bool by_path = false;       // so there are none
   uint64_t contents = 0;      // a hash that any move into what was seen changes
   Time changed;               // the last time that it can have
+  bool contents_tell_all = false;  // no directory lies in what was not seen
   // A hash that tells this mount from any other that is made there, and one that tells the same of the root's mount.
   // Zero if the kernel cannot, or if the mount has come by itself.
   uint64_t mounting = 0;

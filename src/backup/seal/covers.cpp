@@ -30,6 +30,7 @@ struct CoversTask {
 struct Checked {
   std::optional<Cover> cover;
   std::vector<ObjectId> awaited;
+  ObjectId blind_place;  // instead, the doubt lasts for as long as this is one
 };
 
 uint64_t hashOf(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
@@ -124,11 +125,11 @@ Checked check(Walk& walk, const CoversTask& task, const Bytes& path, const Reach
   // A reboot or a new container makes all mounts again, and some are made again every day.
   cover.was_remade = last.mounting != 0 && cover.mounting != 0 && last.mounting != cover.mounting &&
                      last.root_mounting == cover.root_mounting;
-  const bool is_another = beneath.seen != Beneath::kAll && (known ? cover.was_remade && !last.was_remade
-                                                                  : isNew(walk, path, at) && !isBlindPlace(walk, at));
+  const bool is_another = !beneath.contents_tell_all && (known ? cover.was_remade && !last.was_remade : isNew(walk, path, at) && !isBlindPlace(walk, at));
   cover.is_suspect = last.is_suspect || has_changed || is_another;
   if (cover.is_suspect && (task.has_dropped || (task.ids_recur && has_changed))) {
     cover.is_suspect = false;
+    if (isBlindPlace(walk, at)) return {cover, awaited, at.row->id};
     awaited = {kLostId};
   }
   return {cover, awaited};
@@ -144,7 +145,7 @@ void checkCovers(Walk& walk, const CoversTask& task, Step& step) {
     // The way to it has an error, which is listed.
     const Checked checked = outcome.ok() ? check(walk, task, path, at, beneath) : Checked{last};
     if (checked.cover) step.put(kCoversTable, path, encode(checked));
-    if (!checked.awaited.empty())
+    if (!checked.awaited.empty() || checked.blind_place)
       putNote(step, {.reason = Note::kHidden, .place = at.place, .error = Note::kNewMountErrno});
   }
 }
@@ -183,6 +184,14 @@ void addCoverTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kCheckC
 
 void addCovered(Planner& run, std::set<ObjectId>& awaited) {
   forEachChecked(run, [&](const Checked& each) { awaited.insert(each.awaited.begin(), each.awaited.end()); });
+}
+
+std::vector<ObjectId> suspectBlindPlaces(Planner& run) {
+  std::set<ObjectId> places;
+  forEachChecked(run, [&](const Checked& each) {
+    if (each.blind_place) places.insert(each.blind_place);
+  });
+  return {places.begin(), places.end()};
 }
 
 std::vector<Cover> coversAfter(Planner& run, const SnapshotInfo& tonight) {

@@ -29,6 +29,8 @@ bool mayHaveDropped(const BackupState& state, const Counters& counters, const Sn
 
 // What a night must see to end the doubt.
 void addCovered(Planner& run, std::set<ObjectId>& awaited);
+// For the others, which end it by going; ascending.
+std::vector<ObjectId> suspectBlindPlaces(Planner& run);
 std::vector<Cover> coversAfter(Planner& run, const SnapshotInfo& tonight);
 
 }  // namespace sheaf

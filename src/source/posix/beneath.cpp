@@ -45,15 +45,23 @@ class Survey {
     if (!S_ISDIR(status.stx_mode)) noteTimes("", status);
     if (S_ISDIR(status.stx_mode) || status.stx_size > 0) add("", top_, status);
     beneath_.seen = Beneath::kAll;
+    beneath_.contents_tell_all = true;
     for (; !unlisted_.empty(); unlisted_.pop_front()) {
-      const auto& [path, id] = unlisted_.front();
-      if (left_ > 0 && Dispatcher::guarded([&] { list(path); }).ok() && left_ > 0) continue;
+      const Unlisted& next = unlisted_.front();
+      if (left_ > 0 && Dispatcher::guarded([&] { list(next.path); }).ok() && left_ > 0) continue;
       beneath_.seen = Beneath::kPart;
-      if (id) beneath_.ids.push_back(id);
+      beneath_.contents_tell_all &= next.is_leaf;
+      if (next.id) beneath_.ids.push_back(next.id);
     }
   }
 
  private:
+  struct Unlisted {
+    Bytes path;
+    ObjectId id;
+    bool is_leaf = false;
+  };
+
   void list(const Bytes& path) {
     const Node directory = checked(top_.openBeneath(path, O_PATH | O_DIRECTORY));
     listAll(directory, [&](const DirectoryEntry& entry) {
@@ -70,7 +78,7 @@ class Survey {
     const ObjectId id = beneath_.by_path ? ObjectId{} : parts_.identity->idOf(node, status, "", unused);
     if (S_ISDIR(status.stx_mode)) {
       noteTimes(path, status);
-      unlisted_.emplace_back(path, id);
+      unlisted_.push_back({path, id, parts_.traits().known && status.stx_nlink == 2});
       return;
     }
     beneath_.has_files = true;
@@ -86,7 +94,7 @@ class Survey {
   const Parts& parts_;
   const Node& top_;
   Beneath& beneath_;
-  std::deque<std::pair<Bytes, ObjectId>> unlisted_;
+  std::deque<Unlisted> unlisted_;
   size_t left_ = kMostEntries;
 };
 

@@ -166,6 +166,30 @@ def test_a_mount_that_is_made_again_every_day_costs_a_plain_user_one_night(repo,
     assert len(site.left_by_forget()) <= 2
 
 
+def test_a_closed_mount_point_that_has_not_changed_costs_nothing(repo, owned, options):
+    """So it is for root on a server that squashes it."""
+    repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    site = Site(repo, owned, options)
+    shutil.rmtree(site.door / "disk/deep")
+    (site.door / "disk").chmod(0)
+    for _ in range(2):
+        site.night()
+        site.remount()
+    assert site.left_by_forget() == [True]
+
+
+def test_a_plain_users_doubt_ends_with_a_mount_that_is_not_crossed(repo, owned, options):
+    repo.prefix = BY_PATHS
+    site = Site(repo, owned, options)
+    (site.disk / "data").unlink()
+    site.night()
+    site.remount()
+    site.night(code=3 if has_unique_mount_ids() else 0)
+    unmount(site.path / "disk")
+    site.night()
+    assert len(site.left_by_forget()) == 1 + ("--cross-mounts" in options and has_unique_mount_ids())
+
+
 def test_the_doubt_ends_when_the_file_is_back(repo, owned, options):
     site = Site(repo, owned, options)
     site.night()
