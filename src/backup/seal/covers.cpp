@@ -125,7 +125,8 @@ Checked check(Walk& walk, const CoversTask& task, const Bytes& path, const Reach
   // A reboot or a new container makes all mounts again, and some are made again every day.
   cover.was_remade = last.mounting != 0 && cover.mounting != 0 && last.mounting != cover.mounting &&
                      last.root_mounting == cover.root_mounting;
-  const bool is_another = !beneath.contents_tell_all && (known ? cover.was_remade && !last.was_remade : isNew(walk, path, at) && !isBlindPlace(walk, at));
+  const bool is_another = !beneath.contents_tell_all && (known ? cover.was_remade && !last.was_remade
+                                                               : isNew(walk, path, at) && !isBlindPlace(walk, at));
   cover.is_suspect = last.is_suspect || has_changed || is_another;
   if (cover.is_suspect && (task.has_dropped || (task.ids_recur && has_changed))) {
     cover.is_suspect = false;
