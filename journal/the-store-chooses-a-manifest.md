@@ -16,7 +16,9 @@
 `admit` and prune then cast a higher ballot with no manifest of their own. It publishes what may have been chosen, or votes for nobody. Without that vote, a late one could be taken up by the next run, after its contents had been pruned.
 They leave alone the ballots of a run that the ledger shows as decided, so a full disk is freed as before.
 
-An edition is not published that way, since its snapshot may have been held meanwhile. Prune keeps it instead.
+An edition is not published that way, since a backup may be building on the earlier one. Prune keeps it instead.
+
+The ledger's word was not enough, since it can come back after a prune. So a publisher also [looks for its fence](bugs/a-dead-run-came-back.md), and an erasure [for holds](bugs/an-erasure-changed-a-held-snapshot.md).
 
 **Listings that lag.** To wait before each would add 30 s to every backup on S3. So the first publisher leaves an empty object under a fixed key, and only one who finds that waits. Two who both find none still meet at the head's swap.
 What remains takes a listing that lacks a ballot of the last 30 s, at every member of the store, and within that time either a second loss of the ledger, or an `abort` and a prune.
