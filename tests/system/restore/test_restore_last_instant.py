@@ -1,5 +1,6 @@
 """A file is written in the instant before it is replaced, and the restore is killed right after that rename."""
 
+import ctypes
 import os
 import signal
 
@@ -31,14 +32,14 @@ def hold_at_rename(repo, tmp_path, file, *command):
     restore = held(repo, log := tmp_path / "trace", "renameat,renameat2", "delay_enter=600s:when=1", *command,
                    only=("-P", file.name))
     wait_until(lambda: log.exists() and f'"{file.name}"' in log.read_text(), "the rename")
+    restore.held_thread = next(int(line.split()[0]) for line in log.read_text().splitlines() if "rename" in line)
     return restore
 
 
 def kill_after_rename(restore, file):
-    """The signal takes effect once the held call has returned."""
-    pids, before = set(restore.pids()) - {restore.process.pid}, file.stat().st_ino
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    """The held thread itself gets the signal, so it stops as soon as its call has returned."""
+    [pid], before = set(restore.pids()) - {restore.process.pid}, file.stat().st_ino
+    assert ctypes.CDLL(None).tgkill(pid, restore.held_thread, signal.SIGSTOP) == 0
     restore.process.kill()
     wait_until(lambda: not file.exists() or file.stat().st_ino != before, "the end of the rename")
     restore.kill()
