@@ -23,7 +23,7 @@ which costs what the hash did, and equal ones are not stored again. Smaller file
 **Hard links without lasting ids cannot be joined.** Take two names with equal bytes and times and two links each. They are one file, or two files whose other names lie outside the source, and without inode numbers
 that agree every call answers alike. sshfs does not even show the count. Joining on a guess would let a later write to one name change the other, so they stay separate, with a remark.
 The expected failure has such a mount, which gives each name its own number.
-**Open:** a mount that goes by path may still show true numbers. There, names whose number, count, times and digest agree in one night could be joined. That was not built: an id there is a hash of one path, and is how each later night finds its record, so links need a table of their own, which every reader of a snapshot must heed.
+**Open:** a mount that goes by path may still show true numbers. There, names whose number, count, times and digest agree in one night could be joined. That was not built: a file there is known by its one path, by which each later night finds its record, so links need a table of their own, which every reader of a snapshot must heed.
 
 **An overlay** is known by its upper layer alone, so one that was mounted without its lower disk gave an empty `complete` snapshot. Its top must now keep one of its names.
 

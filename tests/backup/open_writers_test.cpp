@@ -179,5 +179,21 @@ TEST(OpenWriters, AFileThatIsWrittenUnseenAndLeavesItsNameLateIsNotStale) {
   }
 }
 
+TEST(OpenWriters, TheLookForThemBlamesNoDirectoryForTheFileThatHasTakenItsName) {
+  onSite(1, {.misses_opens = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = 86400;
+    site.parameters.patience_ms = 1000;
+    const ObjectId job = makeFiles(filesystem, {kRoot, "job"}, 0);
+    backUp(site);
+    sleepFor(1h);
+    beforeRow(site, "catch-up/share", [&] {
+      filesystem.rename({kRoot, "job"}, {kRoot, "done"});
+      filesystem.data_server_down = filesystem.make({kRoot, "job"}, FileType::kRegular).low % 4;
+    });
+    const SnapshotRows rows(site.repository, site.backUp().info);
+    EXPECT_EQ(std::ranges::count(rows.notes, job, &Note::id), 0);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

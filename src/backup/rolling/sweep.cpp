@@ -194,9 +194,12 @@ void reviewObjects(Walk& walk, const std::map<ObjectId, FileType>& objects, Step
 void refreshById(Walk& walk, ObjectId id, Finding finding, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
   if (!record || walk.catalog.places(id, 1).empty()) return;
-  if (!visitObject(walk, {id, FileType::kRegular, &*record}, step))
-    return skipObject(walk, {.node = {{id}}, .type = FileType::kRegular}, {Outcome::kAbsent}, {}, step);
-  if (finding == Finding::kChanged) step.put(kDifferencesTable, idKey(id), {});
+  const FileType type = record->attributes.type;
+  if (visitObject(walk, {.id = id, .type = type, .known = &*record, .listed = true}, step)) {
+    if (finding == Finding::kChanged) step.put(kDifferencesTable, idKey(id), {});
+  } else if (type == FileType::kRegular) {
+    skipObject(walk, {.node = {{id}}, .type = type}, {Outcome::kAbsent}, {}, step);
+  }
 }
 
 void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
@@ -208,7 +211,7 @@ void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
     parallelFor(batch.size(), walk.weighRequests(kBatchConcurrency), [&](size_t i) {
       const Expected& expected = batch[i];
       const Finding finding = compare(walk, expected);
-      const bool goes_by_id = walk.state.rolling.owes_all && expected.type == FileType::kRegular;
+      const bool goes_by_id = walk.state.rolling.owes_all && expected.id != walk.catalog.root;
       if (finding != Finding::kSame && goes_by_id) written.emplace_back(expected.id, finding);
       if (finding != Finding::kSame && !goes_by_id) changed.emplace(expected.id, expected.type);
       if (expected.names && !hasNames(walk, expected.id, *expected.names)) renamed.push_back(expected.id);
