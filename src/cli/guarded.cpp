@@ -21,6 +21,8 @@ Exit report(const Session& session, const char* message, Exit exit) {
 // A command that cannot even open its run is as resumable as one that meets the same fault later.
 bool isIncomplete(const CLI::App& app, Fault fault) {
   if (app.got_subcommand("backup")) return isResumable(fault);
+  const bool has_no_run = app.got_subcommand("forget") || app.got_subcommand("hold");
+  if (has_no_run) return fault == Fault::kUnavailable || fault == Fault::kNoSpace;
   constexpr std::array kWithRuns{"restore", "check", "verify", "prune", "copy", "join", "lock", "erase"};
   return (fault == Fault::kUnavailable || fault == Fault::kUnreadable || fault == Fault::kAway) &&
          std::ranges::any_of(kWithRuns, [&](const char* command) { return app.got_subcommand(command); });

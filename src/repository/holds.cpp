@@ -93,7 +93,7 @@ Lateness withdrawIfLate(Repository& repository, const std::string& key, const Sn
     return others ? Lateness::kHeldByOthers : Lateness::kForgotten;
   }
   if (!is_being_erased) return Lateness::kInTime;
-  removeHolds(repository.store(), {key});
+  tolerate(Fault::kDenied, [&] { removeHolds(repository.store(), {key}); });
   return Lateness::kBeingErased;
 }
 

@@ -3,8 +3,8 @@
 import pytest
 
 from stores import test_s3_servers
-from programs import wait_until
-from stores.test_s3_servers import SMALL
+from programs import Sheaf, wait_until
+from stores.test_s3_servers import SMALL, through
 from trees import write
 
 proxy, saved = test_s3_servers.proxy, test_s3_servers.saved
@@ -18,8 +18,20 @@ def test_commands_that_start_without_their_store(saved, proxy, tmp_path):
     proxy.stop()
     proxy.stop = lambda: None
     commands = [("backup", tmp_path / "tree"), ("restore", "latest", tmp_path / "out"), ("check",), ("prune",),
-                ("verify", "latest"), ("join",), ("copy", "--to", tmp_path / "copy")]
+                ("verify", "latest"), ("join",), ("copy", "--to", tmp_path / "copy"), ("hold", "latest"),
+                ("forget", "--keep-last", 1)]
     assert wait_all({words[0]: saved.start(*words) for words in commands}) == {words[0]: 4 for words in commands}
+
+
+def test_a_failure_has_a_reason_though_the_store_sits_on_its_message(owned, minio, etcd, proxy, tmp_path):
+    repo = owned(Sheaf, through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo("init", "--ledger", etcd.location)
+    repo.backup(write(tmp_path / "tree/file").parent, "--name", "home", *SMALL)
+    proxy.held.append("/parameters/aside-")
+    repo("backup", tmp_path / "missing", "--name", "home", code=1)
+    assert proxy.ever_held
+    proxy.held.clear()
+    assert "see the backup's log" in repo("status", code=None).stdout
 
 
 def test_commands_that_start_without_their_ledger(sheaf, etcd, tmp_path):
