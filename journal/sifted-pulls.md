@@ -58,4 +58,6 @@ The refusal ends the run as any other does, so it holds up no other source and n
 
 **Tried in thought.** Marks of kept backlinks, each with a time, instead of the search by path. They would save a pass. But a directory that moves changes none of the rows below it, and a `chown` changes no backlink.
 
-`test_drawn_erasures.py` draws all of this. It passed 48 seeds, and the build before this change failed the first six.
+`test_drawn_erasures.py` draws all of this. It passed 48 seeds, and the build before this change failed the first six. The simulator's `erasures` ends with such a pull, under faults.
+
+It showed how much hangs on the clocks. If the copy's is hours ahead of the origin's, the next night passes for one from before the erasure. New work at the erased path then stays out until it is edited, or `--full` stores it anew. The origin's sequence numbers would not help, since a copy that is behind does not know them.

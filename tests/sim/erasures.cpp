@@ -28,6 +28,14 @@ using Elsewhere = filter::Selection::Elsewhere;
 
 constexpr const char* kName = "site";
 
+std::set<ObjectId> lacking(const SnapshotRows& whole, const SnapshotRows& left) {
+  std::set<ObjectId> ids;
+  for (const auto& [place, row] : whole.names) {
+    if (!left.names.contains(place) && !isInLost(row.id)) ids.insert(whole.originalOf(row.id));
+  }
+  return ids;
+}
+
 class ErasingSite {
  public:
   explicit ErasingSite(Simulation& simulation)
@@ -60,7 +68,9 @@ class ErasingSite {
       if (closed_) hideAFile();
       if (days == 1 || world_.chance(0.3)) erase(cluster_);
     }
-    if (!expected_[&cluster_.mirror].empty()) erase(cluster_.mirror);
+    if (expected_[&cluster_.mirror].empty()) return;
+    erase(cluster_.mirror);
+    pullAfterErasure();
   }
 
  private:
@@ -174,17 +184,52 @@ class ErasingSite {
       fail(Fault::kFailed, "a check has called a sound catalog damaged");
   }
 
-  void copy() {
+  Run pull() {
     const auto make = [this](Repository& destination, ByteView parameters, Services& services) {
       origins_.push_back(std::make_unique<Repository>(cluster_.store, cluster_.ledger, cluster_.key));
       return makeCopyFrom(*origins_.back(), destination, parameters, services);
     };
+    return cluster_.driveIn(cluster_.mirror, jobs_, kCopyKind, encode(CopyParameters{}), make);
+  }
+
+  std::vector<SnapshotInfo> dueSnapshots() {
     const DueSnapshots due = admitSnapshots(cluster_.truth, cluster_.mirror.truth, "");
     if (!due.refusals.empty()) fail(Fault::kFailed, "an honest origin is refused: {}", due.refusals.begin()->second);
-    cluster_.driveIn(cluster_.mirror, jobs_, kCopyKind, encode(CopyParameters{}), make);
-    for (const SnapshotInfo& info : due.snapshots)
+    return due.snapshots;
+  }
+
+  void copy() {
+    const std::vector<SnapshotInfo> due = dueSnapshots();
+    pull();
+    for (const SnapshotInfo& info : due)
       expected_[&cluster_.mirror].emplace(info.id, expected_[&cluster_].at(info.id));
     if (world_.seen.contains("erased")) ++world_.seen["copy after an erasure"];
+  }
+
+  // The new night may lack only objects that have lost a name in the copy, or in a night that it had not yet pulled.
+  void pullAfterErasure() {
+    RowsById& copied = expected_[&cluster_.mirror];
+    // The clocks differ by up to ten minutes.
+    sleepFor(11min);
+    together({[this] { backUp(); }});
+    const std::vector<SnapshotInfo> due = dueSnapshots();
+    Run run;
+    harass({[&] { run = pull(); }, maybe([this] { prune(cluster_.mirror); })});
+    if (!refusalsIn(run.result).empty()) return;
+    const SnapshotInfo newest = cluster_.truth.newest(kName).value();
+    const std::string& night = newest.id;
+    // After a clock has jumped, it may pass for a night from before the erasure.
+    const std::vector<Erasure> receipts = listErasures(cluster_.mirror.truth);
+    const bool is_later = receipts.empty() || newest.started > receipts.back().time;
+    for (const SnapshotInfo& info : due) {
+      copied.emplace(info.id, rowsWithLost(cluster_.mirror.truth, cluster_.mirror.truth.findSnapshot(info.id)));
+      if (info.id != night || !is_later) taken_.merge(lacking(expected_[&cluster_].at(info.id), copied.at(info.id)));
+    }
+    for (const ObjectId id : lacking(expected_[&cluster_].at(night), copied.at(night))) {
+      if (!taken_.contains(id)) fail(Fault::kFailed, "the pull has left out {}, which was not erased", formatId(id));
+      ++world_.seen["sifted pull"];
+    }
+    checkSnapshots();
   }
 
   // It goes to `~lost` on the night when its directory gets another name.
@@ -248,8 +293,14 @@ class ErasingSite {
         (rival && result.refusal.find(" is open") != std::string::npos)) {
       ++world_.seen[run.state == Run::kClosed ? "erasure refused for a run" : "erasure given up for a run"];
     } else {
-      judge(servers, result, ModelledErasure(searched(servers, result), path, parameters.selection), held.id,
-            parameters.selection);
+      // Only an owner's directories lose stubs and stay.
+      std::set<Place>& tops = top_stubs_[{&servers, parameters.selection.owner}];
+      ModelledErasure model(searched(servers, result), path, parameters.selection, tops);
+      // A later night has recorded the pattern again, which the model does not know.
+      if (model.outcome == EraseResult::kAbsent && !tops.empty() && result.outcome == EraseResult::kErased)
+        model.outcome = EraseResult::kErased;
+      judge(servers, result, model, held.id, parameters.selection);
+      if (result.outcome == EraseResult::kErased) tops.merge(model.top_stubs);
     }
     checkSnapshots();
     releaseForRun(truth, "court");
@@ -257,7 +308,7 @@ class ErasingSite {
     if (result.outcome == EraseResult::kErased && covers_all && world_.chance(0.7)) requireGone(servers);
   }
 
-  // A pull that brought what the copy alone has erased would be refused.
+  // The model knows no pull beside an erasure.
   void copyNothing() {
     const auto make = [this](Repository& destination, ByteView parameters, Services& services) {
       return makeCopyFrom(cluster_.truth, destination, parameters, services);
@@ -290,6 +341,7 @@ class ErasingSite {
     if (!model.with_other_names.empty())
       ++world_.seen[selection.elsewhere == Elsewhere::kChoose ? "erased everywhere" : "kept elsewhere"];
     for (const auto& [id, rows] : model.left) {
+      if (&servers != &cluster_) taken_.merge(lacking(expected_[&servers].at(id), rows));
       if (id != held) expected_[&servers].at(id) = rows;
     }
   }
@@ -323,6 +375,8 @@ class ErasingSite {
   ObjectId closed_;  // a directory that cannot be listed
   const RetentionClass class_{"long", {"/a"}, {{kUnlimited}}};
   std::map<Servers*, RowsById> expected_;
+  std::map<std::pair<Servers*, std::optional<uint32_t>>, std::set<Place>> top_stubs_;
+  std::set<ObjectId> taken_;  // what has lost a name in the copy, or would have but for a hold
   Group jobs_;
 };
 

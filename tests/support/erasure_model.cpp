@@ -194,7 +194,7 @@ class Inventory {
 }  // namespace
 
 ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<Bytes>& path,
-                                 const filter::Selection& selection) {
+                                 const filter::Selection& selection, const Places& former_tops) {
   using Elsewhere = filter::Selection::Elsewhere;
   std::map<std::string, Places> chosen;
   for (const auto& [id, rows] : snapshots) chosen[id] = chosenIn(rows, path, selection.owner);
@@ -220,8 +220,10 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
     addEmptiedOfLost(rows, chosen[id]);
     const SnapshotRows& rest = left.emplace(id, without(rows, chosen[id])).first->second;
     for (const Place& stub : rows.stubs) {
-      if (!rest.stubs.contains(stub) || rest.records.at(stub.parent).attributes.uid == selection.owner)
-        stubs.insert(stub);
+      const bool is_top = rest.stubs.contains(stub) &&
+                          (rest.records.at(stub.parent).attributes.uid == selection.owner || former_tops.contains(stub));
+      if (is_top) top_stubs.insert(stub);
+      if (is_top || !rest.stubs.contains(stub)) stubs.insert(stub);
     }
   }
   // An excluded name counts as its directory's owner's, and goes from all snapshots if it does from one.
