@@ -201,8 +201,7 @@ class ErasingSite {
   void copy() {
     const std::vector<SnapshotInfo> due = dueSnapshots();
     pull();
-    for (const SnapshotInfo& info : due)
-      expected_[&cluster_.mirror].emplace(info.id, expected_[&cluster_].at(info.id));
+    for (const SnapshotInfo& info : due) expected_[&cluster_.mirror].emplace(info.id, expected_[&cluster_].at(info.id));
     if (world_.seen.contains("erased")) ++world_.seen["copy after an erasure"];
   }
 

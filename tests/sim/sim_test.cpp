@@ -147,9 +147,10 @@ TEST(Simulator, OnlyARestoreRecallsAndWithinItsWindow) {
 }
 
 TEST(Simulator, ErasuresAndExtractsTakeJustWhatWasChosen) {
-  sweepUntilSeen(erasuresWorkload, "erasures", 40,
-                 {"erased", "owner erased", "erased everywhere", "kept elsewhere", "names elsewhere",
-                  "old path in ~lost", "extract", "night after an erasure", "every block opened", "takeover", "sifted pull"});
+  sweepUntilSeen(
+      erasuresWorkload, "erasures", 40,
+      {"erased", "owner erased", "erased everywhere", "kept elsewhere", "names elsewhere", "old path in ~lost",
+       "extract", "night after an erasure", "every block opened", "takeover", "sifted pull"});
 }
 
 TEST(Simulator, FindsEachPlantedBugOfErasing) {

@@ -220,8 +220,9 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
     addEmptiedOfLost(rows, chosen[id]);
     const SnapshotRows& rest = left.emplace(id, without(rows, chosen[id])).first->second;
     for (const Place& stub : rows.stubs) {
-      const bool is_top = rest.stubs.contains(stub) &&
-                          (rest.records.at(stub.parent).attributes.uid == selection.owner || former_tops.contains(stub));
+      const bool is_top =
+          rest.stubs.contains(stub) &&
+          (rest.records.at(stub.parent).attributes.uid == selection.owner || former_tops.contains(stub));
       if (is_top) top_stubs.insert(stub);
       if (is_top || !rest.stubs.contains(stub)) stubs.insert(stub);
     }

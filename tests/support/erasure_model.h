@@ -15,12 +15,13 @@ inline SnapshotRows rowsWithLost(Repository& repository, const SnapshotInfo& inf
 
 struct ModelledErasure {
   // `former_tops` are the `top_stubs` of earlier erasures of the same.
-  ModelledErasure(const RowsById& snapshots, const std::vector<Bytes>& path, const filter::Selection& selection, const std::set<Place>& former_tops = {});
+  ModelledErasure(const RowsById& snapshots, const std::vector<Bytes>& path, const filter::Selection& selection,
+                  const std::set<Place>& former_tops = {});
 
   EraseResult::Outcome outcome = EraseResult::kAbsent;
   RowsById left;
   std::set<std::string> with_other_names;
-  std::set<Place> top_stubs;  // that go from directories which stay
+  std::set<Place> top_stubs;          // that go from directories which stay
   bool has_old_path_in_lost = false;  // of a directory
 };
 
