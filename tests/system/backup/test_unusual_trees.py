@@ -351,18 +351,22 @@ def test_symlinks_swapped_in_during_a_restore_redirect_nothing(repo, tree, tmp_p
     copy, outside = tmp_path / "copy", tmp_path / "outside"
     (outside / "below").mkdir(parents=True)
     before = [path.stat().st_ctime_ns for path in (outside, outside / "below")]
-    restore, swaps = repo.start("restore", "latest", copy, *FEW, "--overwrite", "always"), 0
-    while restore.running():
-        directory = copy / f"d{swaps % 20}"
-        with contextlib.suppress(OSError):
-            directory.rename(copy / "aside")
-            directory.symlink_to(outside)
-            swaps += 1
-            time.sleep(0.001)
-            directory.unlink()
-        with contextlib.suppress(OSError):
-            (copy / "aside").rename(directory)
-    assert swaps > 0 and restore.wait(code=None).code in (0, 3)
+    swaps = 0
+    # A new tree shows only as the restore ends, and a starved test can miss that.
+    while swaps == 0:
+        run("rm", "-rf", copy)
+        restore = repo.start("restore", "latest", copy, *FEW, "--overwrite", "always")
+        while restore.running():
+            directory = copy / f"d{swaps % 20}"
+            with contextlib.suppress(OSError):
+                directory.rename(copy / "aside")
+                directory.symlink_to(outside)
+                swaps += 1
+                time.sleep(0.001)
+                directory.unlink()
+            with contextlib.suppress(OSError):
+                (copy / "aside").rename(directory)
+        assert restore.wait(code=None).code in (0, 3)
     assert [path.stat().st_ctime_ns for path in (outside, outside / "below")] == before
 
 
