@@ -15,7 +15,7 @@ Sharing small files in the backup too would be one line. But it would mend no sn
 - Directories counted as one if they had ever had one name. So an equal file in a second folder that was once called `new` went too. Each name now carries the snapshots in which it led there.
 
 **A tester of that** found two regressions.
-- Whatever had ever had the path counted. So another project's equal file went too, since both had come through one inbox. Now a file counts only if it is first seen where the other was last seen, and later.
+- Whatever had ever had the path counted. So another project's equal file went too, since both had come through one inbox. Now a file counts only if it is first seen where the other was last seen, and later. The next tester showed that this missed a save that keeps `f~` for a night. So one that has the other's path on the very next night counts too, as it does when a backup shares contents.
 - A folder that is made anew each night cost the cube of the nights: 87 s for 100 files and 30 nights. Each of its ids searched all the others. Below the selected path all is chosen anyway, so nothing is searched there.
 
 It also found that a successor with other holes, or with a digest of another algorithm, was missed. Up to 4 MiB the bytes are now compared. **For larger files that is open:** both would have to be read, perhaps from tape, which no erasure may touch.

@@ -67,27 +67,49 @@ Time Namesakes::startOf(const SnapshotSet& snapshots) const {
   return tools_.state.snapshots[snapshots.places().front()].info.started;
 }
 
+SnapshotSet Namesakes::endOf(const SnapshotSet& snapshots, bool is_last) const {
+  std::map<Time, SnapshotSet> by_start;
+  for (const size_t place : snapshots.places()) by_start[tools_.state.snapshots[place].info.started].add(place);
+  return by_start.empty() ? SnapshotSet() : is_last ? by_start.rbegin()->second : by_start.begin()->second;
+}
+
 Namesakes::Life Namesakes::lifeOf(ObjectId id) {
   VersionCursor objects = tools_.history().objects().scan(prefixRange(idKey(id)));
   Life life{{objects, id}};
   std::erase_if(life.versions.backlinks, [](const auto& each) { return isInLost(parseObjectKey(each.first).parent); });
-  std::map<Time, SnapshotSet> by_start;
-  for (const auto& [key, snapshots] : life.versions.backlinks) {
-    for (const size_t place : snapshots.places()) by_start[tools_.state.snapshots[place].info.started].add(place);
-  }
-  if (!by_start.empty())
-    std::tie(life.first, life.last) = std::pair(by_start.begin()->second, by_start.rbegin()->second);
+  for (const auto& [key, snapshots] : life.versions.backlinks) life.all.add(snapshots);
   return life;
 }
 
-Namesakes::Objects Namesakes::atItsPaths(const Life& life, const SnapshotSet& snapshots) {
-  Objects found;
+bool Namesakes::followsAtOnce(size_t snapshot, const SnapshotSet& others, bool forwards) const {
+  const SnapshotInfo& own = tools_.state.snapshots[snapshot].info;
+  return std::ranges::any_of(others.places(), [&](size_t place) {
+    const SnapshotInfo& other = tools_.state.snapshots[place].info;
+    return other.source == own.source && other.extract_of.empty() &&
+           other.sequence == (forwards ? own.sequence + 1 : own.sequence - 1);
+  });
+}
+
+std::set<ObjectId> Namesakes::neighboursOf(const Life& life) {
+  std::set<ObjectId> neighbours;
   for (const auto& [key, when] : life.versions.backlinks) {
-    if (!when.meets(snapshots)) continue;
     const ObjectKey place = parseObjectKey(key);
-    lookUp(directory(place.parent, (when & snapshots).places().front()).namesakes, place.name, found);
+    for (const bool forwards : {false, true}) {
+      const SnapshotSet end = endOf(when, forwards);
+      Objects found;
+      lookUp(directory(place.parent, end.places().front()).namesakes, place.name, found);
+      found.erase(place.id);
+      for (const auto& [other, while_there] : found) {
+        const auto adjoins = [&](size_t snapshot) { return followsAtOnce(snapshot, while_there, forwards); };
+        if (std::ranges::any_of(end.places(), adjoins)) neighbours.insert(other);
+        if (!end.meets(endOf(life.all, forwards))) continue;
+        const SnapshotSet other_end = endOf(lifeOf(other).all, !forwards);
+        if (!while_there.meets(other_end)) continue;
+        if (forwards ? startOf(other_end) > startOf(end) : startOf(other_end) < startOf(end)) neighbours.insert(other);
+      }
+    }
   }
-  return found;
+  return neighbours;
 }
 
 Namesakes::Pieces Namesakes::piecesOf(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots) {
@@ -136,22 +158,13 @@ std::vector<ContentRef> Namesakes::contentsLike(ObjectId id, const ObjectRecord&
     }
     return contents.size() > before;
   };
-  const Life start = lifeOf(id);
-  for (const bool forwards : {false, true}) {
-    std::set seen{id};
-    for (std::vector open{start}; !open.empty(); yieldIfBusy()) {
-      const Life life = std::move(open.back());
-      open.pop_back();
-      const SnapshotSet& end = forwards ? life.last : life.first;
-      for (const auto& [namesake, while_there] : atItsPaths(life, end)) {
-        if (seen.contains(namesake)) continue;
-        Life other = lifeOf(namesake);
-        const SnapshotSet& other_end = forwards ? other.first : other.last;
-        if (!while_there.meets(other_end)) continue;
-        if (forwards ? startOf(other_end) <= startOf(end) : startOf(other_end) >= startOf(end)) continue;
-        seen.insert(namesake);
-        if (addIfAlike(namesake, other)) open.push_back(std::move(other));
-      }
+  std::set seen{id};
+  for (std::vector open{lifeOf(id)}; !open.empty(); yieldIfBusy()) {
+    const Life life = std::move(open.back());
+    open.pop_back();
+    for (const ObjectId other : neighboursOf(life)) {
+      if (!seen.insert(other).second) continue;
+      if (Life next = lifeOf(other); addIfAlike(other, next)) open.push_back(std::move(next));
     }
   }
   return contents;

@@ -14,7 +14,8 @@ class Namesakes {
   explicit Namesakes(Tools& tools) : tools_(tools) {}
 
   // For a version of a file, which those snapshots have: a piece of each file with its owner and its bytes that has
-  // replaced it, or that it has replaced, and so on. A file replaces one that was last seen where it is first seen.
+  // replaced it, or that it has replaced, and so on. A file replaces the one that had its path the night before, and
+  // one that was last seen where it is first seen.
   std::vector<ContentRef> contentsLike(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots);
 
  private:
@@ -26,8 +27,7 @@ class Namesakes {
   };
   struct Life {
     ObjectVersions versions;
-    SnapshotSet first;  // an extract has the time of its snapshot
-    SnapshotSet last;
+    SnapshotSet all;  // that have it outside `~lost`
   };
   // Of one version.
   struct Pieces {
@@ -39,8 +39,11 @@ class Namesakes {
   void lookUp(const Objects& directories, ByteView name, Objects& found);
   const Directory& directory(ObjectId id, size_t snapshot);
   Life lifeOf(ObjectId id);
-  // What has ever had one of the paths that it has in those snapshots.
-  Objects atItsPaths(const Life& life, const SnapshotSet& snapshots);
+  // What has replaced it, and what it has replaced, whatever their bytes.
+  std::set<ObjectId> neighboursOf(const Life& life);
+  bool followsAtOnce(size_t snapshot, const SnapshotSet& others, bool forwards) const;
+  // The first or the last of those. An extract has the time of its snapshot.
+  SnapshotSet endOf(const SnapshotSet& snapshots, bool is_last) const;
   Time startOf(const SnapshotSet& snapshots) const;
   Pieces piecesOf(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots);
   bool mayBeAlike(const ObjectRecord& one, const ObjectRecord& other);

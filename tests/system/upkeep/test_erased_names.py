@@ -128,6 +128,17 @@ def test_they_count_too_for_a_file_that_the_owner_has_handed_over(plain, tmp_pat
     assert holders(plain.path) == []
 
 
+def test_a_predecessor_counts_that_has_stayed_beside_it_for_a_night(plain, tmp_path):
+    home = tmp_path / "home"
+    write(home / "a/key", text(b"SECRET", 100))
+    for change in ("true", "mv a/key a/key~ && cp a/key~ a/key", "rm a/key~ && mv a/key key"):
+        run("sh", "-c", change, cwd=home)
+        back_up(plain, home)
+    plain(*ERASE, "--path", "key", "--everywhere")
+    plain("prune")
+    assert holders(plain.path) == []
+
+
 @pytest.mark.parametrize("side_by_side", [True, False])
 def test_an_equal_file_stays_if_it_has_only_come_through_the_same_path(plain, tmp_path, side_by_side):
     home = tmp_path / "home"
