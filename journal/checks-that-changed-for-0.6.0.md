@@ -1,7 +1,7 @@
 # Checks that changed for 0.6.0
 
 A test may be replaced only by one as strict, and no fault test's limits, timing, workload or seed may be eased.
-Models who had not written the changes read those to existing tests and oracles, in three stretches, and ran nothing.
+Models who had not written the changes read those to existing tests and oracles, in four stretches, and ran nothing.
 So "could hide" says what a check would let pass, not that Sheaf does it. A star marks a change that its authors had not listed.
 
 ## From b7fa57a1 to 03ebc63e
@@ -57,7 +57,9 @@ No test was lost: each of the 12 names that are gone has a successor.
 | `simulate old-ledger` | Its operator first finishes a night that the old ledger shows as decided, and repeats a refused `forget` once. | As strict. The second `forget` must pass, and each night is judged as before. |
 | `simulate lost-link`, `test_a_young_file_is_proved_once…`, `ReusedId`, `Lock`, an erased file that is open in a mount, `test_erase_reach.py` *, the units' settings * | Only the machine that is cut off fails, originals get blocks of their own, and other truer fixtures. | As strict. |
 
-## After 4daddcef
+## From 4daddcef to aade1b69
+
+The first form of the [rule of witnesses](a-witness-for-open-rights.md) was undone after this reading, and the first three rows with it.
 
 | Check | Change | Verdict |
 |---|---|---|
@@ -74,35 +76,53 @@ No test was lost: each of the 12 names that are gone has a successor.
 | `test_a_damaged_version_hides…`, `test_damage_that_a_comparison…`, `test_tiny_files…`, `Lock.ItGoesOn…` | Digests now tell equal small files, so the scenes change the bytes or take `--full`. Spent ballots are removed first. | As strict. The assertions are the same. |
 | `NightsThatGain`, `Publishing`, `PrivateBytes`, `UnsureRules`, `test_restore_seeded_users.py` *, other removed expected failures | More scenes and seeds. | Stricter. |
 
-## After aade1b69: the simulator
+## From aade1b69 to b95d7ea7
 
-Its author lists these. They await a second reader.
+No test was lost without a successor. `simfs judge` and the oracle of mounts are unchanged.
 
-| Check | Change | What it found |
+| Check | Change | Verdict |
 |---|---|---|
-| `keepJob` | A job may fail in three ways, each by the simulator's own record: its run has ended, the ledger has gone back since the run was opened, or the ledger had known that snapshot and was behind it while the job lived. Before, any error passed after a run's end or a loss, and in `old-ledger` even before the loss. | [A false "the run has ended"](bugs/a-forgotten-run-said-to-have-ended.md), in 2 of 3,000 seeds |
-| `simulate nights`: open files | Every seed holds files open from before the first night. Two thirds of the sources name them, as simfs does. The others are as Lustre, with a rolling rescan and servers that restart. **One new excuse:** with a deadline, those may be `partial` for a late rescan. It deals the seeds anew. | [A stale file under `complete`](bugs/a-stale-file-that-left-its-name.md), in 3 of 6,000 |
-| `simulate nights`: unproved | It takes a rescan that lacked a log, and a directory that has changed since the snapshot's time. An `incomplete` verdict is no cause any more. | Nothing |
-| `simulate nights`: errors | None from before a rescan outlasts it, and none comes back once a snapshot has been without it. | Nothing |
-| The model of erasures | It has the excluded names, and they are compared. It had taken an owner's erasure of nothing but those for one that finds nothing, in 5 of 600 seeds. | Nothing |
-| Storms: `closed` | In a complete night with a log, only a file that came from outside has a cause. It has a planted fault, and was tried on one record. | Nothing |
+| `simulate nights`: a late rescan | On a source like Lustre, a night with a deadline may be `partial`, with that note. | **Eased.** It asks neither whether the deadline struck, nor whether the note is there. Could hide a needless or unexplained `partial`, but no loss. |
+| `ALookupThatIsCutShortMakesNoBlindPlace` | Its three seeds are the same, but most seeds now draw other scenes. | **May be eased.** Nothing asserts that they still meet the scene of their bug. |
+| `simulate erasures`: a repetition by owner | "Erased" passes for "absent" once that owner has had an excluded name in a directory that stayed. | **Slightly eased.** It does not ask whether a night has recorded the pattern since. Could hide a false receipt. The rows are still compared. |
+| Storms: extracts * | An extract may have further files of any directory, three levels down, that is not wholly listed. | **Eased,** beyond its cause: that directory need never have been in the class. Could hide another project's files in a long retention, but no loss. |
+| Storms: `has_ended` * | A backup that has published may count as open if it was cut, and its summary has no stages. | **Slightly eased,** with a true cause. Half of that is Sheaf's own word. Could hide a false refusal of `erase`. |
+| `test_a_new_access_acl_is_saved` * | Its expected failure is gone, though it would still fail. Two scenes with a cause took its place. | Rightly changed, if [that reading](bugs/an-acl-that-lustre-did-not-log.md) of Lustre's source is right. It was not checked again, and no real Lustre was run. |
+| `simulate erasures`: the last pull | It is new, and may lack only what was erased. | Stricter. But any refusal passes, and it does not demand that the erased stays out. |
+| `keepJob` | A job may fail in three ways, each by the simulator's own record. A run that `revived-run` has given up may fail in any way. | Stricter, as only that new workload gives runs up. It found [a false "the run has ended"](bugs/a-forgotten-run-said-to-have-ended.md), in 2 of 3,000 seeds. |
+| `simulate nights`: open files | Every seed holds files open from before the first night. Three sevenths of the sources are as Lustre, and the rest name their open files. | Stricter. It found [a stale file under `complete`](bugs/a-stale-file-that-left-its-name.md), in 3 of 6,000. |
+| `simulate nights`: errors and unproved nights | No error from before a rescan outlasts it, and none comes back. Unproved takes a rescan that lacked a log, and a changed directory. | Stricter. |
+| The model of erasures | It compares the excluded names too. | Stricter. Its rule for them was taken from Sheaf, so it cannot show that rule wrong. |
+| Storms: `closed` | In a complete night with a log, only a file that was made or replaced has a cause. | Stricter, with a planted fault. It was tried on one record. |
+| `test_new_mounts.py` *, `test_erased_names.py`, `test_sifted_pulls.py`, `test_a_short_night_waits…`, `test_joiners_owners.py` *, `test_outages.py` | Six expected failures now pass, most in more scenes. A copy that is behind may no longer refuse. | Stricter. A plain user's remount is skipped before Linux 6.8. |
+| `test_symlinks_swapped_in…` * | It restores again until it has swapped a link. | As strict: every round is judged. But the swaps reach only a restore's last moments. |
+| `tests/upkeep/site.h` * (since 4daddcef) | Its snapshots record the default exclude rules, and not empty bytes. | As strict. No backup records empty bytes there. |
+| `kill_after_rename` *, the Lustre mock's first record *, other fixtures | Truer scenes. | As strict. |
+
+The second form of the rule of witnesses was read at 5abff3ed, before any merge.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `Oracle::checkSecrets` | It always runs, for all versions and five users. Without a log's records it excuses two changes of a file's way, or one if work is pending or no id can follow. It also excuses the owner of a closed directory. | Much stricter. But any pending work counts, where the limit names only a backup that is cut as it ends. An excused version stays so in later snapshots. |
+| `WithoutRule.AKnownSeedFails` | Five of its six seeds are new. | As strict. Each must still fail without its rule. |
 
 ## What is still eased
 
-Worst first, with the easings from before b7fa57a1.
+Worst first, with the easings from before b7fa57a1. The numbers are those of the first review of 0.5.0.
+Of its items 49 to 60, these are strict again: `busy` for untouched files (50), last copies in `~lost` (51), what an extract owes (52), modes of old entries (53), a deposed lead's counts (58), `test_hung_calls.py` (59) and saved-over names (60).
 
 | Check | What it lets pass | Could hide |
 |---|---|---|
-| Secrets | The seeded oracle excuses a version for good after two changes on its way in a night without records. Its seeds change a directory's rights only once. Mounts and storms have no such check. | Private bytes at an open path, as the manual's limits say. Nothing checks that the next whole backup drops them. |
-| `EqualNights` | Its source tells of open files after a gap, as simfs does. No seeded test has both gaps and a source that cannot. | A stale file under `complete` after a gap on Lustre. Fixed scenes on the mock cover that. |
+| Secrets (49) | Mounts and storms have no such check. At b95d7ea7 the seeded oracle checks only writes after the cuts, with a whole log. The second form of the rule leaves just the excuses above, and its seeds change a directory's rights only once. | Private bytes at an open path. Nothing checks that the next whole backup drops them. |
+| Open files (56) | `EqualNights` tells of open files after a gap, as simfs does. No seeded test has both gaps and a source that cannot. | A stale file under `complete` after a gap on Lustre. Fixed scenes on the mock cover that. |
 | Clocks | Mounts hold the clock. `MemorySource` has no doubt of a true clock. | An overrun deadline, or a long rescan that ends unproved. |
-| Causes of `closed` | Storms take any change or move in a night that is short or has no log. Mounts take any `chmod` of a directory above, any change in a cut night, and any move without a log. The judge takes any earlier move of what a short night skipped, and before the first complete snapshot anything below a directory that was pending. Those two also take a lost link. | A needless loss of rights, or of a directory's owner, though listed. |
-| Excuses for errors | A long rescan may repeat an error of one of its own nights, as its snapshot is of its beginning. | A `partial` whose cause has ended. |
+| Causes of `closed` (54) | Storms take any change or move in a night that is short or has no log. Mounts take any `chmod` of a directory above. The judge takes any earlier move of what a short night skipped. Those two also take a lost link. | A needless loss of rights, though listed. |
+| Refusals (55) | The storms need a cause for each. But near an `abort` any message with that word passes, and the simulator's last pull may be refused for any reason. | A dead end. |
+| Excuses for `partial` (57) | A long rescan may repeat an error of one of its own nights, as its snapshot is of its beginning. A source like Lustre may be late under any deadline. | A `partial` whose cause has ended, or that has none. |
+| Storms: extracts | Further files below any directory that is not wholly listed. | Another project's files in a class. |
 | `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. | A count that is slightly too high. |
-| The full btrfs | It does not assert that its fault struck. | The return of that bug. |
+| The full btrfs, three seeds of `simulate nights` | They do not assert that their fault struck. | The return of those bugs. |
 | On purpose | `Guard` closes open files that it saw no write to. A vault's policy alone keeps what 0.4.0 copied. Holds in format 1 show to 0.2.0. | Only what that says. |
 | Costs | `Retention`'s removed assertion, a plain user's mappings, and `forget --source`. | Too many snapshots, mappings or reads, but no loss. |
 
 After the second reading, the test of denied objects got its assertion back, and the storms' excuse near a lost ledger was narrowed to the messages for that. Nobody else has read the first of those changes.
-
-The [rule of witnesses](a-witness-for-open-rights.md) was undone after the last reading. With it went the new causes of `closed` in the judge and in the oracle of mounts, and the stricter `checkSecrets`. So item 49 is as eased as it was before.
