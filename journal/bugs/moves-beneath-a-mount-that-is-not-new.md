@@ -28,6 +28,15 @@ The walk's rule for new mounts stays: a joining machine may have a mount that th
 The same holds across a reboot, before Linux 6.8, and for a mount that is made again every day, of which only the first day counts. Past 20,000 entries root could look on, but each night would walk a whole old filesystem that a mount covers.
 `test_what_moves_beneath_a_mount_that_stays_keeps_a_plain_users_copy` is expected to fail.
 
+**A tester of the fix found four more.**
+
+| How it showed | Fix |
+|---|---|
+| A covered directory in daily use, with over 20,000 entries or without ids, made every night `partial`. | Where ids tell, only the directories that were not listed count by their ctimes. Changes raise one doubt, and no other until 30 still nights have passed. A move among them is missed. |
+| On a slow server the look took 53 s, and short nights published nothing. | It ends after 2 s, and after 64 entries once the night closes. |
+| A plain user's remade mount was not known below a renamed directory. | Last night's record is also sought by the directory's id. |
+| On an unbindable mount, `open_tree` refuses even root. | **Open.** A process in a mount namespace of its own could look, and was not tried. `test_root_looks_beneath_the_mounts_on_an_unbindable_one` is expected to fail. |
+
 **Cost.** A source with mounts has one more stage, and a look beneath each. A plain user's remount on a day with any deletion costs one `partial` night, and one question of `forget` after 30 days, unless the mount is not crossed and has gone by then. NFS, ZFS and autofs were not tried.
 
 **Tests.** `test_new_mounts.py`, from `test_what_moves_beneath_any_mount_keeps_a_copy` on.

@@ -255,8 +255,11 @@ class Source {
 
   // The paths of the mounts below the root, crossed or not, and of those that a view lacks. It asks no server.
   virtual std::vector<Bytes> mountPoints() const { return {}; }
-  // For one of them. It is gone unless that covers a part of the source. No cap holds it up.
-  virtual Outcome lookBeneath(ByteView /*path*/, Beneath& /*beneath*/) { return {Outcome::kAbsent}; }
+  // For one of them. It is gone unless that covers a part of the source. No cap holds it up. After `patience`
+  // it ends with what it has seen.
+  virtual Outcome lookBeneath(ByteView /*path*/, Duration /*patience*/, Beneath& /*beneath*/) {
+    return {Outcome::kAbsent};
+  }
 
   // May put off finding that the directory is gone until its first call.
   virtual Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) = 0;

@@ -168,8 +168,9 @@ Outcome ClosingSource::parentOf(const Handle& directory, ObjectId& parent) {
   return ask(Calls::kNames, Wait::kElsewhere, find, parent, directory);
 }
 
-Outcome ClosingSource::lookBeneath(ByteView path, Beneath& beneath) {
-  const auto look = [real = real_](Beneath& own, ByteView path) { return real->lookBeneath(path, own); };
+Outcome ClosingSource::lookBeneath(ByteView path, Duration patience, Beneath& beneath) {
+  if (!allows(Calls::kAll)) patience = {};
+  const auto look = [=, real = real_](Beneath& own, ByteView path) { return real->lookBeneath(path, patience, own); };
   return gone() ? kPostponed : ask(Calls::kNone, Wait::kElsewhere, look, beneath, path);
 }
 

@@ -52,7 +52,7 @@ class ClosingSource final : public Source {
   Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override;
   Outcome parentOf(const Handle& directory, ObjectId& parent) override;
   std::vector<Bytes> mountPoints() const override { return gone() ? std::vector<Bytes>() : real_->mountPoints(); }
-  Outcome lookBeneath(ByteView path, Beneath& beneath) override;
+  Outcome lookBeneath(ByteView path, Duration patience, Beneath& beneath) override;
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,

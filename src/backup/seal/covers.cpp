@@ -19,6 +19,8 @@ namespace {
 constexpr size_t kMountsInTask = 16;
 constexpr size_t kLookupsAtOnce = 16;
 constexpr size_t kMostAwaited = 64;
+constexpr Duration kLongestLook = 2s;
+constexpr uint32_t kNightsInUse = 30;
 
 struct CoversTask {
   std::map<Bytes, std::optional<Cover>> mounts;  // by their paths, as the last night has found them
@@ -97,17 +99,22 @@ std::vector<ObjectId> droppedAmong(Walk& walk, const std::vector<ObjectId>& ids)
   return {dropped.begin(), dropped.end()};
 }
 
-bool hasChanged(Walk& walk, const Beneath& beneath, const Cover& last) {
-  if (last.contents != 0) return beneath.contents != last.contents;
+// Where ids tell, they answer for all that was listed. A look that ends early may end elsewhere each night.
+bool hasChanged(Walk& walk, const Beneath& beneath, const Cover& last, bool ids_tell) {
+  const Beneath::Trace& trace = ids_tell ? beneath.unlisted : beneath.met;
+  if (trace.hash == (ids_tell ? last.unlisted : last.contents)) return false;
+  if (beneath.seen == Beneath::kAll && last.contents != 0 && last.unlisted == 0) return true;
   const SnapshotInfo& info = walk.lastSnapshot().info;
   const Time saved = std::min(info.started, info.contents_time.value_or(info.started));
-  return posix::ageOf(beneath.changed, saved) <= walk.state.closing.source.clock_lag_ms * 1ms;
+  return beneath.met.hash != last.contents &&
+         posix::ageOf(trace.changed, saved) <= walk.state.closing.source.clock_lag_ms * 1ms;
 }
 
 Checked check(Walk& walk, const CoversTask& task, const Bytes& path, const Reached& at, const Beneath& beneath) {
   const std::optional<Cover>& known = task.mounts.at(path);
   const Cover last = known.value_or(Cover{});
-  Cover cover{hashOf(path), beneath.contents, beneath.mounting, beneath.root_mounting};
+  Cover cover{hashOf(path), beneath.met.hash, beneath.mounting, beneath.root_mounting};
+  cover.unlisted = beneath.unlisted.hash;
   if (beneath.seen == Beneath::kAll && !beneath.has_files) return {beneath.by_path ? cover : std::optional<Cover>()};
   if (beneath.seen == Beneath::kNothing && beneath.came_by_itself) return {};
   if (walk.lastSnapshot().info.id.empty()) return {cover};
@@ -121,7 +128,9 @@ Checked check(Walk& walk, const CoversTask& task, const Bytes& path, const Reach
   if (coversSavedName(walk, at)) return {cover};
   if (ids_tell && beneath.seen == Beneath::kAll) return {cover, awaited};
 
-  const bool has_changed = beneath.seen != Beneath::kNothing && hasChanged(walk, beneath, last);
+  const bool is_stirred = beneath.seen != Beneath::kNothing && hasChanged(walk, beneath, last, ids_tell);
+  const bool has_changed = is_stirred && last.in_use == 0;
+  if (last.in_use > 0) cover.in_use = is_stirred ? kNightsInUse : last.in_use - 1;
   // A reboot or a new container makes all mounts again, and some are made again every day.
   cover.was_remade = last.mounting != 0 && cover.mounting != 0 && last.mounting != cover.mounting &&
                      last.root_mounting == cover.root_mounting;
@@ -130,6 +139,7 @@ Checked check(Walk& walk, const CoversTask& task, const Bytes& path, const Reach
   cover.is_suspect = last.is_suspect || has_changed || is_another;
   if (cover.is_suspect && (task.has_dropped || (task.ids_recur && has_changed))) {
     cover.is_suspect = false;
+    if (is_stirred) cover.in_use = kNightsInUse;
     if (isBlindPlace(walk, at)) return {cover, awaited, at.row->id};
     awaited = {kLostId};
   }
@@ -141,7 +151,7 @@ void checkCovers(Walk& walk, const CoversTask& task, Step& step) {
     const Reached at = follow(walk.catalog, path);
     if (at.row ? at.row->excluded : walk.filter.rules().excludesDirectory(path)) continue;
     Beneath beneath;
-    const Outcome outcome = walk.source.lookBeneath(path, beneath);
+    const Outcome outcome = walk.source.lookBeneath(path, kLongestLook, beneath);
     if (outcome.gone()) continue;
     // The way to it has an error, which is listed.
     const Checked checked = outcome.ok() ? check(walk, task, path, at, beneath) : Checked{last};
@@ -149,6 +159,13 @@ void checkCovers(Walk& walk, const CoversTask& task, Step& step) {
     if (!checked.awaited.empty() || checked.blind_place)
       putNote(step, {.reason = Note::kHidden, .place = at.place, .error = Note::kNewMountErrno});
   }
+}
+
+// In the last snapshot, if a directory above it has been renamed since.
+Bytes lastPathOf(CatalogView& last, CatalogView& tonight, const Bytes& path) {
+  const Reached at = follow(tonight, path);
+  const std::optional<Bytes> above = at.is_end ? last.path(at.place.parent) : std::nullopt;
+  return !above ? path : above->empty() ? at.place.name : *above + '/' + at.place.name;
 }
 
 void forEachChecked(Planner& run, const std::function<void(const Checked&)>& take) {
@@ -172,8 +189,13 @@ void planCheckingCovers(Planner& run) {
   CoversTask task{.has_dropped = mayHaveDropped(run.state, run.stage.counters, run.context.last(run.state)),
                   .ids_recur = idsMayRecur(run)};
   const std::vector<Bytes> points = run.context.source.mountPoints();
+  const Snapshot& base = run.context.base(run.state);
+  CatalogView before(run.cache, base.tables, base.root);
+  CatalogView tonight(run.cache, run.stage.tables, run.context.source.info().root.id);
   for (const Bytes& path : points) {
-    const auto last = known.find(hashOf(path));
+    auto last = known.find(hashOf(path));
+    if (last == known.end() && run.state.base && !known.empty())
+      last = known.find(hashOf(lastPathOf(before, tonight, path)));
     task.mounts[path] = last != known.end() ? std::optional(last->second) : std::nullopt;
     if (task.mounts.size() < kMountsInTask && &path != &points.back()) continue;
     run.stage.tasks.push_back(makeTask(BackupTask::kCheckCovers, task));

@@ -4,7 +4,7 @@
 // night has dropped, by the best evidence that there is:
 //
 // 1. No id beneath it is one of those.
-// 2. Where ids do not tell, or not all can be seen: what can be seen is as it was the night before.
+// 2. Where ids do not tell, or not all can be seen: what they leave open is as it was the night before, or is in use.
 // 3. Where not all can be seen: it was there the night before, and has not been made again.
 //
 // Any other is listed, so that the night keeps a `~lost`, and the snapshot before is in doubt

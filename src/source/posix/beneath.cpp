@@ -15,6 +15,8 @@ namespace {
 
 // Every night pays for them. A mount may cover a whole old filesystem.
 constexpr size_t kMostEntries = 20'000;
+// Most have fewer strays, and so are seen whole in any hurry.
+constexpr size_t kLeastEntries = 64;
 
 uint64_t hashOf(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -37,12 +39,13 @@ Found holderOf(const Tree& tree, const Bytes& directory) {
 // Goes through a covered tree, the upper directories first.
 class Survey {
  public:
-  Survey(const Parts& parts, const Node& top, Beneath& beneath) : parts_(parts), top_(top), beneath_(beneath) {}
+  Survey(const Parts& parts, const Node& top, Duration patience, Beneath& beneath)
+      : parts_(parts), top_(top), beneath_(beneath), end_(std::chrono::steady_clock::now() + patience) {}
 
   void run() {
     beneath_.by_path = parts_.identity->trust() == Trust::Ids::kByPath;
     const Status status = top_.status(AT_STATX_FORCE_SYNC);
-    if (!S_ISDIR(status.stx_mode)) noteTimes("", status);
+    if (!S_ISDIR(status.stx_mode)) note("", timeOf(status.stx_ctime), beneath_.met);
     if (S_ISDIR(status.stx_mode) || status.stx_size > 0) add("", top_, status);
     beneath_.seen = Beneath::kAll;
     beneath_.contents_tell_all = true;
@@ -50,6 +53,7 @@ class Survey {
       const Unlisted& next = unlisted_.front();
       if (left_ > 0 && Dispatcher::guarded([&] { list(next.path); }).ok() && left_ > 0) continue;
       beneath_.seen = Beneath::kPart;
+      note(next.path, next.ctime, beneath_.unlisted);
       beneath_.contents_tell_all &= next.is_leaf;
       if (next.id) beneath_.ids.push_back(next.id);
     }
@@ -60,6 +64,7 @@ class Survey {
     Bytes path;
     ObjectId id;
     bool is_leaf = false;
+    Time ctime;
   };
 
   void list(const Bytes& path) {
@@ -67,7 +72,8 @@ class Survey {
     listAll(directory, [&](const DirectoryEntry& entry) {
       const Node node = checked(directory.open(entry.name.c_str(), O_PATH));
       add(joinPath(path, entry.name), node, node.status());
-      return --left_ > 0;
+      spend();
+      return left_ > 0;
     });
   }
 
@@ -77,30 +83,35 @@ class Survey {
     FileHandle unused;
     const ObjectId id = beneath_.by_path ? ObjectId{} : parts_.identity->idOf(node, status, "", unused);
     if (S_ISDIR(status.stx_mode)) {
-      noteTimes(path, status);
-      unlisted_.push_back({path, id, parts_.traits().known && status.stx_nlink == 2});
+      note(path, timeOf(status.stx_ctime), beneath_.met);
+      unlisted_.push_back({path, id, parts_.traits().known && status.stx_nlink == 2, timeOf(status.stx_ctime)});
       return;
     }
     beneath_.has_files = true;
-    beneath_.contents += hashOf(path);
+    beneath_.met.hash += hashOf(path);
     if (id) beneath_.ids.push_back(id);
   }
 
-  void noteTimes(const Bytes& path, const Status& status) {
-    beneath_.contents += hashOf(path + encode(timeOf(status.stx_ctime)));
-    beneath_.changed = std::max(beneath_.changed, timeOf(status.stx_ctime));
+  static void note(const Bytes& path, Time ctime, Beneath::Trace& trace) {
+    trace.hash += hashOf(path + encode(ctime));
+    trace.changed = std::max(trace.changed, ctime);
+  }
+
+  void spend() {
+    if (--left_ <= kMostEntries - kLeastEntries && std::chrono::steady_clock::now() > end_) left_ = 0;
   }
 
   const Parts& parts_;
   const Node& top_;
   Beneath& beneath_;
+  std::chrono::steady_clock::time_point end_;
   std::deque<Unlisted> unlisted_;
   size_t left_ = kMostEntries;
 };
 
 }  // namespace
 
-Beneath lookBeneath(const Tree& tree, const Bytes& path) {
+Beneath lookBeneath(const Tree& tree, const Bytes& path, Duration patience) {
   const auto [above, last] = splitPath(path);
   const Bytes name(last);
   const Found holder = holderOf(tree, Bytes(above));
@@ -119,7 +130,7 @@ Beneath lookBeneath(const Tree& tree, const Bytes& path) {
   std::ignore = Dispatcher::guarded([&] {
     const Node copy = is_in_view ? Node() : withoutMountsBelow(holder.node);
     const Node covered = is_in_view ? Node() : checked(copy.open(name.c_str(), O_PATH));
-    Survey(*holder.parts, is_in_view ? top : covered, beneath).run();
+    Survey(*holder.parts, is_in_view ? top : covered, patience, beneath).run();
   });
   return beneath;
 }

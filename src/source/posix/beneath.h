@@ -5,6 +5,6 @@
 namespace sheaf::posix {
 
 // Source::lookBeneath(). It blocks, and throws Refusal.
-Beneath lookBeneath(const Tree& tree, const Bytes& path);
+Beneath lookBeneath(const Tree& tree, const Bytes& path, Duration patience);
 
 }  // namespace sheaf::posix

@@ -80,7 +80,7 @@ class PosixSource : public Source {
   }
   Outcome parentOf(const Handle& directory, ObjectId& parent) override;
   std::vector<Bytes> mountPoints() const override;
-  Outcome lookBeneath(ByteView path, Beneath& beneath) override;
+  Outcome lookBeneath(ByteView path, Duration patience, Beneath& beneath) override;
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
@@ -370,9 +370,9 @@ std::vector<Bytes> PosixSource::mountPoints() const {
   return {points.begin(), points.end()};
 }
 
-Outcome PosixSource::lookBeneath(ByteView path, Beneath& beneath) {
+Outcome PosixSource::lookBeneath(ByteView path, Duration patience, Beneath& beneath) {
   const TreePointer tree = connection_.tree();
-  return run(*tree, Pace::kUrgent, [&] { beneath = posix::lookBeneath(*tree, Bytes(path)); });
+  return run(*tree, Pace::kUrgent, [&] { beneath = posix::lookBeneath(*tree, Bytes(path), patience); });
 }
 
 Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) {

@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 
+from kernel import needs_strace
 from mounts import Bound, Local, Overlay, needs_root, unmount
 from odd_sources import BY_PATHS, FEW, Quirky, listed
 from programs import run
@@ -149,12 +150,48 @@ def test_old_strays_and_new_containers_cost_nothing(repo, owned, options, prefix
     assert site.left_by_forget() == [True]
 
 
-def test_a_covered_directory_that_is_in_use_costs_nothing(repo, owned, options):
-    site = Site(repo, owned, options)
+@pytest.mark.parametrize("strays", [1, 20_001])
+def test_a_covered_directory_that_is_in_use_costs_nothing(repo, owned, options, strays):
+    site = Site(repo, owned, options, strays=strays)
     for night in range(3):
         write(site.door / f"disk/log-{night}", b"text")
         site.night()
     assert site.left_by_forget() == [True]
+
+
+def test_a_covered_directory_that_is_in_use_and_cannot_be_listed_costs_one_night(repo, owned, options):
+    repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    site = Site(repo, owned, options)
+    (site.door / "disk").chmod(0)
+    for night in range(5):
+        if night != 3:
+            write(site.door / f"disk/log-{night}", b"text")
+        site.night(code=3 if night == 1 else 0)
+    assert len(site.left_by_forget()) == 2
+
+
+@needs_strace
+def test_a_slow_look_beneath_a_mount_ends_early(repo, owned, options, tmp_path):
+    site = Site(repo, owned, options, strays=1000)
+    repo.prefix = ["strace", "-f", "-o", tmp_path / "calls", "-e", "trace=openat2",
+                   "-e", "inject=openat2:delay_exit=10ms"]
+    site.night()
+    assert 0 < (tmp_path / "calls").read_text().count("stray-") < 1000
+
+
+def test_a_plain_user_knows_a_mount_that_is_made_again_below_a_renamed_directory(repo, owned, options):
+    repo.prefix = BY_PATHS
+    tree, disk = (owned(Local, "tmpfs").path for _ in range(2))
+    write(tree / "still")
+    write(disk / "data")
+    thesis = write(tree / "old/thesis", b"years of work")
+    (tree / "old/disk").mkdir()
+    owned(Bound, disk, tree / "old/disk")
+    repo.backup(tree, *options)
+    unmount(tree / "old/disk")
+    thesis.rename(tree / "old/disk/thesis")
+    owned(Bound, disk, thesis.parent.rename(tree / "new") / "disk")
+    repo.backup(tree, *options, code=3 if has_unique_mount_ids() else 0)
 
 
 def test_a_mount_that_is_made_again_every_day_costs_a_plain_user_one_night(repo, owned, options):
@@ -244,6 +281,17 @@ class LastCopyLost(Exception):
 def test_what_moves_beneath_a_mount_that_stays_keeps_a_plain_users_copy(repo, owned, options):
     repo.prefix = BY_PATHS
     site = Site(repo, owned, options)
+    site.night()
+    (site.door / "thesis").rename(site.door / "disk/thesis")
+    site.night(code=None)
+    if not any(site.left_by_forget()):
+        raise LastCopyLost
+
+
+@pytest.mark.xfail(strict=True, raises=LastCopyLost, reason="known issue: an unbindable mount cannot be copied")
+def test_root_looks_beneath_the_mounts_on_an_unbindable_one(repo, owned, options):
+    site = Site(repo, owned, options)
+    run("mount", "--make-unbindable", site.path)
     site.night()
     (site.door / "thesis").rename(site.door / "disk/thesis")
     site.night(code=None)

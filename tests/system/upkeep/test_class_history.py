@@ -108,6 +108,24 @@ def test_a_directory_that_leaves_the_class_unlisted_takes_no_file_out_of_its_ext
     assert (b"other/old" in archive) != is_listed
 
 
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: no snapshot shows it in the class any more")
+def test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_forgetting(site):
+    site.repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    thesis = write(site.path / "trial-a/old/thesis", b"years of work")
+    site.nights("01-20")
+    (site.path / "trial-a/closed").mkdir(mode=0)
+    thesis.rename(site.path / "trial-a/closed/thesis")
+    thesis.parent.rename(site.path / "other/old").chmod(0)
+    for day in ("01-21", "01-22", "01-23", "02-01"):
+        site.repo("backup", "--time", f"2020-{day}", *SMALL, code=3)
+        if day == "01-22":
+            site.repo("forget", site.repo.json("snapshots")[0]["id"], "--force")
+    site.forget()
+    assert any(b"years of work" in site.repo("dump", line["id"], ".", "--with-lost", code=None).out
+               for line in site.repo.json("snapshots") if line["source"] == "site.long")
+
+
 def test_extracts_go_by_their_class_but_for_the_rule_that_is_typed(site):
     site.configure("/trial-a", rules="keep-monthly = 120\nkeep-daily = 30")
     site.nights("01-27", "02-26", "02-27", "03-27", "04-27")
