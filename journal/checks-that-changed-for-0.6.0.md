@@ -76,7 +76,7 @@ The first form of the [rule of witnesses](a-witness-for-open-rights.md) was undo
 | `test_a_damaged_version_hides…`, `test_damage_that_a_comparison…`, `test_tiny_files…`, `Lock.ItGoesOn…` | Digests now tell equal small files, so the scenes change the bytes or take `--full`. Spent ballots are removed first. | As strict. The assertions are the same. |
 | `NightsThatGain`, `Publishing`, `PrivateBytes`, `UnsureRules`, `test_restore_seeded_users.py` *, other removed expected failures | More scenes and seeds. | Stricter. |
 
-## From aade1b69 to b95d7ea7
+## From aade1b69 to 9fd7c235
 
 No test was lost without a successor. `simfs judge` and the oracle of mounts are unchanged.
 
@@ -113,7 +113,7 @@ Of its items 49 to 60, these are strict again: `busy` for untouched files (50), 
 
 | Check | What it lets pass | Could hide |
 |---|---|---|
-| Secrets (49) | Mounts and storms have no such check. At b95d7ea7 the seeded oracle checks only writes after the cuts, with a whole log. The second form of the rule leaves just the excuses above, and its seeds change a directory's rights only once. | Private bytes at an open path. Nothing checks that the next whole backup drops them. |
+| Secrets (49) | Mounts and storms have no such check. At 9fd7c235 the seeded oracle checks only writes after the cuts, with a whole log. The second form of the rule leaves just the excuses above, and its seeds change a directory's rights only once. | Private bytes at an open path. Nothing checks that the next whole backup drops them. |
 | Open files (56) | `EqualNights` tells of open files after a gap, as simfs does. No seeded test has both gaps and a source that cannot. | A stale file under `complete` after a gap on Lustre. Fixed scenes on the mock cover that. |
 | Clocks | Mounts hold the clock. `MemorySource` has no doubt of a true clock. | An overrun deadline, or a long rescan that ends unproved. |
 | Causes of `closed` (54) | Storms take any change or move in a night that is short or has no log. Mounts take any `chmod` of a directory above. The judge takes any earlier move of what a short night skipped. Those two also take a lost link. | A needless loss of rights, though listed. |

@@ -9,7 +9,7 @@ A known issue is in the README, with a test that is expected to fail, unless it 
 | X2 | A frozen snapshot "lacks nothing" | No fault: a list is the site's word, and nothing can check it but a rescan. The promise now names that exception. |
 | X3 | `complete`, yet stale or with wrong owners | Mended, but for a joiner that works alone, which is a known issue, and for changes that leave no sign. |
 | X4 | A mixed file in a view | No fault: the view holds just that, and the file is listed. |
-| X5, Y1 | Last copies expired by a count | Mended. Root looks beneath every mount. A plain user still cannot see a move beneath one that stays. |
+| X5, Y1 | Last copies expired by a count | Mended. Root looks beneath mounts, within bounds, and an unbindable one is a known issue. A plain user cannot see a move beneath one that stays. |
 | X6 | Errors taken for deletions | Mended for directories that cannot be listed. A damaged one that neither lists nor finds a name answers as for a deletion. |
 | X7, Y17 | Differences without a remark | Mended for flags. No fault for Lustre's metadata servers, which are not saved. |
 | X8, Y4 | A joiner's wrong owners | Mended while the `backup` command answers. The rest is a known issue. |
@@ -28,7 +28,7 @@ A known issue is in the README, with a test that is expected to fail, unless it 
 | X22 | A dead server without a deadline | Mended: it is given up after an hour. |
 | X23 | The right to delete | No fault: a backup needs none, but whoever may write can overwrite. |
 | X24 | The example lacked `changelog-user` | Mended. |
-| Y2, Y3 | Classes without the configuration; extracts without `~lost` | Mended. |
+| Y2, Y3 | Classes without the configuration; extracts without `~lost` | Mended. A file that moves between unlisted directories, one of which leaves the class, is a known issue. |
 | Y5 | Open files on Lustre | Mended. While an open may lack its record, each night checks every file, or is `partial`. |
 | Y8 | Private bytes at an open path | Mended in most kinds of night. The rest is a known issue. |
 | Y9 | A destroyed cold bundle | Mended: `check --read-data` exits with 3 for what it could not read, unless given `--skip-offline`. |
@@ -45,14 +45,14 @@ A known issue is in the README, with a test that is expected to fail, unless it 
 
 ## Is each limit one?
 
-A model that had not written them went through [the limits](../docs/limits.md) at b95d7ea7, and ran nothing. A loss or a wrong answer is a limit only if no fix is possible.
+A model that had not written them went through [the limits](../docs/limits.md) at 9fd7c235, and ran nothing. A loss or a wrong answer is a limit only if no fix is possible.
 An earlier reading found four bugs among them. Three are mended: [root's moves beneath an older mount](bugs/moves-beneath-a-mount-that-is-not-new.md), [an ACL that Lustre did not log](bugs/an-acl-that-lustre-did-not-log.md), and [a view that is days behind](bugs/a-view-of-a-server-that-is-days-behind.md). The fourth is the joiner's.
 
 | Limit | Verdict |
 |---|---|
 | Private bytes at an open path | **Bugs,** and among the known issues too. [Closing without a sign](a-witness-for-open-rights.md) mends them, at the price of closings in open trees. |
 | A joiner that shows two owners as one, while the command is away | **A bug,** and among the known issues too. It cannot be told, but could be listed. |
-| A move beneath a mount, past root's first 20,000 entries | **A bug, if small.** The bound is Sheaf's own, and looking on costs only time. |
+| A move beneath a mount, past root's first 20,000 entries or 2 s | **A bug,** with no known issue. The bounds are Sheaf's own. Changes there raise one doubt, and a later move is missed until 30 still nights have passed. Looking on would cost time, and doubting on would cost `partial` nights. |
 | A plain user's move beneath a mount that stays | No call tells it from a deletion. Only keeping every night with a deletion is safe. Sheaf does that for an unreadable directory, so this is a choice. |
 | A direct write of over an hour, on a local disk | The bound is Sheaf's own where `/proc` shows the writer. Any bound has such a case. |
 | A listing of several nights, an image that is mounted anew | Bugs, and among the known issues too. |
@@ -77,7 +77,7 @@ These are the ones found by comparing the guide and the reference with b7fa57a1.
 |---|---|---|---|
 | [Failures](../docs/failures.md) | Without its store, a command that is starting or small exits with 4. | A run, `forget` or `hold` does. | **Weakened to close a bug.** Those two were mended. `snapshots` and other readers still exit with 1, and that is no known issue. |
 | [Failures](../docs/failures.md) | A lost ledger costs four minutes. | Five | **Weakened** to fit the code (X19). |
-| [Erase](../docs/erase.md) | If prune exits with 0, the bytes are gone. | If `erase` does too. After an interruption, prune again, on S3 a day later. | **Weakened in part.** In that case both exit with 0 while something stays. |
+| [Erase](../docs/erase.md) | If prune exits with 0, the bytes are gone. | If `erase` does too. After an interruption, prune again, on S3 a day later. | **Weakened in part.** No exit code is promised for that case, and it is no known issue. |
 | [Erase](../docs/erase.md) | Delete the files, or exclude them. | An exclusion records the name. | The bug is a known issue. |
 | [Erase](../docs/erase.md) | No path or owner is stored. | Only keyed digests are, and the files' ids. | The cost of a fix. Whoever has the key can confirm a guess. |
 | [Restore](../docs/restore.md) | Exit 0 covers every name. | A path that was handed over counts as of its receipt. A last check that is stopped often goes on, and misses changes behind it. | The first was a limit before. The second is the cost of ending a dead end, and the summary dates it. |
