@@ -215,7 +215,10 @@ class ErasingSite {
     const std::vector<SnapshotInfo> due = dueSnapshots();
     Run run;
     harass({[&] { run = pull(); }, maybe([this] { prune(cluster_.mirror); })});
-    if (!refusalsIn(run.result).empty()) return;
+    for (const auto& [source, refusal] : refusalsIn(run.result)) {
+      if (has_left_names_ && refusal.find("has got other names") != std::string::npos) return;
+      fail(Fault::kFailed, "the pull after an erasure is refused: {}", refusal);
+    }
     const SnapshotInfo newest = cluster_.truth.newest(kName).value();
     const std::string& night = newest.id;
     // After a clock has jumped, it may pass for a night from before the erasure.
@@ -277,6 +280,7 @@ class ErasingSite {
                                .selection = selectionOfPath(truth.sealer(), fmt::to_string(fmt::join(path, "/")))};
     if (world_.chance(0.25)) parameters.selection = {.owner = world_.below(2)};
     parameters.selection.elsewhere = world_.pick(std::array{Elsewhere::kRefuse, Elsewhere::kChoose, Elsewhere::kLeave});
+    has_left_names_ |= parameters.selection.elsewhere == Elsewhere::kLeave;
     SnapshotInfo held = !holds_late_ && world_.chance(0.15) ? world_.pick(truth.snapshots()) : SnapshotInfo();
     if (!held.id.empty()) holdForRun(truth, held, "court", "");
     const std::string held_before = held.id;
@@ -405,7 +409,8 @@ class ErasingSite {
   const RetentionClass class_{"long", {"/a"}, {{kUnlimited}}};
   std::map<Servers*, RowsById> expected_;
   std::map<std::pair<Servers*, std::optional<uint32_t>>, std::set<Place>> top_stubs_;
-  std::set<ObjectId> taken_;  // what has lost a name in the copy, or would have but for a hold
+  bool has_left_names_ = false;  // an erasure has had --keep-elsewhere
+  std::set<ObjectId> taken_;     // what has lost a name in the copy, or would have but for a hold
   Group jobs_;
 };
 

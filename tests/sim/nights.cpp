@@ -248,6 +248,7 @@ class Site {
     parameters.full = !parameters.rescan && world_.chance(0.1);
     parameters.has_deadline = world_.chance(0.2);
     Group abort;
+    was_closed_ = false;
     if (world_.chance(0.1)) abort.spawn([this] { abortSoon(); });
     if (parameters.has_deadline) abort.spawn([this] { closeSoon(); });
     if (world_.chance(0.2)) drawOutage(parameters);
@@ -287,10 +288,11 @@ class Site {
   // As at a deadline.
   void closeSoon() {
     sleepFor(world_.spread(100ms, 10s));
-    cluster_.command([](Repository&, Workspace& workspace) {
+    cluster_.command([this](Repository&, Workspace& workspace) {
       const std::optional<Run> run = findRun(workspace, kBackupKind);
-      if (run && run->live())
-        changeDeadline(workspace, run->id, [](Deadline& deadline) { deadline.closes_at_once = true; });
+      if (!run || !run->live()) return;
+      was_closed_ = true;
+      changeDeadline(workspace, run->id, [](Deadline& deadline) { deadline.closes_at_once = true; });
     });
   }
 
@@ -304,9 +306,12 @@ class Site {
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
     archive_.note(info);
     // Where opens are missed, a night owes every file a look.
-    const bool may_be_late = filesystem_.options.misses_opens && parameters.has_deadline;
+    const bool may_be_late = filesystem_.options.misses_opens && (was_closed_ || parameters.patience_ms > 0);
+    const bool is_late = may_be_late && std::ranges::any_of(archive_.rowsOf(info).notes, [](const Note& note) {
+                           return note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno;
+                         });
     const bool cut_short = (info.verdict == Verdict::kIncomplete && parameters.has_deadline) ||
-                           (info.verdict == Verdict::kPartial && (parameters.patience_ms > 0 || may_be_late));
+                           (info.verdict == Verdict::kPartial && (parameters.patience_ms > 0 || is_late));
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable:{}", describeNotes(info));
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {
@@ -494,6 +499,7 @@ class Site {
   uint64_t changes_left_ = 0;
   std::vector<Bytes> excludes_;
   LostOracle lost_;
+  bool was_closed_ = false;                // tonight's deadline has met its run
   bool new_excludes_ = false;              // since the last complete night
   bool is_slow_ = false;                   // a quarter of the source's answers
   bool lacks_log_ = false;                 // the last night has walked, and perhaps could not register

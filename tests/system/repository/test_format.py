@@ -147,7 +147,7 @@ def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected, rele
     assert sheaf("status", "--json", code=None).lines("status")[0]["run"] == run["run"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: only 0.3.0 can publish its own open run")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only 0.3.0 can publish its own open run")
 @pytest.mark.parametrize("expected", ["release-0.3.0"], indirect=True)
 def test_what_its_open_run_has_saved_can_be_published(sheaf, expected):
     sheaf("abort", "--keep", code=None)
