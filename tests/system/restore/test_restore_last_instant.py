@@ -36,12 +36,19 @@ def hold_at_rename(repo, tmp_path, file, *command):
     return restore
 
 
+def inode_of(file):
+    try:
+        return file.stat().st_ino
+    except FileNotFoundError:
+        return None
+
+
 def kill_after_rename(restore, file):
     """The held thread itself gets the signal, so it stops as soon as its call has returned."""
     [pid], before = set(restore.pids()) - {restore.process.pid}, file.stat().st_ino
     assert ctypes.CDLL(None).tgkill(pid, restore.held_thread, signal.SIGSTOP) == 0
     restore.process.kill()
-    wait_until(lambda: not file.exists() or file.stat().st_ino != before, "the end of the rename")
+    wait_until(lambda: inode_of(file) != before, "the end of the rename")
     restore.kill()
 
 
