@@ -10,7 +10,7 @@ So the snapshot had the file only under its old name, outside the class, and the
 **Not chosen.** An extract of each short night of the period. A site whose nights are all short would keep every night for ten years.
 
 **Cost.** One extract has what left the class with that directory, as it has a project that was taken out. `forget` looks each unlisted directory up in the snapshots since the last extract.
-The storms' checker now allows those further files, where the snapshot lists such a directory.
+The storms' checker now allows those further files, where the snapshot lists such a directory. A second reader found that it must also ask whether that was ever in the class.
 
 **Still open.** If the directory is newer than the last extract, and `forget` has since removed each snapshot that had it in the class, nothing shows that it was there. Keeping the last such snapshot until the extract would mend that, and was not tried.
 `test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_forgetting` is expected to fail.

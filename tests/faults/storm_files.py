@@ -58,6 +58,16 @@ class History:
         above = self.fixed_path(parent, start, end) if parent else ""
         return None if above is None else f"{above}/{name}".lstrip("/")
 
+    def directories_of_class(self, end: float) -> set[str]:
+        """The names of all that may have been in one of its projects by then."""
+        files = set(self.files)
+        changes = [change for serial, own in self.changes.items() if serial not in files
+                   for change in own if change["began"] <= end]
+        members = {change["serial"] for change in changes if f"p/{change['name']}" in CLASS}
+        while more := {change["serial"] for change in changes if change["parent"] in members} - members:
+            members |= more
+        return {change["name"] for change in changes if change["serial"] in members}
+
     def stayed_in(self, serial: int, project: str, start: float, end: float, asked: Collection[int] = ()) -> bool:
         if path := self.fixed_path(serial, start, end):
             return lies_in(path, project)
@@ -106,8 +116,11 @@ class Files:
         wanted = {file for file in earlier.files
                   if not is_extract or any(lies_in(old_path(file.path), project) for project in CLASS)}
         # So may be a directory that has left the class, if a part of it was not listed.
-        stale = {"/".join(line["path"].split("/")[:3]) for line in [*self.skipped, *earlier.skipped]
-                 if line["reason"] in ("pending", "unlisted", "lookup_failed") and line["path"].count("/") >= 2}
+        ways = [line["path"].split("/") for line in earlier.skipped
+                if is_extract and line["reason"] in ("pending", "unlisted", "lookup_failed")]
+        members = self.history.directories_of_class(self.end) if ways else set()
+        stale = {"/".join(way[:depth + 1]) for way in ways for depth, name in enumerate(way)
+                 if name.partition("~")[0] in members}
         wanted |= {file for file in set(self.files) & set(earlier.files)
                    if any(lies_in(old_path(file.path), directory) for directory in stale)}
         erasable = self.erasable | earlier.erasable
