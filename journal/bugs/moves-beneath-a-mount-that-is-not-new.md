@@ -25,7 +25,7 @@ The walk's rule for new mounts stays: a joining machine may have a mount that th
 | Every new mount id counts | Each reboot and each container would keep a snapshot until a person decides. |
 
 **What cannot be known.** For a plain user, take `mv f door/disk/` and `rm f`, with a mount on `disk` that stays. No call that this user may make answers differently. The only safe answer keeps every night with a deletion.
-The same holds across a reboot, before Linux 6.8, and for a mount that is made again every day, of which only the first day counts. Past 20,000 entries root could look on, but each night would walk a whole old filesystem that a mount covers.
+The same holds across a reboot, before Linux 6.8, and for a mount that is made again every day, of which only the first day counts.
 `test_what_moves_beneath_a_mount_that_stays_keeps_a_plain_users_copy` is expected to fail.
 
 **A tester of the fix found four more.**
@@ -36,6 +36,9 @@ The same holds across a reboot, before Linux 6.8, and for a mount that is made a
 | On a slow server the look took 53 s, and short nights published nothing. | It ends after 2 s, and after 64 entries once the night closes. |
 | A plain user's remade mount was not known below a renamed directory. | Last night's record is also sought by the directory's id. |
 | On an unbindable mount, `open_tree` refuses even root. | **Open.** A process in a mount namespace of its own could look, and was not tried. `test_root_looks_beneath_the_mounts_on_an_unbindable_one` is expected to fail. |
+
+**Also open.** The bounds of 20,000 entries, 2 s and 30 still nights are Sheaf's own, so what they miss is a bug. A look in tasks that resume, only on nights that drop something, would mend the first two. It was not tried.
+`test_what_moves_deep_into_a_large_covered_tree_keeps_a_copy` is expected to fail.
 
 **Cost.** A source with mounts has one more stage, and a look beneath each. A plain user's remount on a day with any deletion costs one `partial` night, and one question of `forget` after 30 days, unless the mount is not crossed and has gone by then. NFS, ZFS and autofs were not tried.
 

@@ -297,3 +297,14 @@ def test_root_looks_beneath_the_mounts_on_an_unbindable_one(repo, owned, options
     site.night(code=None)
     if not any(site.left_by_forget()):
         raise LastCopyLost
+
+
+@pytest.mark.xfail(strict=True, raises=LastCopyLost, reason="known issue: the look beneath a mount is bounded")
+def test_what_moves_deep_into_a_large_covered_tree_keeps_a_copy(repo, owned, options):
+    site = Site(repo, owned, options, strays=20_001)
+    (far := site.door / "disk/deep/deeper/deepest").mkdir(parents=True)
+    site.night()
+    (site.door / "thesis").rename(far / "thesis")
+    site.night(code=None)
+    if not any(site.left_by_forget()):
+        raise LastCopyLost
