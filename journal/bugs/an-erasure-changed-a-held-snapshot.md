@@ -15,6 +15,13 @@
 
 A restore that meets a chosen edition without an entry warns and goes on, so that a stopped erasure does not hold it up. As beside a `forget`, it does not wait for listings that lag. `hold` does.
 
-**Cost.** Two requests for each hold, and one listing for each edition. On S3, a hold that meets a ballot waits 30 s more.
+**A tester of the fix** found three more.
+- Such a restore had withdrawn its hold, so the night's `forget` took its snapshot. It now keeps it, and the erasure's repetition leaves that snapshot.
+- With listings that lag, both still won. A rival waited only before its ballot, and the first voter's last look missed that. A rival that may be outbidding a ballot under way now waits two lags after its own: one for the other to see it, and one to see the other's vote. It does so once, since two rivals would otherwise outbid each other for ever.
+- A hold on an edition that lacked its twin kept the repetition from adding that, and `check` then failed.
 
-**Tests.** `Erase.LeavesWhatAHoldAtAnyOfItsCallsHasPromised`, `Erase.ThatHasStoppedBeforeAnEntryHoldsUpNoRestore` and `simulate late-hold`.
+**Open.** An erasure can overlook the hold of a restore that began within the lag. That restore fails after the next prune, and can be repeated.
+
+**Cost.** Two requests for each hold, and one listing for each edition. On S3, a hold or a new lead that meets a ballot waits 30 s more, and 90 s if that has no vote yet.
+
+**Tests.** `Erase.LeavesWhatAHoldAtAnyOfItsCallsHasPromised`, `Erase.ThatHasStoppedBeforeAnEntryHoldsUpNoRestore`, the two after it, and `simulate late-hold`.

@@ -101,10 +101,13 @@ bool isCalled(Store& store, const Seat& seat) {
 std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const std::string& manifest,
                            const Publisher& publisher) {
   const auto look = [&] { return listBallots(store, seat.source)[seat]; };
+  const auto outwaitLag = [&] { outwaitListingLag(store, "since another process has begun to publish this snapshot"); };
   Ballots seen;
+  bool may_be_voting = false;
   if (isCalled(store, seat)) {
-    outwaitListingLag(store, "since another process has begun to publish this snapshot");
+    outwaitLag();
     seen = look();
+    may_be_voting = seen.highest.empty() || seen.highest_voter != seen.highest;
   } else {
     store.put(callKey(seat), {});
   }
@@ -112,6 +115,11 @@ std::string chooseManifest(Store& store, Sealer& sealer, const Seat& seat, const
     const std::string ballot = fmt::format("{:0{}}.{}", roundOf(seen.highest) + 1, kRoundDigits, randomName());
     const std::string key = fmt::format("{}{}-{}", stemOf(seat), ballot, publisher.run);
     store.put(key, {});
+    // That process waits for no lag. It may miss this ballot for one, and its vote may take another to show.
+    if (std::exchange(may_be_voting, false)) {
+      outwaitLag();
+      outwaitLag();
+    }
     seen = look();
     if (seen.highest <= ballot) {
       std::string choice = seen.manifest;

@@ -79,12 +79,11 @@ std::string beingErased(const SnapshotInfo& snapshot) {
                      snapshot.id);
 }
 
-enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten, kBeingErased };
+enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten };
 
 // A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back. Another hold
 // proves nothing: it may be as late.
-Lateness withdrawIfLate(Repository& repository, const std::string& key, const SnapshotInfo& snapshot,
-                        bool is_being_erased) {
+Lateness withdrawIfLate(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
   for (const Listed& listed : readListing(repository, snapshot.source)) {
     if (listed.id != snapshot.id || (listed.tombstones.empty() && listed.edition() <= snapshot.edition)) continue;
     removeHolds(repository.store(), {key});
@@ -92,9 +91,7 @@ Lateness withdrawIfLate(Repository& repository, const std::string& key, const Sn
     const bool others = std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; });
     return others ? Lateness::kHeldByOthers : Lateness::kForgotten;
   }
-  if (!is_being_erased) return Lateness::kInTime;
-  tolerate(Fault::kDenied, [&] { removeHolds(repository.store(), {key}); });
-  return Lateness::kBeingErased;
+  return Lateness::kInTime;
 }
 
 // The last part of a key has no dash.
@@ -121,9 +118,10 @@ bool succeeds(const std::function<void()>& call) {
 void requireInTime(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
   bool is_being_erased = false;
   succeeds([&] { is_being_erased = isLaterEditionChosen(repository, snapshot, /*trusts_listing=*/true); });
-  const Lateness lateness = withdrawIfLate(repository, key, snapshot, is_being_erased);
-  if (lateness == Lateness::kForgotten) fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
-  if (lateness == Lateness::kBeingErased) warnUser("going on without a hold, since " + beingErased(snapshot));
+  if (withdrawIfLate(repository, key, snapshot) == Lateness::kForgotten)
+    fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
+  // It still stops a forget, and the repetition of an erasure that has stopped.
+  if (is_being_erased) warnUser("the hold may have come too late, since " + beingErased(snapshot));
 }
 
 }  // namespace
@@ -134,9 +132,12 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   hold.is_alarm = is_alarm;
   putSealed(repository.store(), repository.sealer(), key, hold);
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
-  const Lateness lateness =
-      withdrawIfLate(repository, key, snapshot, isLaterEditionChosen(repository, snapshot, /*trusts_listing=*/false));
-  if (lateness == Lateness::kBeingErased) fail(Fault::kNotFound, "{}", beingErased(snapshot));
+  const bool is_being_erased = isLaterEditionChosen(repository, snapshot, /*trusts_listing=*/false);
+  const Lateness lateness = withdrawIfLate(repository, key, snapshot);
+  if (lateness == Lateness::kInTime && is_being_erased) {
+    tolerate(Fault::kDenied, [&] { removeHolds(repository.store(), {key}); });
+    fail(Fault::kNotFound, "{}", beingErased(snapshot));
+  }
   if (lateness != Lateness::kInTime) {
     fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,
          lateness == Lateness::kHeldByOthers ? ", and stays only for as long as its present holds do" : "");

@@ -49,13 +49,13 @@ class ErasingSite : public Site {
     }
   }
 
-  void expectErasedAndPruned() {
+  void expectErasedAndPruned(int receipts = 1) {
     EXPECT_EQ(counter(prune(100).counters, kBytesUnused), 0);
     for (const SnapshotInfo& info : repository.snapshots()) EXPECT_FALSE(read(info).contains(kErased));
     expectAllElseRestores();
     EXPECT_THAT(check(), testing::IsEmpty());
     EXPECT_THAT(listKeys(store, "unpruned/"), testing::IsEmpty());
-    EXPECT_EQ(std::ranges::count(listErasures(repository), true, &Erasure::is_finished), 1);
+    EXPECT_EQ(std::ranges::count(listErasures(repository), true, &Erasure::is_finished), receipts);
   }
 
   // Has `action` run before that call of the store, and tells whether `work` has come so far.
@@ -250,8 +250,61 @@ TEST(Erase, ThatHasStoppedBeforeAnEntryHoldsUpNoRestore) {
     EXPECT_THAT(errorOf([&] { placeHold(site.repository, first, "court"); }).what(), testing::HasSubstr("erase"));
     holdForRun(site.repository, first, "restore", "");
     site.erase();
-    site.expectErasedAndPruned();
+    site.prune(0);
+    EXPECT_TRUE(site.read(first) == site.saved.at(first.id));
+    releaseForRun(site.repository, "restore");
+    site.erase();
+    site.expectErasedAndPruned(/*receipts=*/2);
   });
+}
+
+TEST(Erase, GivesAnEditionItsTwinThoughItIsHeldByThen) {
+  simulate(0, [] {
+    ErasingSite site;
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "put" && key.starts_with("twin/") && key.find("-v1.") != std::string::npos)
+        fail(Fault::kExpired, "killed");
+    };
+    EXPECT_EQ(faultOf([&] { site.erase(); }), Fault::kExpired);
+    site.store.before = [](auto, auto&) {};
+    const SnapshotInfo first = site.repository.snapshots().front();
+    ASSERT_EQ(first.edition, 1);
+    placeHold(site.repository, first, "court");
+    site.erase();
+    const std::vector<std::string> entries = site.repository.listing().front().entries;
+    EXPECT_TRUE(tolerate(Fault::kNotFound, [&] { site.store.get(twinKey(entries.at(0))); }));
+  });
+}
+
+TEST(Erase, AndAHoldDoNotBothWinWhileListingsLag) {
+  constexpr Duration kLag = 30s;
+  // Its vote is slow, and lands so long after the hold has begun.
+  for (const Duration delay : {45s, 61s, 75s, 89s, 100s, 125s}) {
+    simulate(0, [&] {
+      ErasingSite site;
+      const SnapshotInfo first = site.repository.snapshots().front();
+      std::map<std::string, Instant> stored;
+      site.store.listing_lag = kLag;
+      site.store.hides = [&](const std::string& key) {
+        return stored.contains(key) && now() < stored[key] + kLag - 1s;
+      };
+      bool is_held = false;
+      bool has_begun = false;
+      Group holding;
+      site.store.before = [&](std::string_view call, const std::string& key) {
+        if (call != "put" || !key.starts_with("ballots/")) return;
+        if (key.find(first.id) != std::string::npos && !std::exchange(has_begun, true)) {
+          holding.spawn([&] { is_held = !faultOf([&] { placeHold(site.repository, first, "court"); }); });
+          sleepFor(delay);
+        }
+        stored[key] = now();
+      };
+      site.erase();
+      holding.wait();
+      EXPECT_TRUE(has_begun);
+      EXPECT_EQ(site.repository.snapshots().front().edition, is_held ? 0 : 1) << delay / 1s;
+    });
+  }
 }
 
 TEST(Erase, EndsItsRunWithKeysThatMayNotDeleteAndSaysThatItIsUnfinished) {

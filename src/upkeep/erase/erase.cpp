@@ -129,7 +129,8 @@ class Erase final : public filter::Filter {
     storeErasure(repository, result.erasure);
     putWithTwin(store, unprunedKey(result.erasure), {});
     for (const Listed& listed : listingOf(repository.heads())) {
-      if (editions.contains(listed.id) && listed.holds.empty())
+      // One that is listed already may still lack its twin.
+      if (editions.contains(listed.id) && (listed.holds.empty() || listed.edition() >= editions[listed.id].edition))
         repository.publishEdition(listed, editions[listed.id], {services.run, services.require_decided});
     }
     outwaitListingLag(store, "so that nobody overlooks the new editions");
