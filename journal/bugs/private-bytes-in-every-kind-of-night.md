@@ -40,7 +40,18 @@ The first marks for links were too wide: `simfs judge` found files closed that h
 
 **Still open.** A file that is rewritten late, just before a directory above it comes out or is opened up, shows its earlier bytes. Closing each file that had changed since its reading below such a directory passed the seeds, but is held back until the judges know that cause. While a metadata server is down, its log is missing. A file that moves below a directory which that server has moved to a private place shows at the old path, unless the directory itself can be asked for its parent.
 
-**Tests.** `PrivateBytes.*`, `Guard.*`. `simfs judge` and the oracle of mounts now want the note for any closed entry that is not an old copy, and the latter no longer accepts any mode of an old one.
+**Four more,** which a tester of the core found, took no race.
+
+| Any user could read | Cause | Fix |
+|---|---|---|
+| What a later night of a long rescan read in a home that had been closed by day | The way to it was followed by names alone. | Each directory on it whose ctime has changed is asked for its rights, and closed if they are narrower. |
+| What an earlier night had read in a directory that was then cleared and opened up | The directory got its new rights, and its files were done. | It keeps its first rights until that rescan ends. |
+| What a rescan by id had read before it was cut, after a gap in the log | Its directories' turn never came. | A changed file is closed unless lookups confirm its way. |
+| The same before `abort --keep` | Only the catch-up's reading was marked. | The same. Nothing can be asked then, so all that had changed is closed, also in an open tree. |
+
+[One rule for all cases](../a-witness-for-open-rights.md) was tried, and given up.
+
+**Tests.** `Secrets.*`, `PrivateBytes.*`, `Guard.*`. `simfs judge` and the oracle of mounts now want the note for any closed entry that is not an old copy, and the latter no longer accepts any mode of an old one.
 
 **A fault of the fix.** A long rescan first owed a listing to every closed directory, stand-ins included. The source has no such ids, so nights on a new filesystem
 ended unproved. `NewFilesystem.ShortNightsKeepEverySavedPathUntilItIsRead` showed it.

@@ -30,6 +30,7 @@
 #include "backup/relist/passes.h"
 #include "backup/relist/project_proofs.h"
 #include "backup/relist/proof.h"
+#include "backup/relist/unchecked_ways.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/blind_places.h"
 #include "backup/seal/covers.h"
@@ -224,7 +225,9 @@ const Row kStages[] = {
                                 .plan = planArbitratingFiles, .repeats = true},
   {.id = "catch-up/guard",      .shown = "seal", .due = has<kLateHistory>, .reads = {kCatalog, kLateHistory},
                                 .plan = planJoin<BackupTask::kGuard>},
-  {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
+  {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying},
+  {.id = "unchecked ways",      .shown = "seal", .due = leftWaysUnchecked, .reads = {kCatalog},
+                                .drains = {kReadByIdTable}, .plan = planCheckingReadById,
                                 .jumps = {{nullptr, "reread"}}},
 
   // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).

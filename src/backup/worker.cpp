@@ -13,6 +13,7 @@
 #include "backup/night/reread.h"
 #include "backup/night/unplaced_mounts.h"
 #include "backup/relist/passes.h"
+#include "backup/relist/unchecked_ways.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal/blind_places.h"
 #include "backup/seal/covers.h"
@@ -43,6 +44,7 @@ class BackupWorker final : public Worker {
     }
     addWalkTasks(kinds_, walk_);
     addRelistTasks(kinds_, walk_);
+    addUncheckedWayTasks(kinds_, walk_);
     addRollingTasks(kinds_, walk_);
     addListTasks(kinds_, walk_);
     addClosingTasks(kinds_, walk_);

@@ -85,6 +85,50 @@ TEST(PrivateBytes, ADirectoryThatIsOpenedUpShowsNoneOfItsPastInAShortNight) {
   }
 }
 
+// By day, and with no race. A gap in the log makes the next night a rescan by id.
+TEST(PrivateBytes, NoCutNightShowsWhatNewRightsWereToHide) {
+  for (const auto& [logged, opens] : {std::pair(false, false), {false, true}, {true, false}, {true, true}}) {
+    for (uint64_t calls = 10; calls < 90 && !HasFailure(); calls += 3) {
+      SCOPED_TRACE(testing::PrintToString(std::tuple(logged, opens, calls)));
+      onSite(calls, {.logged = logged, .page_entries = 64, .width = 1},
+             [&](MemorySite& site, MemoryFilesystem& filesystem) {
+               const ObjectId data = makeFiles(filesystem, {kRoot, "data"}, 30);
+               const ObjectId home = makeFiles(filesystem, {kRoot, "home"}, 0);
+               filesystem.rename({kRoot, "data"}, {home, "data"});
+               if (opens) filesystem.chmod(data, 0700);
+               sleepFor(1h);
+               if (logged) backUp(site);
+               if (!logged) Night(site, {.begin = calls}).run([] {});
+               if (!opens) filesystem.chmod(home, 0700);
+               for (const auto& [name, id] : filesystem.find(data)->children) filesystem.write(id);
+               if (opens) filesystem.chmod(data, 0755);
+               filesystem.dropReaders(0);
+               for (int night = 0; night < 3; ++night) {
+                 sleepFor(24h);
+                 expectNoSecretShown(site, Night(site, {.begin = calls, .hurry = calls + calls % 2 * 1000}).run([] {}));
+               }
+             });
+    }
+  }
+}
+
+TEST(PrivateBytes, NorDoesARescanByIdThatLosesItsSource) {
+  onSite(1, {.page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const Homes homes(filesystem);
+    const ObjectId data = makeFiles(filesystem, {kRoot, "data"}, 30);
+    backUp(site);
+    sleepFor(1h);
+    site.parameters.rescan = true;
+    Night night(site, {.begin = 25, .loses_source = true});
+    const SnapshotInfo info = night.run([&] {
+      if (night.calls() != 25) return;
+      filesystem.rename({kRoot, "data"}, {homes.home, "data"});
+      for (const auto& [name, id] : filesystem.find(data)->children) filesystem.write(id);
+    });
+    expectNoSecretShown(site, info);
+  });
+}
+
 TEST(PrivateBytes, WhatLeavesADirectoryThatIsThenOpenedUpLateIsClosed) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const Homes homes(filesystem);

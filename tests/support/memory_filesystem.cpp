@@ -32,9 +32,9 @@ MemoryFilesystem::MemoryFilesystem(uint64_t seed, const Options& options)
 }
 
 void MemoryFilesystem::change(const ChurnMix& mix) {
-  enum Kind { kCreate, kMkdir, kRename, kLink, kRemove, kWrite, kChgrp, kHold, kExchange, kMigrate };
+  enum Kind { kCreate, kMkdir, kRename, kLink, kRemove, kWrite, kChgrp, kHold, kExchange, kMigrate, kRights };
   const int kind = std::discrete_distribution({mix.create, mix.mkdir, mix.rename, mix.link, mix.remove, mix.write,
-                                               mix.chgrp, mix.hold, mix.exchange, mix.migrate})(random);
+                                               mix.chgrp, mix.hold, mix.exchange, mix.migrate, mix.rights})(random);
   std::vector<ObjectId> directories;
   for (const auto& [id, object] : objects_) {
     if (isDirectory(object)) directories.push_back(id);
@@ -46,9 +46,11 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
   if (kind == kCreate || kind == kMkdir) {
     const bool large = kind == kCreate && std::bernoulli_distribution(options.large_share)(random);
     if (at(target)) return;
-    const ObjectId made = make(target, kind == kMkdir ? FileType::kDirectory : FileType::kRegular, large);
+    Attributes made = nextAttributes(kind == kMkdir ? FileType::kDirectory : FileType::kRegular);
     // It takes no draw, so that seeds keep their meaning.
-    if (kind == kMkdir && made.low % 7 == 0) objects_.at(made).attributes.mode = 0700;
+    if (kind == kMkdir && (last_id_ + 1) % 7 == 0) made.mode = 0700;
+    if (options.draws_rights && random() % 2 == 0) drawRights(random, made);
+    make(target, std::move(made), large);
     return;
   }
   const ObjectId id = pick(random, objects_).first;
@@ -67,15 +69,28 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
   if (kind == kExchange && at(target) > kRoot) exchange(source, target);
   if (kind == kRemove && object.children.empty()) remove(source);
   if (kind == kChgrp) chgrp(id);
+  if (kind == kRights && (!isDirectory(object) || with_new_rights_.insert(id).second)) {
+    drawRights(random, objects_.at(id).attributes);
+    chgrp(id);
+  }
   if (kind == kRename || kind == kRemove || isDirectory(object)) return;
   if (kind == kLink && !at(target)) link(id, target);
   if (kind == kWrite) write(id, (tags || options.large_share > 0) && random() % 2 == 0);
   if (kind == kHold) object.writers > 0 && random() % 3 != 0 ? close(id) : openForWriting(id);
 }
 
+Attributes MemoryFilesystem::nextAttributes(FileType type) const {
+  return {.type = type, .mode = 0755, .uid = static_cast<uint32_t>((last_id_ + 1) / 4 % options.owners)};
+}
+
 ObjectId MemoryFilesystem::make(const Place& place, FileType type, bool large) {
+  return make(place, nextAttributes(type), large);
+}
+
+ObjectId MemoryFilesystem::make(const Place& place, Attributes attributes, bool large) {
   const ObjectId id{kRoot.high, ++last_id_};
-  objects_[id].attributes = {.type = type, .mode = 0755, .uid = static_cast<uint32_t>(id.low / 4 % options.owners)};
+  const FileType type = attributes.type;
+  objects_[id].attributes = std::move(attributes);
   if (type == FileType::kRegular) objects_[id].attributes.size = large ? kLargeBytes : kSpanBytes;
   if (type == FileType::kRegular && options.tag_share > 0 && std::bernoulli_distribution(options.tag_share)(random)) {
     objects_[id].attributes.size = kTagBytes;
@@ -133,13 +148,14 @@ void MemoryFilesystem::write(ObjectId id, bool resize) {
   uint64_t& size = objects_.at(id).attributes.size;
   if (resize) size = size != kSpanBytes ? kSpanBytes : options.tag_share > 0 ? kTagBytes : kLargeBytes;
   touch(id, true);
-  notePublic(id);
+  noteReaders(id);
   watch({Change::kOther, id});
   if (!held) close(id);
 }
 
 void MemoryFilesystem::chgrp(ObjectId id) {
   ++objects_.at(id).attributes.gid;
+  noteReaders(id);
   touch(id, false);
   record(serverOf(id), {Change::kOther, id});
   watch({Change::kOther, id});
@@ -152,7 +168,6 @@ void MemoryFilesystem::setXattrs(ObjectId id, std::vector<Xattr> xattrs) {
 
 void MemoryFilesystem::chmod(ObjectId id, uint32_t mode) {
   objects_.at(id).attributes.mode = mode;
-  notePublic(id);
   chgrp(id);
 }
 
@@ -166,19 +181,26 @@ bool MemoryFilesystem::isAfterCuts(ObjectId id, uint64_t version) const {
   return at_cuts_ && (at_cuts_->contains(id) ? version > at_cuts_->at(id) : id.low > last_id_at_cuts_);
 }
 
-bool MemoryFilesystem::isPublic(ObjectId id) const {
-  const auto leads_there = [this](const Place& place) { return isPublic(place.parent); };
-  return id == kTop || ((find(id)->attributes.mode & 07) != 0 && std::ranges::any_of(find(id)->places, leads_there));
+Readers MemoryFilesystem::readersOf(ObjectId id, uint64_t version) const {
+  const auto found = readers_.find({id, version});
+  return found == readers_.end() ? Readers() : found->second;
 }
 
-void MemoryFilesystem::notePublic(ObjectId top) {
-  for (std::vector<ObjectId> open(isPublic(top) ? 1 : 0, top); !open.empty();) {
-    const ObjectId id = open.back();
+Readers MemoryFilesystem::reachedBy(ObjectId id) const {
+  if (id == kTop) return Readers().set();
+  Readers above;
+  for (const Place& place : find(id)->places) above |= reachedBy(place.parent);
+  return above & admittedBy(find(id)->attributes);
+}
+
+void MemoryFilesystem::noteReaders(ObjectId top) {
+  for (std::vector open{std::pair(top, reachedBy(top))}; !open.empty();) {
+    const auto [id, readers] = open.back();
     open.pop_back();
     const Object& object = *find(id);
-    if ((object.attributes.mode & 07) == 0) continue;
-    if (!isDirectory(object)) public_.emplace(id, object.version);
-    for (const auto& [name, child] : object.children) open.push_back(child);
+    if (!isDirectory(object)) readers_[{id, object.version}] |= readers | ownerOf(object.attributes);
+    for (const auto& [name, child] : object.children)
+      open.emplace_back(child, readers & admittedBy(find(child)->attributes));
   }
 }
 
@@ -311,7 +333,7 @@ void MemoryFilesystem::move(size_t server, Change change) {
   }
   object.attributes.links = object.places.size();
   touch(change.id, false);
-  if (change.to) notePublic(change.id);
+  if (change.to) noteReaders(change.id);
   if (object.places.empty()) objects_.erase(change.id);
   record(server, change);
 }

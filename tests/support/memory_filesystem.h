@@ -11,6 +11,7 @@
 
 #include "backup/run/stand_ins.h"
 #include "source/source.h"
+#include "support/readers.h"
 
 namespace sheaf {
 
@@ -26,6 +27,7 @@ struct ChurnMix {
   double hold = 0;  // opens a file for writing and leaves it open, or closes one
   double exchange = 0;
   double migrate = 0;  // an object, and at the next such changes all that is below it
+  double rights = 0;   // a directory gets new ones only once, since none that come and go between two looks can be seen
 };
 
 constexpr ChurnMix kGrowingMix{5, 4, 2, 1};
@@ -62,6 +64,7 @@ class MemoryFilesystem {
     bool misses_opens = false;       // as Lustre: its log says that it may lack the opens of old handles
     uint32_t owners = 1;             // the users who make its objects, by turns
     bool opening_is_a_call = false;  // of a directory, so that it can fail
+    bool draws_rights = false;       // of what random changes make
     const char* cookie_salt = "";    // another gives all listings a new order, as a repair may
   };
 
@@ -120,8 +123,9 @@ class MemoryFilesystem {
   void noteCuts();
   bool isAfterCuts(ObjectId id, uint64_t version) const;
   void forgetCuts() { at_cuts_.reset(); }
-  // Whether others could ever read that version of the file, by any path.
-  bool wasPublic(ObjectId id, uint64_t version) const { return public_.contains({id, version}); }
+  // Who could ever read that version of the file, by any path. Its owners count too.
+  Readers readersOf(ObjectId id, uint64_t version) const;
+  bool wasPublic(ObjectId id, uint64_t version) const { return readersOf(id, version)[0]; }
   size_t serverOf(ObjectId id) const { return id.low % logs.size(); }
   // What a file of this size holds in a version. Every span names the file and the version.
   static Contents contents(ObjectId id, uint64_t version, uint64_t size);
@@ -154,23 +158,26 @@ class MemoryFilesystem {
   std::function<void(const Change&)> watch = [](const Change&) {};
 
  private:
+  ObjectId make(const Place& place, Attributes attributes, bool large);
+  Attributes nextAttributes(FileType type) const;
   void record(size_t server, const Change& change);
   void move(size_t server, Change change);
   void touch(ObjectId id, bool modified);
   void closeAll(size_t log);
   void noteIfTag(ObjectId id);
-  bool isPublic(ObjectId id) const;
-  void notePublic(ObjectId top);
+  Readers reachedBy(ObjectId id) const;
+  void noteReaders(ObjectId top);
 
   std::map<ObjectId, Object> objects_;
   std::map<ObjectId, uint64_t> migrations_;  // how many each object has had
-  std::set<std::pair<ObjectId, uint64_t>> public_;
+  std::map<std::pair<ObjectId, uint64_t>, Readers> readers_;
   std::optional<std::map<ObjectId, uint64_t>> at_cuts_;
+  uint64_t last_id_at_cuts_ = 0;
+  std::set<ObjectId> with_new_rights_;
   std::vector<ObjectId> migrating_;
   std::vector<Change> unlogged_;  // of the record that is being made
   bool record_goes_on_ = false;
   uint64_t last_id_ = kRoot.low;
-  uint64_t last_id_at_cuts_ = 0;
   int64_t clock_ = 0;
 };
 

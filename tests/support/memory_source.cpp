@@ -104,7 +104,8 @@ class MemorySource : public Source {
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
               .listings_may_be_short = filesystem.options.stale_for > 0s,
-              .width = filesystem.options.width},
+              .width = filesystem.options.width,
+              .root_rights = filesystem.find(MemoryFilesystem::kRoot)->attributes},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
   const SourceInfo& info() const override { return info_; }
@@ -234,13 +235,14 @@ class MemoryDirectory : public Directory {
     return {};
   }
 
-  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
+  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
     const MemoryFilesystem::Object* directory = nullptr;
     if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok())
       return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
     handle = {source_.filesystem.at({MemoryFilesystem::firstId(id_), Bytes(name)})};
     if (!handle.id) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;
+    ctime = source_.filesystem.find(handle.id)->attributes.ctime;
     handle.id = source_.filesystem.currentId(handle.id);
     return {};
   }

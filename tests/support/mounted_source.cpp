@@ -20,15 +20,6 @@ class MountedSource : public Source {
   uint64_t operations() const override { return inner->operations(); }
   Throttle& throttle() override { return inner->throttle(); }
 
-  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
-    filesystem.before_call("parentOf");
-    if (directory.id == MemoryFilesystem::kTop) return {Outcome::kMountPoint};
-    const MemoryFilesystem::Object* object = filesystem.find(directory.id);
-    if (object == nullptr) return {Outcome::kDeleted};
-    parent = object->places.begin()->parent;
-    return {};
-  }
-
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
 
   Outcome capture(const Handle& handle, FileType /*type*/, const CaptureRequest& request, Capture& capture) override {
@@ -102,8 +93,8 @@ class MountedDirectory : public Directory {
     return outcome.gone() ? source_.missing() : outcome;
   }
 
-  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
-    const Outcome outcome = inner_->lookUp(name, handle, type);
+  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
+    const Outcome outcome = inner_->lookUpDated(name, handle, type, ctime);
     if (outcome.ok()) handle = source_.handleOf(handle.id, path_ + '/' + Bytes(name));
     return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
   }

@@ -67,6 +67,13 @@ uint64_t versionOf(const Contents& contents) {
   return std::stoull(Bytes(contents.bytes).substr(contents.bytes.size() - 8));
 }
 
+Readers readersIn(const SnapshotRows& rows, ObjectId id) {
+  Readers above;
+  if (id == rows.root) return admittedBy(rows.records.at(id).attributes);
+  for (const Place& place : rows.backlinks.at(id)) above |= readersIn(rows, place.parent);
+  return above & admittedBy(rows.records.at(id).attributes);
+}
+
 bool isPublic(const SnapshotRows& rows, ObjectId id) {
   if ((rows.records.at(id).attributes.mode & 07) == 0) return false;
   const auto leads_there = [&](const Place& place) { return isPublic(rows, place.parent); };
@@ -252,6 +259,14 @@ ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
   ObjectId id = root;
   for (const Bytes& name : path) id = names.contains({id, name}) ? names.at({id, name}).id : ObjectId{};
   return id;
+}
+
+bool letsAnybodyIn(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
+  return std::ranges::any_of(rows.contents, [&](const auto& entry) {
+    const auto& [id, contents] = entry;
+    if (isStandIn(id) || isInherited(id, rows.records.at(id))) return false;
+    return (readersIn(rows, id) & ~filesystem.readersOf(id, versionOf(contents))).any();
+  });
 }
 
 std::string findShownSecret(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {

@@ -6,6 +6,7 @@
 #include "backup/night/order.h"
 #include "backup/night/reread.h"
 #include "backup/night/unconfirmed.h"
+#include "backup/walk/guards.h"
 #include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/predecessors.h"
@@ -13,6 +14,7 @@
 #include "backup/walk/waiting.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
+#include "model/rights.h"
 
 namespace sheaf {
 namespace {
@@ -25,6 +27,14 @@ Partitioning owingDamaged(size_t width) { return {BackupTask::kOweDamaged, 4096,
 Partitioning findingOwed(size_t width) { return {BackupTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
 Partitioning findingSlipped(size_t width) { return {BackupTask::kFindSlipped, 4096, 0, shareOf(width, 8)}; }
 
+// What the look has read there may have been removed since, in order to open the directory up.
+bool keepsFirstRights(Walk& walk, const DirectoryTask& task, const ObjectRecord& saved, const Attributes& now) {
+  return task.takes != Node::kAll && !saved.old && !admitsNoMore(now, saved.attributes) &&
+         walk.catalog.objects.scan(partRange(task.id, ObjectPart::kRecord)).row()->stamp >
+             walk.state.closing.look.stamp &&
+         !hasRow(walk, kLastNotesTable, noteKey({.reason = Note::kClosed, .id = task.id}));
+}
+
 void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   const std::optional<Previous> previous = walk.previous(task.id);
   const std::optional<Bytes> path = walk.catalog.path(task.id);
@@ -33,6 +43,7 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   if (!path) return leaveListing(walk, {.handle = {task.id}, .takes = task.takes}, step);
   PathFinder finder(walk, PathFinder::kRemembering);
   const bool found = finder.goTo(*path).name.empty() && finder.directory().handle.id == task.id;
+  if (found) finder.heedWay(step, task.id);
   Node node = found ? finder.directory() : Node{{task.id}};
   node.policy = kRescan;
   node.takes = task.takes;
@@ -53,6 +64,11 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
     // If only an error or a mount was in the way, no list will name it.
     if (walk.state.list.in_look) oweRescan(step, *path);
     return loseInLook(walk, task.id, step);
+  }
+  if (outcome.ok() && keepsFirstRights(walk, task, previous->record, capture.attributes)) {
+    heedNarrowedRights(walk, node.handle, step);
+    capture.attributes = previous->record.attributes;
+    capture.settled = previous->record.settled;
   }
   takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
 }
@@ -157,7 +173,7 @@ bool lacksOnlyConfirmation(const Planner& run, const SnapshotInfo& info) {
 // A whole night for what is owed has gained nothing, as when its paths are out of date. Another would do the same.
 bool wasInVain(const Planner& run, const SnapshotInfo& info) {
   if (!run.state.closing.goes_on || goesOnWithTurns(run) || run.has(kUnlookedTable)) return false;
-  if (lacksOnlyConfirmation(run, info) && hasConfirmedAny(run)) return false;
+  if (info.pending == 1 && hasConfirmedAny(run)) return false;
   const SnapshotInfo& base = *run.state.base;
   return counter(run.stage.counters, "bytes_read") == 0 && info.pending == base.pending && info.files == base.files &&
          info.directories == base.directories;
@@ -287,8 +303,8 @@ void handOnLook(const Planner& run, const SnapshotInfo& info, Handover& next) {
   // What has never been saved goes before any rescan, for as long as the nights find more of it.
   const SnapshotInfo base = run.state.base.value_or(SnapshotInfo{});
   const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;
-  // What --full reads again comes after the passes, which may fill the first night of every look.
-  const bool owes_rereads = !closing.goes_on && leftFullUnfinished(run);
+  // What --full reads again comes after the passes, which may fill the first night of every look, or its last.
+  const bool owes_rereads = (!closing.goes_on || hasConfirmedAny(run)) && leftFullUnfinished(run);
   // The passes may fit no night, and the next can do without them.
   const bool lacks_only_passes =
       !closing.goes_on && !run.state.logged && droppedTasks(run) && !leftWork(run) && !look.disturbed;

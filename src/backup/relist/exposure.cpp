@@ -39,15 +39,6 @@ std::optional<ClosedWay> listedGuardsOf(Walk& walk, ObjectId directory) {
 
 }  // namespace
 
-void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step) {
-  std::optional<ObjectRecord> record = walk.catalog.record(directory.id);
-  Capture now;
-  if (!record || !walk.source.capture(directory, FileType::kDirectory, {}, now).ok() || now.handle.id != directory.id)
-    return;
-  if (admitTheSame(record->attributes, now.attributes) || admitsNoMore(record->attributes, now.attributes)) return;
-  closeAndList(step, directory.id, std::move(*record));
-}
-
 void closeIfGoneBehindGuard(Walk& walk, ObjectId id, const Place& home, const std::vector<Place>& now, Step& step) {
   const auto is_harmless = [&](const Place& place) {
     if (place.parent == home.parent) return true;

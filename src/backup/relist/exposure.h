@@ -7,9 +7,6 @@
 
 namespace sheaf {
 
-// Before a directory is listed again.
-void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step);
-
 // For a directory that stays at `home`, which it has left. `now` are the places where the last listings have it.
 void closeIfGoneBehindGuard(Walk& walk, ObjectId id, const Place& home, const std::vector<Place>& now, Step& step);
 

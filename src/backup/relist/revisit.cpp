@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "backup/relist/exposure.h"
 #include "backup/relist/tasks.h"
+#include "backup/walk/guards.h"
 
 namespace sheaf {
 namespace {

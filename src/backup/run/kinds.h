@@ -179,6 +179,9 @@ enum class BackupTask : uint8_t {
   kListRestless,
   kListRoot,
 
+  // relist/unchecked_ways
+  kCheckReadById = 250,
+
   // seal/twins
   kWriteTwins = 216,
 

@@ -201,6 +201,8 @@ enum : TableId {
   kUnsureRulesTable,
   // A nameless directory's id, a key of kContestedDirectories -> (empty): a choice that is free once that has a name.
   kHangingTable,
+  // id -> (empty): the changed files that a rescan with a log has read by their ids (relist/unchecked_ways.h).
+  kReadByIdTable,
   // A mount's path -> what has been found of it (seal/covers.h).
   kCoversTable,
   kEndOfTables,

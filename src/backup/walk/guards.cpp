@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "backup/run/closed.h"
 #include "model/rights.h"
 
 namespace sheaf {
@@ -18,6 +19,19 @@ bool guardAsWell(const ClosedWay& present, const ClosedWay& earlier) {
     return std::ranges::any_of(
         present, [&](const Attributes& each) { return admitTheSame(each, guard) || admitsNoMore(each, guard); });
   });
+}
+
+void heedNarrowedRights(Walk& walk, const Handle& directory, Step& step, Time ctime) {
+  if (walk.not_narrowed.contains(directory.id)) return;
+  const std::optional<ObjectRecord> record = walk.catalog.record(directory.id);
+  if (!record) return;
+  if (!record->settled || ctime == Time{} || record->attributes.ctime != ctime) {
+    Capture now;
+    if (!walk.source.capture(directory, FileType::kDirectory, {}, now).ok() || now.handle.id != directory.id) return;
+    if (!admitsNoMore(record->attributes, now.attributes)) return closeAndList(step, directory.id, *record);
+  }
+  if (walk.not_narrowed.size() > kMostKnown) walk.not_narrowed.clear();
+  walk.not_narrowed.insert(directory.id);
 }
 
 std::optional<ClosedWay> GuardFinder::of(CatalogView& catalog, ObjectId directory) {

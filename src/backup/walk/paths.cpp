@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "backup/walk/guards.h"
+#include "model/rights.h"
+
 namespace sheaf {
 
 PathFinder::PathFinder(Walk& walk, Memory memory) : walk_(walk), memory_(memory) {
@@ -18,20 +21,20 @@ Outcome PathFinder::open() {
   return level.opened ? Outcome{} : walk_.source.openDirectory(level.node.handle, level.opened);
 }
 
-Outcome PathFinder::lookUp(ByteView name, std::optional<Handle>& child) {
+Outcome PathFinder::lookUp(ByteView name, std::optional<Handle>& child, Time& ctime) {
   const Handle& parent = directory().handle;
   const auto found = memory_ == kRemembering
                          ? walk_.found_directories.at({parent.id, Bytes(name)}, parent.hint.size() + name.size())
                          : nullptr;
   const Budget::Lease permit = found ? found->asking.take() : Budget::Lease();
-  if (found) child = found->handle;
+  if (found) std::tie(child, ctime) = std::tie(found->handle, found->ctime);
   if (child) return {};
   Handle handle;
   FileType type = FileType::kUnknown;
   Outcome outcome = open();
-  if (outcome.ok()) outcome = levels_.back().opened->lookUp(name, handle, type);
+  if (outcome.ok()) outcome = levels_.back().opened->lookUpDated(name, handle, type, ctime);
   if (outcome.ok() && type == FileType::kDirectory) child = std::move(handle);
-  if (found) found->handle = child;
+  if (found) std::tie(found->handle, found->ctime) = std::tie(child, ctime);
   return outcome;
 }
 
@@ -43,13 +46,14 @@ PathFinder::Stop PathFinder::goTo(ByteView path) {
     if (depth < levels_.size() && levels_[depth].name == name) continue;
     levels_.resize(depth);
     std::optional<Handle> handle;
-    const Outcome outcome = noted(lookUp(name, handle));
+    Time ctime;
+    const Outcome outcome = noted(lookUp(name, handle, ctime));
     if (!handle || !walk_.catalog.record(handle->id)) return {name, outcome};
     Node child{std::move(*handle)};
     child.rules = walk_.filter.rules().descend(directory().rules, name);
     // A deep path must not use up the descriptors.
     levels_.back().opened.reset();
-    levels_.push_back({Bytes(name), std::move(child)});
+    levels_.push_back({.name = Bytes(name), .node = std::move(child), .ctime = ctime});
   }
   levels_.resize(depth);
   return {};
@@ -78,6 +82,14 @@ std::vector<Handle> PathFinder::way() const {
   handles.reserve(levels_.size());
   for (const Level& level : levels_) handles.push_back(level.node.handle);
   return handles;
+}
+
+void PathFinder::heedWay(Step& step, ObjectId except) {
+  const Attributes saved_root = walk_.catalog.record(walk_.catalog.root).value_or(ObjectRecord{}).attributes;
+  const bool knows_root = admitsNoMore(saved_root, walk_.source.info().root_rights);
+  for (const Level& level : levels_ | std::views::drop(knows_root ? 1 : 0)) {
+    if (level.node.handle.id != except) heedNarrowedRights(walk_, level.node.handle, step, level.ctime);
+  }
 }
 
 const Node& PathFinder::directoryWithTag() {

@@ -30,6 +30,8 @@ class PathFinder {
   const Node& directoryWithTag();
   // The directories from the root down to that one.
   std::vector<Handle> way() const;
+  // heedNarrowedRights() for each of them.
+  void heedWay(Step& step, ObjectId except = {});
 
  private:
   struct Level {
@@ -37,12 +39,13 @@ class PathFinder {
     Node node;
     std::unique_ptr<Directory> opened;
     bool tag_known = false;
+    Time ctime;  // zero if it is not known
   };
 
   Outcome noted(Outcome outcome);
   Outcome open();
   // Leaves `child` unset if it is no directory.
-  Outcome lookUp(ByteView name, std::optional<Handle>& child);
+  Outcome lookUp(ByteView name, std::optional<Handle>& child, Time& ctime);
 
   Walk& walk_;
   const Memory memory_;

@@ -101,7 +101,8 @@ class Walk {
   CatalogView catalog;
   ContentWriter contents;
   FoundDirectories found_directories;
-  std::set<ObjectId> displaced;  // some directories that this stage has not found at their saved paths
+  std::set<ObjectId> not_narrowed;  // some that heedNarrowedRights() has asked in this stage
+  std::set<ObjectId> displaced;     // some directories that this stage has not found at their saved paths
 
   Budget requests;
   // For the rows and contents of the entries that tasks have under way, by `entry_bytes`.

@@ -166,6 +166,18 @@ void markForGuard(const BackupState& state, ObjectId id, const std::optional<Pre
   }
 }
 
+void noteIfReadById(const Walk& walk, ObjectId id, const std::optional<Previous>& previous, const Capture& capture,
+                    Step& step) {
+  const BackupState& state = walk.state;
+  if (!state.logged || !state.in("walk") || state.mode == BackupMode::kLog || !state.base || keepsPlace(state) ||
+      capture.attributes.type != FileType::kRegular || !canRescanById(walk.source.info(), walk.filter))
+    return;
+  const bool is_as_saved = previous && previous->id == id && previous->record.data != ObjectRecord::kMissing &&
+                           previous->record.attributes == capture.attributes &&
+                           previous->record.version == capture.version;
+  if (!is_as_saved) step.put(kReadByIdTable, idKey(id), {});
+}
+
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
   return previous && previous->record.unfinished && !canGoOn(*previous->record.unfinished, capture);
 }
@@ -403,6 +415,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     markLate(step, id, {LateMark::kDatedLate});
   if (file.type == FileType::kRegular && mayBeWrittenUnlogged(walk, attributes))
     markLate(step, id, {LateMark::kHeldOpen});
+  noteIfReadById(walk, id, previous, capture, step);
   markForGuard(walk.state, id, previous, attributes, step);
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   noteKindOfMount(capture, step);
