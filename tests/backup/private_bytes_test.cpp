@@ -113,20 +113,23 @@ TEST(PrivateBytes, NoCutNightShowsWhatNewRightsWereToHide) {
 }
 
 TEST(PrivateBytes, NorDoesARescanByIdThatLosesItsSource) {
-  onSite(1, {.page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    const Homes homes(filesystem);
-    const ObjectId data = makeFiles(filesystem, {kRoot, "data"}, 30);
-    backUp(site);
-    sleepFor(1h);
-    site.parameters.rescan = true;
-    Night night(site, {.begin = 25, .loses_source = true});
-    const SnapshotInfo info = night.run([&] {
-      if (night.calls() != 25) return;
-      filesystem.rename({kRoot, "data"}, {homes.home, "data"});
-      for (const auto& [name, id] : filesystem.find(data)->children) filesystem.write(id);
+  for (uint64_t calls = 10; calls < 60 && !HasFailure(); calls += 3) {
+    SCOPED_TRACE(calls);
+    onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const Homes homes(filesystem);
+      const ObjectId data = makeFiles(filesystem, {kRoot, "data"}, 30);
+      backUp(site);
+      sleepFor(1h);
+      site.parameters.rescan = true;
+      Night night(site, {.begin = calls, .loses_source = true});
+      const SnapshotInfo info = night.run([&] {
+        if (night.calls() != calls) return;
+        filesystem.rename({kRoot, "data"}, {homes.home, "data"});
+        for (const auto& [name, id] : filesystem.find(data)->children) filesystem.write(id);
+      });
+      expectNoSecretShown(site, info);
     });
-    expectNoSecretShown(site, info);
-  });
+  }
 }
 
 TEST(PrivateBytes, WhatLeavesADirectoryThatIsThenOpenedUpLateIsClosed) {
