@@ -112,7 +112,7 @@ TEST(PrivateBytes, NoCutNightShowsWhatNewRightsWereToHide) {
   }
 }
 
-TEST(PrivateBytes, NorDoesARescanByIdThatLosesItsSource) {
+TEST(PrivateBytes, NorDoesACutRescanByIdThatLosesItsLog) {
   for (uint64_t calls = 10; calls < 60 && !HasFailure(); calls += 3) {
     SCOPED_TRACE(calls);
     onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -121,9 +121,10 @@ TEST(PrivateBytes, NorDoesARescanByIdThatLosesItsSource) {
       backUp(site);
       sleepFor(1h);
       site.parameters.rescan = true;
-      Night night(site, {.begin = calls, .loses_source = true});
+      Night night(site, {.begin = calls + 10});
       const SnapshotInfo info = night.run([&] {
         if (night.calls() != calls) return;
+        filesystem.dropReaders(0);
         filesystem.rename({kRoot, "data"}, {homes.home, "data"});
         for (const auto& [name, id] : filesystem.find(data)->children) filesystem.write(id);
       });
