@@ -20,6 +20,8 @@ A restore that meets a chosen edition without an entry warns and goes on, so tha
 - With listings that lag, both still won. A rival waited only before its ballot, and the first voter's last look missed that. A rival that may be outbidding a ballot under way now waits two lags after its own: one for the other to see it, and one to see the other's vote. It does so once, since two rivals would otherwise outbid each other for ever.
 - A hold on an edition that lacked its twin kept the repetition from adding that, and `check` then failed.
 
+With the same lag, an undisturbed `erase` missed its own finished receipt in the listing, and said that it had been stopped. It now waits for that (`test_a_receipt_that_is_listed_late_is_waited_for`).
+
 **Open.** An erasure can overlook the hold of a restore that began within the lag. That restore fails after the next prune, and can be repeated.
 
 **Cost.** Two requests for each hold, and one listing for each edition. On S3, a hold or a new lead that meets a ballot waits 30 s more, and 90 s if that has no vote yet.

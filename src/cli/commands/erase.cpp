@@ -15,6 +15,7 @@
 #include "cli/output/verdicts.h"
 #include "cli/upkeep_run.h"
 #include "runner/erase_run.h"
+#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -110,7 +111,12 @@ Exit tell(Session& session, const RunReport& report, const std::string& what, co
   if (result.outcome == EraseResult::kErased && parameters.dry_run)
     return printErasure(session, result.erasure, what, /*dry_run=*/true);
 
-  const std::vector<Erasure> receipts = listErasures(session.repository(), parameters.source);
+  std::vector<Erasure> receipts;
+  awaitListed(session.repository().store(), "the erasure's receipt", [&] {
+    receipts = listErasures(session.repository(), parameters.source);
+    const auto isOwn = [&](const Erasure& receipt) { return receipt.id == result.erasure.id && receipt.is_finished; };
+    return result.outcome != EraseResult::kErased || std::ranges::any_of(receipts, isOwn);
+  });
   const auto last = std::ranges::find(receipts | std::views::reverse, result.erasure.subject, &Erasure::subject);
   if (result.outcome == EraseResult::kErased) {
     const auto own = std::ranges::find(receipts, result.erasure.id, &Erasure::id);
