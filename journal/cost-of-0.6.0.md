@@ -34,3 +34,21 @@ The same trial was written anew for f6dab1c0, with one more step: every hundredt
 
 A repair takes 1.4 times as long, probably for [the census](the-census.md). The slower full backup of the first trial did not come again, and nobody has traced why.
 The two trials' nights on simfs differ for both releases, so compare within a table only. Not timed: S3, a cluster, upkeep, and Lustre without `OPEN`, which now checks every file each night.
+
+## With all fixes
+
+The same trial for f45050e9, with two more steps on the local repository: `check --read-data`, and `erase --everywhere` of the copy of `/usr/include` (28,239 entries). Every command exited with 0, and all comparisons were equal.
+
+| Seconds | 0.5.0 | f45050e9 | Ratio of the medians |
+|---|---|---|---|
+| Local, full | 1.39, 1.72, 1.36 | 2.72, 2.54, 2.49 | 1.8 |
+| Local, night | 0.72, 1.09, 1.09 | 1.67, 1.45, 1.46 | 1.3 |
+| Local, restore | 2.62, 2.85, 2.62 | 3.06, 2.68, 2.77 | 1.06 |
+| Local, repair | 4.19, 4.42, 4.04 | 6.15, 5.99, 5.98 | 1.4 |
+| Local, check | 0.61, 0.70, 0.63 | 0.73, 0.70, 0.72 | 1.15 |
+| Local, erase | 0.73, 0.72, 0.67 | 1.66, 1.60, 1.94 | 2.3 |
+| simfs, full | 3.65, 3.78, 3.62 | 3.81, 3.77, 3.80 | 1.04 |
+| simfs, night | 0.83, 0.89, 0.92 | 1.03, 0.87, 0.85 | 0.99 |
+| simfs, restore | 13.45, 12.49, 12.42 | 13.45, 12.97, 12.97 | 1.04 |
+
+The slower local full backup of the first trial is back, with files that were three seconds old again. The erasure's cost is probably [the search for equal files](bugs/erasing-missed-equal-small-files.md). Neither was traced.
