@@ -1,5 +1,7 @@
 #include "upkeep/erase/erase.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/retry.h"
 #include "repository/holds.h"
 #include "store/fixtures.h"
@@ -305,6 +307,21 @@ TEST(Erase, AndAHoldDoNotBothWinWhileListingsLag) {
       EXPECT_EQ(site.repository.snapshots().front().edition, is_held ? 0 : 1) << delay / 1s;
     });
   }
+}
+
+// A known issue: neither waits for the listings.
+TEST(Erase, SeesTheHoldOfARestoreThatHasJustBegun) {
+  simulate(0, [] {
+    ErasingSite site;
+    const SnapshotInfo first = site.repository.snapshots().front();
+    site.store.listing_lag = 30s;
+    site.store.hides = [until = now() + 29s](const std::string& key) {
+      return key.ends_with(".held") && now() < until;
+    };
+    holdForRun(site.repository, first, "restore", "");
+    site.erase();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site.repository.snapshots().front().edition, 0), "edition");
+  });
 }
 
 TEST(Erase, EndsItsRunWithKeysThatMayNotDeleteAndSaysThatItIsUnfinished) {

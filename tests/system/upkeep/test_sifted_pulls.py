@@ -408,3 +408,19 @@ def test_an_erasure_by_release_5_keeps_out_no_extract_of_a_later_night(site, lea
     site.there("forget", pruned, "--prune", "--max-unused", 0, *SMALL)
     site.repo(*classes, "forget", *SMALL)
     assert site.pull().summary["snapshots"] > 0 and site.is_sound_and_clean()
+
+
+@pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="known issue: the two clocks are compared")
+def test_an_erasure_in_a_copy_whose_clock_is_ahead_takes_no_later_night(plain, tmp_path):
+    site = Site(plain, tmp_path)
+    write(site.home / "guest/first", b"SECRET")
+    site.next_day()
+    plain.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "+1h"]
+    site.erase("--path", "guest")
+    plain.prefix = []
+    shutil.rmtree(site.home / "guest")
+    write(site.home / "guest/second", b"public")
+    site.next_day()
+    site.there("restore", "latest", tmp_path / "out")
+    assert (tmp_path / "out/guest/second").read_bytes() == b"public"
