@@ -99,7 +99,10 @@ No test was lost without a successor. `simfs judge` and the oracle of mounts are
 | `tests/upkeep/site.h` * (since 4daddcef) | Its snapshots record the default exclude rules, and not empty bytes. | As strict. No backup records empty bytes there. |
 | `kill_after_rename` *, the Lustre mock's first record *, other fixtures | Truer scenes. | As strict. |
 
-The second form of the rule of witnesses was read at 5abff3ed, before any merge.
+Three of these were tightened afterwards, as that reader proposed, and nobody read them again. A late rescan needs its note and a deadline that struck. The last pull may be refused only for other names, after `--keep-elsewhere`. A storm's extract may have further files only of a directory that was in its class.
+Also unread: `MemoryFilesystem::wasPublic` now goes by each user's rights, and `Erase.ThatHasStoppedBeforeAnEntryHoldsUpNoRestore` demands that the restore's hold stays.
+
+The second form of the rule of witnesses was read at 5abff3ed. It was never merged, so neither were these two changes.
 
 | Check | Change | Verdict |
 |---|---|---|
@@ -113,13 +116,12 @@ Of its items 49 to 60, these are strict again: `busy` for untouched files (50), 
 
 | Check | What it lets pass | Could hide |
 |---|---|---|
-| Secrets (49) | Mounts and storms have no such check. At 9fd7c235 the seeded oracle checks only writes after the cuts, with a whole log. The second form of the rule leaves just the excuses above, and its seeds change a directory's rights only once. | Private bytes at an open path. Nothing checks that the next whole backup drops them. |
+| Secrets (49) | Mounts and storms have no such check. The seeded oracle checks only writes after the cuts, with a whole log. `Secrets.*` and `KnownLeaks.*` check all, and expect some failures. | Private bytes at an open path. Nothing checks that the next whole backup drops them. |
 | Open files (56) | `EqualNights` tells of open files after a gap, as simfs does. No seeded test has both gaps and a source that cannot. | A stale file under `complete` after a gap on Lustre. Fixed scenes on the mock cover that. |
 | Clocks | Mounts hold the clock. `MemorySource` has no doubt of a true clock. | An overrun deadline, or a long rescan that ends unproved. |
 | Causes of `closed` (54) | Storms take any change or move in a night that is short or has no log. Mounts take any `chmod` of a directory above. The judge takes any earlier move of what a short night skipped. Those two also take a lost link. | A needless loss of rights, though listed. |
-| Refusals (55) | The storms need a cause for each. But near an `abort` any message with that word passes, and the simulator's last pull may be refused for any reason. | A dead end. |
-| Excuses for `partial` (57) | A long rescan may repeat an error of one of its own nights, as its snapshot is of its beginning. A source like Lustre may be late under any deadline. | A `partial` whose cause has ended, or that has none. |
-| Storms: extracts | Further files below any directory that is not wholly listed. | Another project's files in a class. |
+| Refusals (55) | The storms need a cause for each. But near an `abort` any message with that word passes. | A dead end. |
+| Excuses for `partial` (57) | A long rescan may repeat an error of one of its own nights, as its snapshot is of its beginning. | A `partial` whose cause has ended. |
 | `simulate old-ledger` | A run may end with one acknowledged file less for each name that left the source after the ledger had gone back. | A count that is slightly too high. |
 | The full btrfs, three seeds of `simulate nights` | They do not assert that their fault struck. | The return of those bugs. |
 | On purpose | `Guard` closes open files that it saw no write to. A vault's policy alone keeps what 0.4.0 copied. Holds in format 1 show to 0.2.0. | Only what that says. |

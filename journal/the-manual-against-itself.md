@@ -51,7 +51,7 @@ An earlier reading found four bugs among them. Three are mended: [root's moves b
 | Limit | Verdict |
 |---|---|
 | Private bytes at an open path | **Bugs,** and among the known issues too. [Closing without a sign](a-witness-for-open-rights.md) mends them, at the price of closings in open trees. |
-| A joiner that shows two owners as one, while the command is away | **A bug,** and among the known issues too. It cannot be told, but could be listed. |
+| A joiner that shows two owners as one, while the command is away | **A bug,** so it has moved to the known issues. It cannot be told, but could be listed. |
 | A move beneath a mount, past root's first 20,000 entries or 2 s | **A bug,** with no known issue. The bounds are Sheaf's own. Changes there raise one doubt, and a later move is missed until 30 still nights have passed. Looking on would cost time, and doubting on would cost `partial` nights. |
 | A plain user's move beneath a mount that stays | No call tells it from a deletion. Only keeping every night with a deletion is safe. Sheaf does that for an unreadable directory, so this is a choice. |
 | A direct write of over an hour, on a local disk | The bound is Sheaf's own where `/proc` shows the writer. Any bound has such a case. |
@@ -75,9 +75,8 @@ These are the ones found by comparing the guide and the reference with b7fa57a1.
 
 | Page | It said | It says | Verdict |
 |---|---|---|---|
-| [Failures](../docs/failures.md) | Without its store, a command that is starting or small exits with 4. | A run, `forget` or `hold` does. | **Weakened to close a bug.** Those two were mended. `snapshots` and other readers still exit with 1, and that is no known issue. |
 | [Failures](../docs/failures.md) | A lost ledger costs four minutes. | Five | **Weakened** to fit the code (X19). |
-| [Erase](../docs/erase.md) | If prune exits with 0, the bytes are gone. | If `erase` does too. After an interruption, prune again, on S3 a day later. | **Weakened in part.** No exit code is promised for that case, and it is no known issue. |
+| [Erase](../docs/erase.md) | If prune exits with 0, the bytes are gone. | If `erase` does too. After an interruption, prune again, on S3 a day later. | **Weakened in part.** No exit code is promised for that case. It is a known issue. |
 | [Erase](../docs/erase.md) | Delete the files, or exclude them. | An exclusion records the name. | The bug is a known issue. |
 | [Erase](../docs/erase.md) | No path or owner is stored. | Only keyed digests are, and the files' ids. | The cost of a fix. Whoever has the key can confirm a guess. |
 | [Restore](../docs/restore.md) | Exit 0 covers every name. | A path that was handed over counts as of its receipt. A last check that is stopped often goes on, and misses changes behind it. | The first was a limit before. The second is the cost of ending a dead end, and the summary dates it. |

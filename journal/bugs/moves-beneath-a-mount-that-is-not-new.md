@@ -43,3 +43,5 @@ The same holds across a reboot, before Linux 6.8, and for a mount that is made a
 **Cost.** A source with mounts has one more stage, and a look beneath each. A plain user's remount on a day with any deletion costs one `partial` night, and one question of `forget` after 30 days, unless the mount is not crossed and has gone by then. NFS, ZFS and autofs were not tried.
 
 **Tests.** `test_new_mounts.py`, from `test_what_moves_beneath_any_mount_keeps_a_copy` on.
+
+**Open: the look is not capped.** A tester of the bounds saw 100,500 requests in 8 s under `--max-ops 50`, with 20 mounts that each covered 5,000 files. Before this fix there were 316. Paying for each entry would make a capped look see less in its 2 s, and so lose more. Undoing the look would bring back the loss. `test_the_look_beneath_a_mount_counts_its_requests` is expected to fail.

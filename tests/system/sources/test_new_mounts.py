@@ -308,3 +308,8 @@ def test_what_moves_deep_into_a_large_covered_tree_keeps_a_copy(repo, owned, opt
     site.night(code=None)
     if not any(site.left_by_forget()):
         raise LastCopyLost
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the look beneath a mount is not capped")
+def test_the_look_beneath_a_mount_counts_its_requests(repo, owned, options):
+    assert Site(repo, owned, options, strays=2000).night()["source_operations"] > 2000
