@@ -20,6 +20,15 @@ class MountedSource : public Source {
   uint64_t operations() const override { return inner->operations(); }
   Throttle& throttle() override { return inner->throttle(); }
 
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
+    filesystem.before_call("parentOf");
+    if (directory.id == MemoryFilesystem::kTop) return {Outcome::kMountPoint};
+    const MemoryFilesystem::Object* object = filesystem.find(directory.id);
+    if (object == nullptr) return {Outcome::kDeleted};
+    parent = object->places.begin()->parent;
+    return {};
+  }
+
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
 
   Outcome capture(const Handle& handle, FileType /*type*/, const CaptureRequest& request, Capture& capture) override {

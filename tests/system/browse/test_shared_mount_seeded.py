@@ -150,7 +150,11 @@ def test_nobody_reads_through_a_shared_mount_what_the_source_kept_from_them(repo
     def night(root, name, *options):
         print("night of", root, name, options)
         uncapped = (*ONE_JOB, "--max-ops", 0, "--max-rate", 0)
-        return repo.backup(root, "--name", name, "--cross-mounts", *uncapped, *options)["snapshot"]
+        summary = repo.backup(root, "--name", name, "--cross-mounts", *uncapped, *options, code=None)
+        # The bound `home` covers its own files, which change. A file that has gone may have moved there.
+        may_be_covered = seed % 3 == 1 and (summary["out_of_reach"], summary["errors"], summary["unproved"]) == (1, 0, 0)
+        assert summary["verdict"] == ("partial" if may_be_covered else "complete")
+        return summary["snapshot"]
 
     def check(newest, is_last=False):
         """All that is read stays in the kernel's cache, for the next user and the next night."""
