@@ -398,6 +398,11 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
 // Only what has moved or changed during the run, or lies below that, can have been read behind a closed directory.
 bool Oracle::mayBeClosed(const SnapshotRows& rows, ObjectId id) const {
   const auto is_touched = [this](ObjectId each) { return touched_.contains(each); };
+  // A stand-in has the last copy for a name of a file that could not be read, and so counts as that file.
+  const auto is_its_file = [&](const std::pair<Place, ObjectId>& name) {
+    return rows.backlinks.at(id).contains(name.first) && is_touched(name.second);
+  };
+  if (isStandIn(id) && std::ranges::any_of(had_, is_its_file)) return true;
   return is_touched(id) || is_touched(rows.root) || carried_.contains(id) ||
          std::ranges::any_of(rows.above(id), is_touched);
 }

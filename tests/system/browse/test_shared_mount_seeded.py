@@ -150,10 +150,13 @@ def test_nobody_reads_through_a_shared_mount_what_the_source_kept_from_them(repo
     def night(root, name, *options):
         print("night of", root, name, options)
         uncapped = (*ONE_JOB, "--max-ops", 0, "--max-rate", 0)
-        summary = repo.backup(root, "--name", name, "--cross-mounts", *uncapped, *options, code=None)
+        command = (root, "--name", name, "--cross-mounts", *uncapped, *options)
+        summary = repo.backup(*command, code=None if seed % 3 == 1 else 0)
         # The bound `home` covers its own files, which change. A file that has gone may have moved there.
-        may_be_covered = seed % 3 == 1 and (summary["out_of_reach"], summary["errors"], summary["unproved"]) == (1, 0, 0)
-        assert summary["verdict"] == ("partial" if may_be_covered else "complete")
+        if summary["verdict"] != "complete":
+            assert [summary[lack] for lack in ("out_of_reach", "errors", "unproved", "pending")] == [1, 0, 0, 0]
+            assert "home" in {line["path"] for line in repo.json("skipped", summary["snapshot"])}
+            summary = repo.backup(*command)
         return summary["snapshot"]
 
     def check(newest, is_last=False):
