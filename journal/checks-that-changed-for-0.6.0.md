@@ -99,11 +99,11 @@ No test was lost without a successor. `simfs judge` and the oracle of mounts are
 | `tests/upkeep/site.h` * (since 4daddcef) | Its snapshots record the default exclude rules, and not empty bytes. | As strict. No backup records empty bytes there. |
 | `kill_after_rename` *, the Lustre mock's first record *, other fixtures | Truer scenes. | As strict. |
 
-Three of these were tightened afterwards, as that reader proposed, and nobody read them again. A late rescan needs its note and a deadline that struck. The last pull may be refused only for other names, after `--keep-elsewhere`. A storm's extract may have further files only of a directory that was in its class.
-Also unread: `MemoryFilesystem::wasPublic` now goes by each user's rights, and `Erase.ThatHasStoppedBeforeAnEntryHoldsUpNoRestore` demands that the restore's hold stays.
+Three of these were tightened afterwards, as that reader proposed. Another reader confirmed the first two, and noted that any deadline still excuses `incomplete`. A late rescan needs its note and a deadline that struck. The last pull may be refused only for other names, after `--keep-elsewhere`. A storm's extract may have further files only of a directory that was in its class.
+That reader also accepted two more: `MemoryFilesystem::wasPublic` now goes by each user's rights, and `Erase.ThatHasStoppedBeforeAnEntryHoldsUpNoRestore` demands that the restore's hold stays.
 
 Two checks failed on the merged fixes, and were judged wrong.
-- Seed 525 of `Churn.KeepsThemWithFanotifysLog` closed a stand-in. Its name belonged to a file that had changed, which is a cause, but the oracle looked for changes under the made-up id. It now asks for the file that had the name.
+- Seed 525 of `Churn.KeepsThemWithFanotifysLog` closed a stand-in. Its name belonged to a file that had changed, which is a cause, but the oracle looked for changes under the made-up id. It now asks for the file that had the name. A second reader found that too loose, so such a copy must also have been closed or guarded the night before.
 - The shared mount's seeds bind a home over its own changing files. That makes [one night `partial`](bugs/moves-beneath-a-mount-that-is-not-new.md), and the test had demanded exit code 0 in passing. It now allows that one reason, in those seeds, and demands that the next night is complete. Its checks of who reads what are unchanged. On the partial night itself, users could read less than in the source.
 
 The second form of the rule of witnesses was read at 5abff3ed. It was never merged, so neither were these two changes.

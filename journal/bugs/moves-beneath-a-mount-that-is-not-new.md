@@ -45,3 +45,5 @@ The same holds across a reboot, before Linux 6.8, and for a mount that is made a
 **Tests.** `test_new_mounts.py`, from `test_what_moves_beneath_any_mount_keeps_a_copy` on.
 
 **Open: the look is not capped.** A tester of the bounds saw 100,500 requests in 8 s under `--max-ops 50`, with 20 mounts that each covered 5,000 files. Before this fix there were 316. Paying for each entry would make a capped look see less in its 2 s, and so lose more. Undoing the look would bring back the loss. `test_the_look_beneath_a_mount_counts_its_requests` is expected to fail.
+
+`sheaf skipped` said of such a mount that it had come during the run, since a later rule in `lackOf` overwrote its sentence. The shared mount's seeded test showed that, and now demands the right one.

@@ -165,7 +165,7 @@ Lack lackOf(const Note& note) {
   Lack lack = usualLack(note.reason);
   applyTag(note, lack);
   if (note.reason == Note::kHidden && !note.id && note.is_error.value_or(false)) {
-    lack.meaning = "was covered by a mount during the run";
+    if (note.error != Note::kNewMountErrno) lack.meaning = "was covered by a mount during the run";
     lack.was_covered = true;
   }
   if (note.error == Note::kPostponedErrno) lack.why = Lack::kPending;

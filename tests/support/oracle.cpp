@@ -8,6 +8,7 @@
 #include "browse/snapshot_reader.h"
 #include "format/lack.h"
 #include "format/lost.h"
+#include "model/rights.h"
 #include "repository/contents.h"
 #include "support/project_oracle.h"
 #include "table/reader.h"
@@ -110,6 +111,15 @@ std::string checkInheritedCopies(Repository& repository, const SnapshotInfo& inf
     }
     const auto had = [&](ObjectId owner) { return last->contents[owner] == rows.contents.at(id); };
     if (std::ranges::none_of(owners, had)) return about(id, "has the copy of a file that had none of its names");
+    const auto was_guarded = [&](ObjectId owner) {
+      if (!had(owner)) return false;
+      if (!last->backlinks.contains(owner) || hasNote(*last, owner, Note::kClosed)) return true;
+      const auto is_open = [&](ObjectId above) { return isOpenToAll(last->records.at(above).attributes); };
+      return !is_open(last->root) || !std::ranges::all_of(last->above(owner), is_open);
+    };
+    if (isStandIn(id) && info.verdict == Verdict::kComplete && hasNote(rows, id, Note::kClosed) &&
+        std::ranges::none_of(owners, was_guarded))
+      return about(id, "is a closed copy of a file that had no guard");
   }
   return {};
 }
