@@ -6,8 +6,9 @@
 namespace sheaf {
 namespace {
 
+// An open run may have cleared past `last`, and checks its registration itself.
 std::vector<LogLag> lagSince(const std::string& location, ByteView identity, const std::string& reader,
-                             const LogsResume& last) {
+                             const LogsResume& last, bool is_open_run) {
   const std::unique_ptr<Source> source = openSource({location});
   ChangeLog* log = source->changeLog();
   const Kinship kinship = source->kinship(identity);
@@ -19,7 +20,9 @@ std::vector<LogLag> lagSince(const std::string& location, ByteView identity, con
   for (size_t index = 0; index < last.logs.size(); ++index) {
     LogLag& lag = lags.emplace_back(LogLag{last.logs[index]});
     const std::optional<LogPosition> end = same ? log->end(reader, index) : std::nullopt;
-    if (end && end->index >= last.position[index].index) lag.records = end->index - last.position[index].index;
+    const uint64_t consumed = last.position[index].index;
+    if (end && end->index >= consumed && (is_open_run || log->hasReader(reader, index, consumed)))
+      lag.records = end->index - consumed;
   }
   return lags;
 }
@@ -45,14 +48,15 @@ std::vector<LogLag> logLag(Repository& repository, const std::string& repository
   if (!handover.logs) return {};
   const LogsResume& last = *handover.logs;
   return lagSince(head.location, handover.identity,
-                  last.reader.empty() ? logReader(repository_id, head.source) : last.reader, last);
+                  last.reader.empty() ? logReader(repository_id, head.source) : last.reader, last,
+                  /*is_open_run=*/false);
 }
 
 std::vector<LogLag> logLag(const BackupParameters& parameters, ByteView stage_state) {
   const auto state = decode<BackupState>(stage_state);
   const CatchUpState& own = state.catch_up;
   if (!state.logged || !own.persistent) return {};
-  return lagSince(parameters.location, parameters.identity, own.reader, {own.logs, own.opened});
+  return lagSince(parameters.location, parameters.identity, own.reader, {own.logs, own.opened}, /*is_open_run=*/true);
 }
 
 }  // namespace sheaf

@@ -61,6 +61,43 @@ TEST(Lustre, ALostRegistrationIsNoQuietLog) {
   });
 }
 
+TEST(Lustre, AReaderThatLagsCostsNoRescanAndHidesNoLostRegistration) {
+  for (const bool is_2_18 : {false, true}) {
+    playOnLustre([&](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
+      lustre.is_2_18 = is_2_18;
+      for (int record = 0; record < 5; ++record) lustre.mark();
+      lustre.addLaggingReader();
+      reasonFor(scene, BackupMode::kFull, Proof::kLog);
+      for (const char* name : {"second", "third"}) {
+        EXPECT_EQ(reasonFor(scene, BackupMode::kLog, Proof::kLog), "");
+        scene.create(kRoot, name);
+        EXPECT_EQ(reasonFor(scene, BackupMode::kLog, Proof::kLog), "");
+      }
+      lustre.deregister(1);
+      scene.create(kRoot, "last");
+      EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kRelisting), HasSubstr("changelog_register"));
+    });
+  }
+}
+
+TEST(Lustre, AWalkThatClearsItsCopiesKeepsItsRegistrationBesideAReaderThatLags) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+    lustre.is_2_18 = true;
+    lustre.addLaggingReader();
+    bool waited = false;
+    fs.before_call = [&](std::string_view call) {
+      if (call != "list" || std::exchange(waited, true)) return;
+      for (int copies = 0; copies < 2; ++copies) {
+        for (int record = 0; record < 5; ++record) lustre.mark();
+        sleepFor(12s);
+      }
+    };
+    EXPECT_EQ(reasonFor(scene, BackupMode::kFull, Proof::kLog), "");
+    EXPECT_TRUE(waited);
+    EXPECT_EQ(reasonFor(scene, BackupMode::kLog, Proof::kLog), "");
+  });
+}
+
 TEST(Lustre, IndexesThatAreUsedAgainAreAGap) {
   playOnLustre([](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
     scene.fill(kRoot, 20);

@@ -106,7 +106,9 @@ class MemoryLustre::Devices : public posix::LustreDevices {
     Log& log = logOf(target);
     if (index > log.records.size()) return true;
     if (!log.registered || user != kUser) return false;
-    log.cleared = std::max(log.cleared, index);
+    if (index < log.own_index) return !lustre_.is_2_18;
+    log.own_index = index;
+    log.cleared = std::max(log.cleared, std::min(index, log.other_index.value_or(index)));
     return true;
   }
 
@@ -130,12 +132,20 @@ void MemoryLustre::mark() {
 
 void MemoryLustre::deregister(size_t log) {
   logs_[log].registered = false;
-  logs_[log].cleared = logs_[log].records.size();
+  logs_[log].cleared = logs_[log].other_index.value_or(logs_[log].records.size());
+}
+
+void MemoryLustre::addLaggingReader() {
+  for (Log& log : logs_) {
+    log.other_index = log.cleared;
+    log.own_index = log.records.size();
+  }
 }
 
 void MemoryLustre::rollBack(size_t log, size_t records) {
   logs_[log].records.resize(logs_[log].records.size() - records);
   logs_[log].cleared = std::min<uint64_t>(logs_[log].cleared, logs_[log].records.size());
+  logs_[log].own_index = std::min<uint64_t>(logs_[log].own_index, logs_[log].records.size());
 }
 
 void MemoryLustre::unlogged(const std::function<void()>& change) {
@@ -167,7 +177,7 @@ void MemoryLustre::add(const std::vector<Change>& changes) {
   } else {
     at.log = filesystem_.random() % logs_.size();
     std::vector<Bytes>& records = logs_[at.log].records;
-    if (!logs_[at.log].registered) return;
+    if (!logs_[at.log].registered && !logs_[at.log].other_index) return;
     if (chance(hole_share)) {
       holes_.push_back({at.log, records.size()});
       records.emplace_back();

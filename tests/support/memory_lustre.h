@@ -19,8 +19,10 @@ class MemoryLustre {
 
   // Fills all holes, and adds a record that tells of no change to each log.
   void mark();
-  // The user goes, and with it all records.
+  // The user goes, and with it all records that no other reader holds.
   void deregister(size_t log);
+  // Another reader holds all records from now on, and kUser is as if it had just been registered.
+  void addLaggingReader();
   // As after a crash: their indexes are used again.
   void rollBack(size_t log, size_t records);
   // The server's next start.
@@ -32,6 +34,7 @@ class MemoryLustre {
   // For each record: that another is numbered before it, and is written later; that it is never written.
   double hole_share = 0;
   double loss_share = 0;
+  bool is_2_18 = false;   // a clear below the user's own index is answered like one for no user
   size_t holes_seen = 0;  // by readers
   size_t seeks = 0;
   size_t losses = 0;
@@ -43,6 +46,8 @@ class MemoryLustre {
   struct Log {
     std::vector<Bytes> records;  // empty in a hole
     uint64_t cleared = 0;
+    uint64_t own_index = 0;  // of kUser
+    std::optional<uint64_t> other_index;
     bool registered = true;
     uint64_t instance = 1;
   };

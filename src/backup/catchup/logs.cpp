@@ -35,6 +35,8 @@ Logs::Logs(BackupContext& context, const CatchUpState& state)
       log_(context.source.changeLog()),
       reader_(state.reader),
       names_(state.logs),
+      epoch_(state.epoch),
+      opened_(state.opened),
       silent_(state.silent) {}
 
 Logs Logs::noting(BackupContext& context, CatchUpState& state) {
@@ -61,6 +63,19 @@ std::optional<LogPosition> Logs::end(size_t log, std::optional<LogPosition> know
   });
 }
 
+bool Logs::hasReader(size_t log, LogPosition consumed) {
+  return ask(log, true,
+             [=](ChangeLog& logs, const std::string& reader) { return logs.hasReader(reader, log, consumed.index); });
+}
+
+bool Logs::haveReader(const Cut& consumed) {
+  bool all = true;
+  parallelFor(consumed.size(), kLogsAtOnce, [&](size_t log) {
+    if (!hasReader(log, consumed[log])) all = false;
+  });
+  return all;
+}
+
 bool Logs::continues(size_t log, LogPosition position) {
   return ask(log, true,
              [=](ChangeLog& logs, const std::string& reader) { return logs.continues(reader, log, position); });
@@ -85,6 +100,7 @@ std::optional<Cut> Logs::cut(const Cut& known) {
     whole = whole && position;
     cut[log] = position.value_or(LogPosition{});
   });
+  whole = whole && (haveReader(opened_) || haveReader(LogCopies(context_, *this, epoch_, opened_).load().end));
   return whole ? std::optional(std::move(cut)) : std::nullopt;
 }
 

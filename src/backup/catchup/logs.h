@@ -45,6 +45,7 @@ class Logs {
   // Of one log.
   bool isSilent(size_t log) const { return silent_.contains(log); }
   std::optional<LogPosition> end(size_t log, std::optional<LogPosition> known = {});
+  bool hasReader(size_t log, LogPosition consumed);
   bool continues(size_t log, LogPosition position);
   std::optional<uint64_t> firstKept(size_t log, uint64_t from);
   void clear(size_t log, LogPosition position);
@@ -55,6 +56,7 @@ class Logs {
   // What body(the change log, the reader) returns, or `if_silent`.
   template <typename Result, typename Body>
   Result ask(size_t log, Result if_silent, const Body& body);
+  bool haveReader(const Cut& consumed);
   // From the source. Returns the index reached.
   uint64_t readToGap(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
 
@@ -62,6 +64,8 @@ class Logs {
   ChangeLog* log_;  // null if it has been switched off
   std::string reader_;
   std::vector<Bytes> names_;
+  std::string epoch_;
+  Cut opened_;  // empty while the run enrolls
   std::set<uint32_t> silent_;
   std::set<uint32_t>* noted_ = nullptr;
 };
@@ -81,6 +85,7 @@ class LogCopies {
   void follow(uint64_t sequence);
   // After this no copier clears past the result's `end`, which lies before any cut taken later.
   Copied stop();
+  Copied load();
   static void removeAll(BackupContext& context);
 
  private:
@@ -93,7 +98,6 @@ class LogCopies {
 
   std::vector<std::string> keysIn(const std::string& folder);
   std::string put(const std::string& folder, ByteView bytes);
-  Copied load();
   std::optional<Cut> copyFrom(const Cut& from);
 
   BackupContext& context_;

@@ -85,13 +85,14 @@ void planCountingWriters(Planner& run) {
   Logs logs = Logs::noting(run.context, state.catch_up);
   std::vector<std::vector<Stretch>> stretches(to.logs.size());
   parallelFor(to.logs.size(), kLogsAtOnce, [&](size_t each) {
+    const std::optional<LogPosition> counted = placeIn(from, to.logs[each]);
     if (!state.logged) {
-      const std::optional<LogPosition> end = logs.end(each);
+      std::optional<LogPosition> end = logs.end(each);
+      if (end && !logs.hasReader(each, counted.value_or(*end))) end.reset();
       state.closing.look.lost_reader |= !end && !logs.isSilent(each);
       to.position[each] = end.value_or(LogPosition{});
     }
     // A gap costs only the records that it has swallowed.
-    const std::optional<LogPosition> counted = placeIn(from, to.logs[each]);
     const Stretch whole{static_cast<uint32_t>(each), counted.value_or(LogPosition{}).index, to.position[each].index};
     if (whole.from < whole.to)
       stretches[each] = counted && logs.continues(each, *counted) ? std::vector{whole} : leftAfterGap(run, logs, whole);

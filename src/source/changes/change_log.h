@@ -70,6 +70,9 @@ class ChangeLog {
   virtual std::optional<LogPosition> endAfter(const std::string& reader, size_t log, LogPosition /*known*/) {
     return end(reader, log);
   }
+  // For a log whose end() cannot tell that the registration is lost. The caller has cleared up to `consumed` at most,
+  // and needs no record before that.
+  virtual bool hasReader(const std::string& /*reader*/, size_t /*log*/, uint64_t /*consumed*/) { return true; }
   // Appends the changes of some records in [from, to), at least one, and returns the index reached.
   // Nothing means a gap: the records are gone.
   virtual std::optional<uint64_t> read(const std::string& reader, size_t log, uint64_t from, uint64_t to,

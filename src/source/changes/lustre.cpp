@@ -70,7 +70,7 @@ class LustreLog : public ChangeLog {
     for (size_t log = 0; log < targets.size(); ++log) {
       const Bytes& target = targets[log];
       const Scan scan = scanAll(target);
-      if (!isRegistered(reader, log)) {
+      if (!hasReader(reader, log, scan.end.index)) {
         return fmt::format("{} is no user of the change log of {}. {}", *userOf(reader, log), target,
                            howToRegister(target, "its server"));
       }
@@ -94,14 +94,26 @@ class LustreLog : public ChangeLog {
          logs().front());
   }
 
-  std::optional<LogPosition> end(const std::string& reader, size_t log) override {
-    return endOf(reader, log, scanAll(logs().at(log)));
+  std::optional<LogPosition> end(const std::string& /*reader*/, size_t log) override {
+    return endOf(log, scanAll(logs().at(log)));
   }
 
-  std::optional<LogPosition> endAfter(const std::string& reader, size_t log, LogPosition known) override {
+  std::optional<LogPosition> endAfter(const std::string& /*reader*/, size_t log, LogPosition known) override {
     Records records(*devices_, logs().at(log), known.index);
     if (!isAt(records.next(), known)) return std::nullopt;
-    return endOf(reader, log, scanOn(records, {known}, INT64_MIN));
+    return endOf(log, scanOn(records, {known}, INT64_MIN));
+  }
+
+  // From 2.18 on, a clear below the user's own index is answered like one for no user. That index is above the oldest
+  // record while another reader lags. It is then just before `consumed`, or at it for a user who has never cleared.
+  bool hasReader(const std::string& reader, size_t log, uint64_t consumed) override {
+    const std::optional<std::string> user = userOf(reader, log);
+    if (!user) return false;
+    const Bytes target = logs().at(log);
+    const std::optional<LustreRecord> first = Records(*devices_, target, 0).next();
+    const uint64_t gone = first && first->index > 1 ? first->index - 1 : 1;
+    const auto accepts = [&](uint64_t index) { return devices_->clear(target, *user, index); };
+    return accepts(gone) || (first && consumed > gone && (accepts(consumed - 1) || accepts(consumed)));
   }
 
   std::optional<uint64_t> read(const std::string& /*reader*/, size_t log, uint64_t from, uint64_t to,
@@ -177,14 +189,6 @@ class LustreLog : public ChangeLog {
     return users[users.size() == 1 ? 0 : log];
   }
 
-  bool isRegistered(const std::string& reader, size_t log) {
-    const std::optional<std::string> user = userOf(reader, log);
-    if (!user) return false;
-    const Bytes target = logs().at(log);
-    const std::optional<LustreRecord> first = Records(*devices_, target, 0).next();
-    return devices_->clear(target, *user, first && first->index > 1 ? first->index - 1 : 1);
-  }
-
   // Holes before a record that is older than `since` do not count.
   static Scan scanOn(Records& records, Scan scan, int64_t since) {
     while (const std::optional<LustreRecord> record = records.next()) {
@@ -226,9 +230,8 @@ class LustreLog : public ChangeLog {
     return std::nullopt;
   }
 
-  std::optional<LogPosition> endOf(const std::string& reader, size_t log, const Scan& scan) {
-    const bool whole =
-        scan.end.index >= kLeastPosition && !awaitHoles(logs().at(log), scan) && isRegistered(reader, log);
+  std::optional<LogPosition> endOf(size_t log, const Scan& scan) {
+    const bool whole = scan.end.index >= kLeastPosition && !awaitHoles(logs().at(log), scan);
     return whole ? std::optional(scan.end) : std::nullopt;
   }
 

@@ -8,7 +8,7 @@
 // 1. The record before a position is never cleared. If it is gone, or is another, the log does not continue from there.
 // 2. Indexes have no holes but those that are about to fill. A cut waits for them, and one that stays is a gap.
 //    That includes a hole at the very end, which a clear for no user shows.
-// 3. A clear that lets go of nothing new shows whether the user is still registered.
+// 3. A clear that lets go of nothing needed shows whether the user is still registered.
 
 #include "source/changes/change_log.h"
 #include "source/changes/lustre_devices.h"
