@@ -44,10 +44,11 @@ S3Client::S3Client(std::string_view location, const AwsProfile& profile)
                 .warn = warnUser,
                 .ping = "/minio/health/live"}) {}
 
+// Without TLS only the signed hash keeps somebody on the way from changing the body.
+bool S3Client::signsBody(ByteView body) const { return !tls_ || body.size() < kOffloadHashFromBytes; }
+
 HttpRequest S3Client::request(const char* method, std::string target, ByteView body) const {
-  // Without TLS only the signed hash keeps somebody on the way from changing the body.
-  std::string hash = "UNSIGNED-PAYLOAD";
-  if (!tls_ || body.size() < kOffloadHashFromBytes) hash = sha256Hex(body);
+  const std::string hash = signsBody(body) ? sha256Hex(body) : "UNSIGNED-PAYLOAD";
   HttpRequest made{method, std::move(target), {"x-amz-content-sha256: " + hash}, body};
   if (!made.onlyReads()) made.headers.emplace_back("Content-Type: application/octet-stream");
   return made;

@@ -22,6 +22,7 @@ class S3Client {
   bool leavesBlockedWrites() const { return leaves_blocked_writes_; }
   void leaveBlockedWrites() { leaves_blocked_writes_ = true; }
 
+  bool signsBody(ByteView body) const;
   HttpRequest request(const char* method, std::string target, ByteView body = {}) const;
   HttpRequest objectRequest(const char* method, const std::string& key, ByteView body = {}) const;
   // Signs what goes through `ask`, and tries once more with new keys if the server refuses those.

@@ -42,6 +42,9 @@ struct S3Error {
 // when a filter in front of it answers with a web page.
 std::optional<std::string> s3Refusal(const HttpRequest& request, const HttpResponse& response);
 
+// For a write that carried a CRC32C: whether the server has stored it without saying that it checked that.
+bool ignoresCrc32c(const HttpResponse& response);
+
 // The code of the error that is the response's body. It may follow a status of 200.
 std::string errorCodeIn(const HttpResponse& response);
 // Whether the store says that it has not taken the request on. After any other refusal it may have done it all.

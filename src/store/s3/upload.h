@@ -20,16 +20,17 @@ struct S3Completion {
 // What a multipart upload needs of its store, for one key.
 struct S3Object {
   std::string key;
-  bool crc32c = true;  // or else parts carry an MD5
+  // The store's own, for all objects: writes carry an MD5, and no CRC32C. It is set once a server ignores the latter.
+  bool& uses_md5;
   // Sends a request for the object. `query` is escaped, and its parameters are in order. `result` is
   // HttpRequest's.
   std::function<HttpResponse(const char* method, const std::string& query, std::vector<std::string> headers,
                              const char* result)>
       send;
-  // The same for a part, with the header that guards it.
-  std::function<HttpResponse(const std::string& query, const std::string& checksum, std::span<const ByteView> part)>
+  // The same for a part, with the headers that guard it.
+  std::function<HttpResponse(const std::string& query, const std::vector<std::string>& checksums,
+                             std::span<const ByteView> part)>
       send_part;
-  std::function<std::string(std::span<const ByteView> part)> checksum;
   // Sends it once. False if the store has dropped the upload. Throws WriteBlocked if nobody knows what came of it.
   std::function<bool(const S3Completion& completion)> complete;
   // After either, whether another upload may take this one's place.

@@ -38,7 +38,6 @@ class S3Writer {
   std::string targetOf(const Store::OpenUpload& upload) const;
   bool answers(RefusedWrites::Witness witness);
   HttpResponse sendWrite(const HttpRequest& write);
-  std::string checksumHeader(std::span<const ByteView> bytes) const;
   void makeBucket();
 
   S3Client& client_;

@@ -85,6 +85,17 @@ def test_uploads_carry_a_checksum_that_the_server_accepts(minio, proxy, kind, he
     assert [header in headers for method, _, headers in proxy.requests if method == "PUT"] == [True] * 5
 
 
+@pytest.mark.parametrize("unconfirmed", ["x-amz-checksum-", "x-amz-checksum-crc32c"], ids=["server", "one gateway"])
+def test_a_part_whose_crc_is_not_confirmed_is_stored_under_an_md5(minio, proxy, unconfirmed):
+    """Ceph's gateway before release 20 ignores a CRC32C, and no signature covers a part."""
+    proxy.rewrite = lambda status, headers: (
+        status, {name: value for name, value in headers.items() if not name.startswith(unconfirmed)})
+    contract("store", through(proxy), minio.env, "ReturnsObjectsOfEverySize*")
+    sent = [(path, headers) for _, path, headers in proxy.requests if "partNumber" in path]
+    assert sent and all("content-md5" in headers for headers in dict(sent).values())
+    assert len(sent) - len(dict(sent)) == (unconfirmed != "x-amz-checksum-")
+
+
 def test_virtual_host_addresses(owned, needs_minio):
     minio = owned(Minio, extra={"MINIO_DOMAIN": "localhost"})
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
