@@ -7,24 +7,6 @@ namespace {
 
 using IfTaken = TargetObject::IfTaken;
 
-// No name can be given to a file that has lost its last, so it is copied.
-void putBack(Context& context, OpenDirectory& directory, ByteView name, TargetObject& replaced) {
-  const Attributes attributes = replaced.attributes();
-  const Staging::Slot slot = directory.stage(name, Staging::Tenure::kLasting);
-  const std::unique_ptr<TargetObject> copy =
-      slot.directory().create(slot.name(), attributes, directory.destination(name));
-  requireSuccess(copy ? 0 : EEXIST);
-  for (uint64_t at = replaced.nextData(0); at < attributes.size; at = replaced.nextData(at + kMiB)) {
-    const Span span{at, std::min<uint64_t>(kMiB, attributes.size - at)};
-    copy->write({{span}, replaced.read(span)}, 0);
-  }
-  copy->write({}, attributes.size);
-  copy->setAttributes(attributes);
-  copy->close();
-  context.target.sync();
-  requireSuccess(slot.directory().move(slot.name(), directory.object(), name, IfTaken::kReplace));
-}
-
 // As little as can be should lie between this and the rename: no look after that shows a write which hides its mtime.
 int takeName(Context& context, OpenDirectory& directory, const Holder& old, absl::FunctionRef<int()> call) {
   if (!old.goes_as_original) return call();
@@ -82,22 +64,11 @@ class Replacement {
   int link() {
     const LimboName limbo(directory_.destination(old_.name), old_.object, old_.seen, heir_.object);
     const Bytes name = limbo.freshName();
-    if (staging_.link(old_.object, name) != 0) return holdOpen();
+    if (staging_.link(old_.object, name) != 0) return ENOTSUP;
     const LastLook linked = old_.object.look();
     const int error = linked.isLike(old_.seen) ? rename(linked) : EEXIST;
     if (error == EEXIST) staging_.remove(name, FileType::kRegular);
     return error == EEXIST || limbo.settle(context_.target, staging_, name, &directory_.object()) ? EEXIST : error;
-  }
-
-  // Without exchanges and links, only this process can keep the old file.
-  int holdOpen() {
-    const bool is_open = old_.object.keepBeyondItsName();
-    const int error = rename(old_.seen);
-    bool was_written = false;
-    if (error == 0 && is_open) unlessGone([&] { was_written = !old_.object.look().isLike(old_.seen); });
-    if (!was_written) return error;
-    putBack(context_, directory_, old_.name, old_.object);
-    return EEXIST;
   }
 
   Context& context_;

@@ -21,7 +21,8 @@ struct Heir {
   ByteView temporary;
 };
 
-// EEXIST if the name holds anything but `old`, as it was seen. The heir may be gone then.
+// EEXIST if the name holds anything but `old`, as it was seen. The heir may be gone then. ENOTSUP if the target
+// can neither exchange the two nor link `old`, which must then be removed first.
 int replaceUnlessWritten(Context& context, OpenDirectory& directory, const Holder& old, const Heir& heir);
 // Likewise ENOENT.
 int removeUnlessWritten(Context& context, OpenDirectory& directory, const Holder& old);

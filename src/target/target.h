@@ -119,8 +119,6 @@ class TargetObject {
   virtual void allot(const std::vector<Span>& /*spans*/) {}
   // Ends all changes to a file. Only then are they sure to have worked, and to be covered by Target::sync().
   virtual void close() = 0;
-  // Lets the file be read once it has lost its name. False if it does not.
-  virtual bool keepBeyondItsName() { return false; }
   // Whether close() has made its contents durable already.
   virtual bool syncsOnClose() const { return false; }
 

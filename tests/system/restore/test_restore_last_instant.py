@@ -112,8 +112,7 @@ def test_a_write_that_cannot_have_its_name_back_goes_beside_it(repo, top, tmp_pa
 
 
 @needs_root
-@pytest.mark.parametrize("killed", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, reason="README: without exchanges and links, only the walker keeps the old file"))])
+@pytest.mark.parametrize("killed", [False, True])
 @pytest.mark.parametrize("where", ["server"])
 def test_without_links_the_write_is_kept(repo, top, tmp_path, killed):
     repo.backup(aged(tree(tmp_path / "source", SAVED, "a/file")), *ONE)
@@ -127,6 +126,19 @@ def test_without_links_the_write_is_kept(repo, top, tmp_path, killed):
     else:
         let_go(restore)
     assert files_of(top) == {"a/file": b"new work"}
+
+
+@needs_root
+@pytest.mark.parametrize("killed", [False, True])
+@pytest.mark.parametrize("where", ["server"])
+def test_without_links_an_unwritten_file_is_replaced(repo, top, tmp_path, killed):
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "a/file")), *ONE)
+    file = aged(tree(top, b"damaged", "a/file")) / "a/file"
+    repo.prefix = [BIN / "without_call", LINKAT]
+    if killed:
+        kill_after_rename(hold_at_rename(repo, tmp_path, file, "restore", "latest", top, *OVER), file)
+    repo("restore", "latest", top, *OVER)
+    assert files_of(top) == {"a/file": SAVED}
 
 
 @pytest.mark.parametrize("where", PLACES)
@@ -181,7 +193,8 @@ def test_a_replaced_file_leaves_no_note_that_takes_room(repo, top, tmp_path):
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, reason="README: its link in limbo has moved the ctime of a file too large to read")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="stated limit: its link in limbo has moved the ctime of a file too large to read")
 @pytest.mark.parametrize("where", ["server"])
 def test_a_kill_before_the_rename_costs_a_large_file_nothing(repo, top, tmp_path):
     repo.backup(aged(tree(tmp_path / "source", SAVED, "file")), *ONE)
