@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/fiber.h"
+#include "base/retry.h"
 #include "browse/file_reader.h"
 #include "browse/skipped.h"
 #include "browse/tree_walk.h"
@@ -281,9 +282,10 @@ class SourceDiffWorker final : public Worker {
     step.count("bytes_read", contents.bytes.size());
     Bytes live(range.size, '\0');
     overlay(contents, range.offset, live);
-    if (live != readRange(snapshot_, contents_, pair.saved, record, range)) {
-      return report({Difference::kModified, FileType::kRegular, pair.path}, step);
-    }
+    Bytes saved;
+    if (!tolerate(Fault::kDamaged, [&] { saved = readRange(snapshot_, contents_, pair.saved, record, range); }))
+      return report({Difference::kUnreadable, FileType::kRegular, pair.path, {}, {"its saved copy is damaged"}}, step);
+    if (live != saved) return report({Difference::kModified, FileType::kRegular, pair.path}, step);
     pair.position += range.size;
     pair.position =
         std::max(pair.position, std::min(next_data, nextData(snapshot_, pair.saved, record, pair.position)));

@@ -63,6 +63,20 @@ void addRoots(Repository& repository, const std::string& source, size_t levels, 
   selection.start.resize(selection.start.size() - levels);
 }
 
+// A source's extracts may have outlived it.
+void requireSource(const std::vector<SnapshotInfo>& heads, const std::string& source) {
+  const auto isOfIt = [&](const SnapshotInfo& head) { return head.source == source || head.extract_of == source; };
+  if (std::ranges::none_of(heads, isOfIt))
+    fail(Fault::kNotFound, "there is no source {}: `sheaf snapshots` lists them", sheaf::quoted(source));
+}
+
+Exit listReceipts(Session& session, const std::string& source) {
+  Repository& repository = session.repository();
+  const std::vector<Erasure> receipts = listErasures(repository, source);
+  if (receipts.empty() && !source.empty()) requireSource(repository.newestFor(repository.heads()), source);
+  return printErasures(session, receipts);
+}
+
 EraseParameters parametersOf(Session& session, const Options& options) {
   EraseParameters parameters = options.parameters;
   if (parameters.source.empty()) fail(Fault::kUsage, "--source is required");
@@ -78,18 +92,13 @@ EraseParameters parametersOf(Session& session, const Options& options) {
   if (options.keep_elsewhere) parameters.selection.elsewhere = Elsewhere::kLeave;
   parameters.by = userName(::getuid()) + '@' + hostName();
 
-  // Its extracts may have outlived it.
-  const auto isOfIt = [&](const SnapshotInfo& head) {
-    return head.source == parameters.source || head.extract_of == parameters.source;
-  };
   const std::vector<SnapshotInfo> heads = session.repository().newestFor(session.repository().heads());
   for (const SnapshotInfo& head : heads) {
     if (head.source == parameters.source && !head.extract_of.empty())
       fail(Fault::kUsage, "{} holds extracts, which are erased with their source: give --source {}", head.source,
            head.extract_of);
   }
-  if (std::ranges::none_of(heads, isOfIt))
-    fail(Fault::kNotFound, "there is no source {}: `sheaf snapshots` lists them", sheaf::quoted(parameters.source));
+  requireSource(heads, parameters.source);
   if (options.owner.empty()) addRoots(session.repository(), parameters.source, levels, parameters.selection);
   if (options.owner.empty() && levels == 0)
     requirePathAsSaved(session.repository(), parameters.source, path, options.keep_elsewhere);
@@ -135,7 +144,7 @@ Exit tell(Session& session, const RunReport& report, const std::string& what, co
 Exit run(Session& session, Options options) {
   std::string& source = options.parameters.source;
   if (!source.empty() && !couldBeName(source)) source = session.sourceToRemoveFrom(source);
-  if (options.list) return printErasures(session, listErasures(session.repository(), options.parameters.source));
+  if (options.list) return listReceipts(session, source);
   const EraseParameters parameters = parametersOf(session, options);
   const Bytes path = normalPath(splitAscent(options.path).second);
   const std::string what = path.empty() ? "what " + sheaf::quoted(options.owner) + " owns" : sheaf::quoted('/' + path);

@@ -235,6 +235,13 @@ def test_the_ledger_keeps_no_name_from_a_list_of_changes_or_a_failure(plain, hom
     assert holders(plain.path) == []
 
 
+def test_the_receipts_of_a_mistyped_source_are_not_said_to_be_none(plain, home):
+    back_up(plain, home)
+    source = plain.json("snapshots")[0]["source"]
+    assert "Nothing has been erased" in plain("erase", "--list", "--source", source).stdout
+    assert "there is no source" in plain("erase", "--list", "--source", source + "x", code=1).stderr
+
+
 def test_a_path_that_would_leave_the_files_is_refused_with_the_right_one(plain, home):
     (home / "link").symlink_to("other/../leaver")
     (home / "other/absolute").symlink_to(home / "link")

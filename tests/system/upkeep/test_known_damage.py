@@ -75,7 +75,9 @@ def test_a_plain_check_finds_the_rot_that_a_reader_has_met(repo, tmp_path, reade
     if reader == "dump":
         repo("dump", "latest", "ann", code=1)
     elif reader == "diff":
-        repo("diff", "latest", site, "--read-data", *SMALL, code=None)
+        write(site / "zoe/new", b"new")
+        lines = repo("diff", "latest", site, "--read-data", *SMALL, code=3).stdout.splitlines()
+        assert "? ann/thesis (its saved copy is damaged)" in lines and "+ zoe/new" in lines
     else:
         with mounted(repo, tmp_path / "mount"):
             with pytest.raises(OSError, match="Input/output"):
