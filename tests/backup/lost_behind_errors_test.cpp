@@ -119,7 +119,7 @@ TEST_P(LostBehindErrors, AreLeftToADoubtAfterThirtyDays) {
   });
 }
 
-TEST_P(LostBehindErrors, AreClosedIfTheyComeBackUnread) {
+TEST_P(LostBehindErrors, KeepTheirModeIfTheyComeBackUnread) {
   afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
     filesystem.rename({kRoot, "project"}, {closed, "project"});
     night(site);
@@ -129,7 +129,7 @@ TEST_P(LostBehindErrors, AreClosedIfTheyComeBackUnread) {
     const SnapshotRows rows = night(site);
     filesystem.on_tape.clear();
     EXPECT_TRUE(rows.contents.at(large) == first.contents.at(large));
-    EXPECT_EQ(rows.records.at(large).attributes.mode, 0700);
+    EXPECT_EQ(rows.records.at(large).attributes.mode, first.records.at(large).attributes.mode);
   });
 }
 

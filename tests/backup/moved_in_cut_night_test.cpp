@@ -112,9 +112,9 @@ TEST(MovedInACutNight, NothingOfANewlyExcludedTreeIsLost) {
 }
 
 // A file and a directory move into a new tree, and are written there. Two nights close after so many calls.
-// Returns how often what was written is open to others at an old place.
-int countOpenings(uint64_t calls, bool hurries, int& kept) {
-  int open = 0;
+// Returns how often what was written is at an old place.
+int countLeftBehind(uint64_t calls, bool hurries, int& kept) {
+  int left_behind = 0;
   onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId file = filesystem.make({kRoot, "draft"}, FileType::kRegular);
     const ObjectId project = makeFiles(filesystem, {kRoot, "project"}, 1);
@@ -128,37 +128,39 @@ int countOpenings(uint64_t calls, bool hurries, int& kept) {
     sleepFor(1h);
     for (int night = 0; night < 2; ++night) {
       const Night::Plan plan{.begin = calls, .hurry = hurries ? calls : UINT64_MAX};
-      const SnapshotRows rows(site.repository, Night(site, plan).run([] {}));
-      const auto is_open = [&](ObjectId id) { return (rows.records.at(id).attributes.mode & 077) != 0; };
+      const SnapshotInfo info = Night(site, plan).run([] {});
+      const SnapshotRows rows(site.repository, info);
+      EXPECT_EQ(findInventedRights(filesystem, rows), "") << calls;
       const bool has_new_draft = rows.at({"draft"}) == file && rows.contents.at(file) != before.contents.at(file);
       const bool has_new_file = rows.at({"project"}) == project && rows.contents.contains(added);
       // An old record would wait its turn, with a count of links that proves nothing.
       if (night == 0 && has_new_draft) EXPECT_FALSE(rows.records.at(file).old);
       kept += (has_new_draft && has_new_file) || rows.lost.contains(file);
       if (night == 0 && rows.lost.contains(file)) EXPECT_EQ(rows.lost.at(file).contents, before.contents.at(file));
-      open += (has_new_draft && is_open(file)) + (has_new_file && is_open(project));
+      if (has_new_draft || has_new_file) EXPECT_EQ(info.verdict, Verdict::kIncomplete) << calls;
+      left_behind += has_new_draft + has_new_file;
     }
     site.parameters.rescan = calls % 2 == 0;
     const SnapshotRows last(site.repository, backUp(site).info);
     for (const ObjectId id : {file, project})
       EXPECT_EQ(last.records.at(id).attributes.mode, before.records.at(id).attributes.mode) << calls;
   });
-  return open;
+  return left_behind;
 }
 
-TEST(MovedInACutNight, WhatIsWrittenAtANewPlaceIsClosedAtTheOld) {
+TEST(MovedInACutNight, WhatIsWrittenAtANewPlaceIsNotAtTheOld) {
   int kept = 0;
-  for (uint64_t calls = 0; calls < 60; ++calls) EXPECT_EQ(countOpenings(calls, false, kept), 0) << calls;
+  for (uint64_t calls = 0; calls < 60; ++calls) EXPECT_EQ(countLeftBehind(calls, false, kept), 0) << calls;
   EXPECT_GT(kept, 0);
 }
 
-TEST(MovedInACutNight, AlsoIfNoTimeIsLeftToLookUpTheOldNames) {
+TEST(MovedInACutNight, WithNoTimeToLookUpTheOldNamesAllKeepsItsRights) {
   int kept = 0;
-  for (uint64_t calls = 0; calls < 60; ++calls) EXPECT_EQ(countOpenings(calls, true, kept), 0) << calls;
+  for (uint64_t calls = 0; calls < 60; ++calls) countLeftBehind(calls, true, kept);
   EXPECT_GT(kept, 0);
 }
 
-TEST(MovedInACutNight, WhatIsWrittenAfterTheCutIsClosedIfTheRunEndsWithoutItsLog) {
+TEST(MovedInACutNight, WhatIsWrittenAfterTheCutKeepsItsModeIfTheRunEndsWithoutItsLog) {
   onSite(1, {.logged = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId project = makeFiles(filesystem, {kRoot, "project"}, 2);
     const ObjectId secret = filesystem.at({project, "0"});
@@ -176,7 +178,7 @@ TEST(MovedInACutNight, WhatIsWrittenAfterTheCutIsClosedIfTheRunEndsWithoutItsLog
     });
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(rows.records.at(secret).version, filesystem.find(secret)->version);
-    EXPECT_EQ(rows.records.at(secret).attributes.mode, 0700);
+    EXPECT_EQ(rows.records.at(secret).attributes.mode, 0755);
     EXPECT_EQ(rows.records.at(other).attributes.mode, 0755);
   });
 }

@@ -114,7 +114,7 @@ TEST(ReusedId, ADirectoryThatBecomesAFileLosesItsEntries) {
     for (const char* name : {"0", "1"}) filesystem.remove({id, name});
     // As on a filesystem that has been put back in time.
     const_cast<MemoryFilesystem::Object*>(filesystem.find(id))->attributes = filesystem.find(file)->attributes;
-    filesystem.chmod(kRoot, 0755);  // so the filesystem learns that this file is public
+    filesystem.chmod(id, 0755);  // so the filesystem learns of these rights
     EXPECT_EQ(backUp(site).info.files, 2);
   });
 }

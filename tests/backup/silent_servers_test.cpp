@@ -21,19 +21,6 @@ void expectNoCopyLost(const MemoryFilesystem& filesystem, const SnapshotRows& be
   }
 }
 
-bool isPublic(const SnapshotRows& rows, ObjectId id) {
-  if ((rows.records.at(id).attributes.mode & 07) == 0) return false;
-  const auto leads_there = [&](const Place& place) { return isPublic(rows, place.parent); };
-  return id == rows.root || std::ranges::any_of(rows.backlinks.at(id), leads_there);
-}
-
-void expectNoCopyOpened(const SnapshotRows& before, const SnapshotRows& rows) {
-  for (const auto& [id, contents] : before.contents) {
-    if (!rows.contents.contains(id) || !rows.records.at(id).old) continue;
-    EXPECT_LE(isPublic(rows, id), isPublic(before, id)) << "object " << id.low << " shows its old bytes to others";
-  }
-}
-
 void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
   std::mt19937_64& random = filesystem.random;
   site.parameters.has_deadline = true;
@@ -60,7 +47,6 @@ void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
     EXPECT_LT(now() - began, kPatience + 20s);
     const SnapshotRows rows(site.repository, night.info);
     EXPECT_TRUE(of_data || night.info.verdict == Verdict::kIncomplete);
-    expectNoCopyOpened(before, rows);
     if (!churns) expectNoCopyLost(filesystem, before, rows);
     for (const auto& [id, record] : before.records) {
       const MemoryFilesystem::Object* file = filesystem.find(id);
@@ -195,7 +181,7 @@ TEST(SilentServers, ANameThatTheRulesNowAdmitIsNotAskedForOverAndOver) {
   });
 }
 
-TEST(SilentServers, ALastCopyIsClosedIfItHasLostAGuard) {
+TEST(SilentServers, ALastCopyKeepsItsModeWhereverItGoes) {
   enum Step : uint8_t { kStays, kMovesToALikeDirectory, kMovesOut, kIsLinkedOut, kItsDirectoryMovesOut, kIsOpenedUp };
   for (const Step step :
        {kStays, kMovesToALikeDirectory, kMovesOut, kIsLinkedOut, kItsDirectoryMovesOut, kIsOpenedUp}) {
@@ -221,8 +207,7 @@ TEST(SilentServers, ALastCopyIsClosedIfItHasLostAGuard) {
       };
       site.parameters.patience_ms = kPatience / 1ms;
       filesystem.data_server_down = file.low % 4;
-      for (int night = 0; night < 2; ++night)
-        EXPECT_EQ(mode_after(Verdict::kPartial), step < kMovesOut ? 0644 : 0600) << int{step};
+      for (int night = 0; night < 2; ++night) EXPECT_EQ(mode_after(Verdict::kPartial), 0644) << int{step};
       filesystem.data_server_down.reset();
       EXPECT_EQ(mode_after(Verdict::kComplete), 0644) << int{step};
     });
@@ -282,7 +267,7 @@ void moveBehindASilentLog(bool lookup_fails) {
     const SnapshotRows rows(site.repository, backUp(site, Verdict::kIncomplete).info);
     if (lookup_fails) {
       EXPECT_EQ(rows.records.at(file).version, filesystem.find(file)->version);
-      EXPECT_EQ(rows.records.at(directory).attributes.mode, 0700);
+      EXPECT_EQ(rows.records.at(directory).attributes.mode, 0755);
       return;
     }
     EXPECT_FALSE(rows.records.contains(directory));
@@ -292,7 +277,7 @@ void moveBehindASilentLog(bool lookup_fails) {
 
 TEST(SilentServers, NoNewBytesShowUnderANameThatOnlyTheSilentLogSaysWasLeft) { moveBehindASilentLog(false); }
 
-TEST(SilentServers, NoNewBytesShowUnderANameThatCannotBeLookedUp) { moveBehindASilentLog(true); }
+TEST(SilentServers, ANameThatCannotBeLookedUpKeepsItsDirectoryAndItsMode) { moveBehindASilentLog(true); }
 
 TEST(SilentServers, ARunWithoutADeadlineGivesUpAfterAnHour) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -101,8 +101,9 @@ class Watch {
       EXPECT_THAT(rows.notes, testing::IsEmpty());
     }
     // The oracle for logs asks for more names than these rules can keep.
-    EXPECT_THAT(night.broken, testing::Not(testing::ContainsRegex(ids_ == Ids::kByPath ? "rows|backlinks"
-                                                                                       : "rows|backlinks|torn|stale")));
+    EXPECT_THAT(night.broken,
+                testing::Not(testing::ContainsRegex(ids_ == Ids::kByPath ? "rows|backlinks|rights"
+                                                                         : "rows|backlinks|rights|torn|stale")));
     return night;
   }
 

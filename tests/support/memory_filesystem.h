@@ -126,6 +126,10 @@ class MemoryFilesystem {
   // Who could ever read that version of the file, by any path. Its owners count too.
   Readers readersOf(ObjectId id, uint64_t version) const;
   bool wasPublic(ObjectId id, uint64_t version) const { return readersOf(id, version)[0]; }
+  // Whether it ever had that owner, mode and ACL together. Without an id, whether any object of that type had.
+  bool hadRights(std::optional<ObjectId> id, const Attributes& rights) const;
+  // Whether it was made or opened for writing after the cuts.
+  bool isOpenedAfterCuts(ObjectId id) const { return at_cuts_ && opened_after_cuts_.contains(id); }
   size_t serverOf(ObjectId id) const { return id.low % logs.size(); }
   // What a file of this size holds in a version. Every span names the file and the version.
   static Contents contents(ObjectId id, uint64_t version, uint64_t size);
@@ -171,7 +175,9 @@ class MemoryFilesystem {
   std::map<ObjectId, Object> objects_;
   std::map<ObjectId, uint64_t> migrations_;  // how many each object has had
   std::map<std::pair<ObjectId, uint64_t>, Readers> readers_;
+  std::map<ObjectId, std::vector<Attributes>> rights_;  // all that each has had
   std::optional<std::map<ObjectId, uint64_t>> at_cuts_;
+  std::set<ObjectId> opened_after_cuts_;
   uint64_t last_id_at_cuts_ = 0;
   std::set<ObjectId> with_new_rights_;
   std::vector<ObjectId> migrating_;

@@ -68,6 +68,10 @@ uint64_t versionOf(const Contents& contents) {
   return std::stoull(Bytes(contents.bytes).substr(contents.bytes.size() - 8));
 }
 
+ObjectId fileOf(const Contents& contents) {
+  return {MemoryFilesystem::kRoot.high, std::stoull(Bytes(contents.bytes).substr(contents.bytes.size() - 16, 8))};
+}
+
 Readers readersIn(const SnapshotRows& rows, ObjectId id) {
   Readers above;
   if (id == rows.root) return admittedBy(rows.records.at(id).attributes);
@@ -111,15 +115,6 @@ std::string checkInheritedCopies(Repository& repository, const SnapshotInfo& inf
     }
     const auto had = [&](ObjectId owner) { return last->contents[owner] == rows.contents.at(id); };
     if (std::ranges::none_of(owners, had)) return about(id, "has the copy of a file that had none of its names");
-    const auto was_guarded = [&](ObjectId owner) {
-      if (!had(owner)) return false;
-      if (!last->backlinks.contains(owner) || hasNote(*last, owner, Note::kClosed)) return true;
-      const auto is_open = [&](ObjectId above) { return isOpenToAll(last->records.at(above).attributes); };
-      return !is_open(last->root) || !std::ranges::all_of(last->above(owner), is_open);
-    };
-    if (isStandIn(id) && info.verdict == Verdict::kComplete && hasNote(rows, id, Note::kClosed) &&
-        std::ranges::none_of(owners, was_guarded))
-      return about(id, "is a closed copy of a file that had no guard");
   }
   return {};
 }
@@ -271,6 +266,23 @@ ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
   return id;
 }
 
+std::string findInventedRights(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
+  for (const auto& [id, record] : rows.records) {
+    const Attributes& saved = record.attributes;
+    // A copy may be that of another file, which had the name. Where ids are paths, only contents tell the object.
+    std::optional<ObjectId> original;
+    if (!isStandIn(id) && id.low >> 32 == 0) original = MemoryFilesystem::firstId(id);
+    const auto contents = rows.contents.find(id);
+    if (contents != rows.contents.end() && contents->second.bytes.size() >= 16 &&
+        (!original || isInherited(id, record)))
+      original = fileOf(contents->second);
+    const bool was_never_read = (record.old || record.data == ObjectRecord::kMissing) && !rows.contents.contains(id) &&
+                                saved.mode == 0700 && saved.uid == 0 && saved.ctime == Time{} && hasNote(rows, id);
+    if (!was_never_read && !filesystem.hadRights(original, saved)) return about(id, "has rights that it never had");
+  }
+  return {};
+}
+
 bool letsAnybodyIn(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
   return std::ranges::any_of(rows.contents, [&](const auto& entry) {
     const auto& [id, contents] = entry;
@@ -314,6 +326,7 @@ void Oracle::observe(const Change& change) {
   if (change.to) had_.insert({*change.to, change.id});
   std::vector<ObjectId> caches;
   if (const MemoryFilesystem::Object* object = filesystem_.find(change.id)) {
+    if (!newest_.contains(change.id) || newest_[change.id].version < object->version) noteIfGuarded(change.id, *object);
     newest_[change.id] = {object->version, object->attributes.gid};
     if (object->places.size() > 1) together_[change.id].insert(object->places);
     for (const Place& place : object->places) {
@@ -330,6 +343,14 @@ void Oracle::observe(const Change& change) {
     if (holder == nullptr || swapped || holder->attributes.type == FileType::kDirectory) filled_.erase(*change.from);
   }
   for (const ObjectId directory : caches) forgetLeavers(directory);
+}
+
+void Oracle::noteIfGuarded(ObjectId id, const MemoryFilesystem::Object& file) {
+  if (file.attributes.type != FileType::kRegular || !filesystem_.isOpenedAfterCuts(id)) return;
+  for (ObjectId at = file.places.begin()->parent; at > MemoryFilesystem::kRoot;
+       at = filesystem_.find(at)->places.begin()->parent) {
+    if (!isOpenToAll(filesystem_.find(at)->attributes)) guards_[{id, file.version}].insert(at);
+  }
 }
 
 void Oracle::forgetLeavers(ObjectId moved) {
@@ -382,6 +403,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
     return "the verdict does not fit the notes";
   if (complete && !rows.lost.empty()) return "a complete snapshot has lost files";
   std::string broken = checkShape(rows, info);
+  if (broken.empty()) broken = findInventedRights(filesystem_, rows);
   if (broken.empty() && info.proof != Proof::kLog) broken = checkCounts(rows);
   if (broken.empty()) broken = checkInheritedCopies(repository, info, rows);
   if (broken.empty()) broken = checkSums(repository, info, rows);
@@ -394,27 +416,11 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
   // A run that has lost its log lists the root, and cannot know what has moved.
-  const bool has_log = info.proof == Proof::kLog;
-  if (broken.empty() && !(has_log && hasNote(rows, rows.root, Note::kPending))) {
-    // Rare frantic seeds still break the strict rule, so a search must ask for it.
-    static const bool always_strict = std::getenv("SHEAF_ALL_SECRETS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
-    if (always_strict || has_log) broken = always_strict ? findShownSecret(filesystem_, rows) : checkSecrets(rows);
-  }
+  if (broken.empty() && info.proof == Proof::kLog && !hasNote(rows, rows.root, Note::kPending))
+    broken = checkSecrets(rows);
   // A directory is rightly kept if its cache tag cannot be read.
   const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
-}
-
-// Only what has moved or changed during the run, or lies below that, can have been read behind a closed directory.
-bool Oracle::mayBeClosed(const SnapshotRows& rows, ObjectId id) const {
-  const auto is_touched = [this](ObjectId each) { return touched_.contains(each); };
-  // A stand-in has the last copy for a name of a file that could not be read, and so counts as that file.
-  const auto is_its_file = [&](const std::pair<Place, ObjectId>& name) {
-    return rows.backlinks.at(id).contains(name.first) && is_touched(name.second);
-  };
-  if (isStandIn(id) && std::ranges::any_of(had_, is_its_file)) return true;
-  return is_touched(id) || is_touched(rows.root) || carried_.contains(id) ||
-         std::ranges::any_of(rows.above(id), is_touched);
 }
 
 std::string Oracle::checkLinks(const SnapshotRows& rows, ObjectId id) const {
@@ -491,16 +497,12 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
       !(touched_.contains(id) && hasNote(rows, id, Note::kBusy))) {
     return about(id, "is skipped though it can be read");
   }
-  if (complete && hasNote(rows, id, Note::kClosed) && !mayBeClosed(rows, id))
-    return about(id, "is closed for no cause");
   uint64_t version = 0;
   if (record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked) {
     if (!rows.contents.contains(id) || rows.contents.at(id).bytes.size() < 16) return about(id, "has no contents");
-    const Bytes bytes(rows.contents.at(id).bytes);
     version = versionOf(rows.contents.at(id));
     // A file that could not be read may have the copy of one that had its name.
-    const ObjectId owner =
-        isInherited(id, record) ? ObjectId{id.high, std::stoull(bytes.substr(bytes.size() - 16, 8))} : id;
+    const ObjectId owner = isInherited(id, record) ? fileOf(rows.contents.at(id)) : id;
     if (rows.contents.at(id) != MemoryFilesystem::contents(owner, version, record.attributes.size)) {
       return about(id, "is torn");
     }
@@ -513,13 +515,21 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   return stale ? about(id, "has stale attributes") : "";
 }
 
-// What was written after the cuts, where others could never read it, is not open to them in the snapshot.
+// A file with one name has gone below a closed directory of the source, which stays so and in place, and was opened
+// and written there. Those bytes are not stored under its old name.
 std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
+  // The run's own clock dates what a local log tells, and the files' clock must agree with it.
+  if (!filesystem_.options.persistent && filesystem_.options.clock_lag != 0) return {};
   for (const auto& [id, contents] : rows.contents) {
-    const uint64_t version = versionOf(contents);
-    if (filesystem_.isAfterCuts(id, version) && !rows.records.at(id).old && !isStandIn(id) &&
-        !filesystem_.wasPublic(id, version) && isPublic(rows, id))
-      return about(id, "shows others what was written behind a closed directory");
+    const auto guards = guards_.find({id, versionOf(contents)});
+    if (guards == guards_.end() || together_.contains(id) || isInherited(id, rows.records.at(id))) continue;
+    // It may have come out again, and be stored under a later name.
+    if ((readersIn(rows, id) & ~filesystem_.readersOf(id, versionOf(contents))).none()) continue;
+    const std::set<ObjectId> way = rows.above(id);
+    for (const ObjectId guard : guards->second) {
+      if (always_.contains(guard) && !touched_.contains(guard) && !way.contains(guard))
+        return about(id, "has bytes under its old name that were written behind a closed directory");
+    }
   }
   return {};
 }

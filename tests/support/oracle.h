@@ -43,6 +43,8 @@ struct SnapshotRows {
   std::map<ObjectId, ObjectId> originals;  // of the ids that only `~lost` has
 };
 
+// Describes an entry with an owner, a mode or an ACL that it never had. Empty if there is none.
+std::string findInventedRights(const MemoryFilesystem& filesystem, const SnapshotRows& rows);
 // Describes a saved version that others can read, though the filesystem never let them. Empty if there is none.
 std::string findShownSecret(const MemoryFilesystem& filesystem, const SnapshotRows& rows);
 // Whether any of the users in support/readers.h may read a version that the source always kept from that user.
@@ -79,7 +81,7 @@ class Oracle {
   // The exclude rules' state in a directory, if the root reaches it and the rules let it in.
   std::optional<Bytes> stateOf(ObjectId directory) const;
   std::set<Place> placesInside(ObjectId id) const;
-  bool mayBeClosed(const SnapshotRows& rows, ObjectId id) const;
+  void noteIfGuarded(ObjectId id, const MemoryFilesystem::Object& file);
   std::string checkLinks(const SnapshotRows& rows, ObjectId id) const;
   std::string checkNames(const SnapshotRows& rows) const;
   std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete, bool opens_by_id) const;
@@ -102,6 +104,8 @@ class Oracle {
   std::set<ObjectId> carried_;                              // that have lost a name, or lay below what has
   std::set<Place> filled_;                                  // names inside that have held a file at every moment
   std::map<ObjectId, std::set<std::set<Place>>> together_;  // the names of each moment at which it had several
+  // Of each version that was written after the cuts, by a new handle: the closed directories that were above it.
+  std::map<std::pair<ObjectId, uint64_t>, std::set<ObjectId>> guards_;
   std::map<ObjectId, Revisions> oldest_;
   std::map<ObjectId, Revisions> newest_;
 };
