@@ -259,7 +259,6 @@ class Checker:
             else:
                 first[source, snapshot["started"]] = by_sequence[source, snapshot["sequence"]] = files
                 found += files.check_night(by_sequence.get((source, snapshot["sequence"] - 1)),
-                                           self.last_start(source, snapshot["sequence"] - 1, "complete"),
                                            self.told_of(snapshot["id"], "projects") or [])
             yield from (f"{text} (request {asked['number']}: {snapshot['id']} of {snapshot['source']}, {place})"
                         for text in found)

@@ -86,18 +86,11 @@ class Files:
         for file in files:
             if not lies_in(file.path, LOST):
                 self.in_tree[file.serial].append(file)
-        self.closed = {line["path"] for line in skipped if line["reason"] == "closed"}
         self.listed_names = {line["path"].rpartition("/")[2].partition("~")[0] for line in skipped
                              if line["reason"] != "closed"}
 
     def is_listed(self, serial: int) -> bool:
         return f"f{serial}" in self.listed_names
-
-    def guards(self, serial: int) -> bool:
-        """Whether it has that file in ~lost, or below a directory that it lists as closed or could not read."""
-        unread = {line["path"] for line in self.skipped if line["error"] and line["kept"] != "current"}
-        return any(lies_in(file.path, above) for file in self.files if file.serial == serial
-                   for above in {LOST, *self.closed, *unread})
 
     def living(self, start: float) -> Iterator[tuple[int, list[Line]]]:
         return ((serial, self.history.states(serial, start, self.end)) for serial in self.history.files
@@ -108,6 +101,8 @@ class Files:
             versions = {change["version"] for change in self.history.states(file.serial, 0, self.end)}
             if file.version not in versions or file.path.rpartition("/")[2].partition("~")[0] != f"f{file.serial}":
                 yield f"torn: {file.path} has bytes that it never had by then"
+            if file.serial and file.mode != mode_of(file.serial):
+                yield f"mode: {file.path} has {file.mode:o}, which it never had"
             if file.serial in erased:
                 yield f"not erased: {file.path}"
         self.counts["restores after an erasure"] += bool(erased)
@@ -141,34 +136,14 @@ class Files:
                         present.add(serial)
                         yield f"extract: it lacks {night.in_tree[serial][0]}, which an earlier night had"
 
-    def check_night(self, last: "Files | None", last_complete: float, rows: list[Line]) -> Iterator[str]:
+    def check_night(self, last: "Files | None", rows: list[Line]) -> Iterator[str]:
         self.counts[f"nights {self.snapshot['verdict']}"] += 1
         self.counts["files in ~lost"] += (lost := sum(lies_in(file.path, LOST) for file in self.files))
         if self.complete and lost:
             yield f"verdict: it is complete, and has {LOST}"
-        yield from self.check_modes(last, self.start if self.complete else last_complete)
         yield from self.check_complete() if self.complete else self.check_copies(last) if last else ()
         for row in rows:
             yield from self.check_project(row)
-
-    def check_modes(self, last: "Files | None", since: float) -> Iterator[str]:
-        """A file may be closed to others if it is listed so, and has come, moved or changed unseen. So may a last copy
-        that the night before had behind a guard. All directories are open, and a whole log shows that: there only a
-        file from outside has a cause."""
-        for file in self.files:
-            if file.mode == mode_of(file.serial):
-                continue
-            changes = {change["change"] for change in self.history.states(file.serial, since, self.end)
-                       if change["ended"] >= since}
-            if self.complete and self.snapshot["proof"] == "log":
-                has_cause = bool(changes & {"create", "replace"})
-            else:
-                has_cause = bool(changes) or not self.history.fixed_path(file.serial, since, self.end)
-            has_cause |= bool(last and not self.complete and self.is_listed(file.serial) and last.guards(file.serial))
-            owns_up = lies_in(file.path, LOST) or file.path in self.closed
-            self.counts["closed files"] += 1
-            if not (file.mode == mode_of(file.serial) & 0o700 and has_cause and owns_up):
-                yield f"mode: {file.path} has {file.mode:o}"
 
     def check_complete(self) -> Iterator[str]:
         for serial, states in self.living(self.start):

@@ -108,6 +108,12 @@ def close_and_list_a_file_that_is_written_in_an_open_directory(checker: "Checker
     changes.append({**changes[0], "change": "write", "began": now, "ended": now})
 
 
+@brings("mode")
+def close_a_file_in_lost(checker: "Checker") -> None:
+    files, file = restore_of(checker, lambda asked, snapshot: snapshot["verdict"] != "complete")
+    files.append(file._replace(path=f"~lost/night/{file.path}", mode=0o600))
+
+
 @brings("altered")
 def drop_a_file_from_the_vault(checker: "Checker") -> None:
     restore_of(checker, lambda asked, snapshot: asked["repo"] == "vault"

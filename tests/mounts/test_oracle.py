@@ -539,25 +539,20 @@ def test_a_saved_file_whose_only_name_slips_is_deleted(scene, size):
     assert "deleted" in scene.kinds(without(scene.look(), "a/name"), verdict="incomplete", listed=listed)
 
 
-@pytest.mark.parametrize("is_hidden, is_listed", [(True, True), (True, False), (False, True)])
-def test_only_what_is_listed_and_may_have_been_hidden_may_be_closed(scene, is_hidden, is_listed):
-    if is_hidden:
-        scene.tree.chmod(scene.b, 0o750)
-    entries = scene.look()
-    entries["b"].mode = 0o700
-    kinds = scene.kinds(entries, proof="log", listed={"b": "closed"} if is_listed else {})
-    assert ("stale" in kinds) != (is_hidden and is_listed)
-
-
-@pytest.mark.parametrize("verdict", ["complete", "incomplete"])
-@pytest.mark.parametrize("mode, kinds", [(0o755, {"stale"}), (0o750, set())])
-def test_a_move_is_a_cause_to_close_only_if_it_passes_a_guard(scene, verdict, mode, kinds):
-    scene.tree.chmod(scene.b, mode)
-    scene.tree.begin_night()
+@pytest.mark.parametrize("path, mode", [("a/inner", 0o700), ("a/inner/deep", 0o600)])
+@pytest.mark.parametrize("verdict, reason", [("complete", "closed"), ("complete", "busy"), ("partial", "unreadable")])
+def test_nothing_excuses_a_mode_that_it_never_had(scene, path, mode, verdict, reason):
+    scene.tree.chmod(scene.b, 0o700)
+    scene.next_night()
     entries = scene.look()
     scene.tree.rename(scene.inner.places[0], Place(scene.b, "inner"))
-    entries["a/inner"].mode = 0o700
-    assert scene.kinds(entries, proof="log", verdict=verdict, listed={"a/inner": "closed"}) == kinds
+    scene.tree.write(scene.inner.children["deep"], 0, 32)
+    options = {"proof": "log", "verdict": verdict, "listed": {path: reason}, "old": [path], "errors": True}
+    assert "stale" not in scene.kinds(entries, **options) or reason != "unreadable"
+    entries[path].mode = mode
+    is_never_read = path == "a/inner" and os.geteuid() != 0  # for all that an entry without a mark shows
+    faults = scene.judge(entries, **options).faults
+    assert any(f"{path} has the mode" in fault.text for fault in faults) != is_never_read
 
 
 def test_what_was_not_read_gets_no_wider_mode(scene):

@@ -113,6 +113,12 @@ def main() -> None:
         LIES[lie](rows)
         rows.append(["end", *(str(sum(row[0] == tag for row in rows)) for tag in "on")])
         printed = "".join("\t".join(row) + "\n" for row in rows)
+    elif (command, lie) == ("ls", "listed_closed"):
+        rows = [line.split("\t") for line in printed.splitlines()]
+        for row in rows:
+            if row[:2] == ["o", os.environ["LIE_ABOUT"]]:
+                row[MODE] = "600"
+        printed = "".join("\t".join(row) + "\n" for row in rows)
     elif command == "skipped" and lie in ("excuse", "outage"):
         root = ask("ls", sys.argv[2], "--by-id").split("\t")[1]
         printed = claim_an_unreadable(root, errno.EIO if lie == "excuse" else errno.EHOSTDOWN)

@@ -66,7 +66,6 @@ int judge(Options options) {
       .root = resolveDirectory(url),
       .window = {options.from.value_or(facts.window.from), options.to.value_or(facts.window.to)},
       .predecessor_began = facts.predecessor_began,
-      .gaps = gapsBefore(testimony, facts),
       .proved = facts.proved_by_log || facts.verdict == "complete",
       .threads = options.threads > 0 ? options.threads : wanted_threads};
   Findings findings;

@@ -57,34 +57,8 @@ class Examination {
 
  private:
   bool had(Field field) const {
-    if (field == Field::kXattrs && claim_.earlier_xattrs) return hadXattrsEarlier();
-    const bool closed = claim_.may_be_closed && (claim_.attributes.mode & 077) == 0;
-    // Only a file that others may write to can hold what its owner must not read.
-    const auto went_to_root = [&](const Attributes& state) {
-      return state.type == FileType::kRegular && (state.mode & 022) != 0 && claim_.attributes.uid == 0 &&
-             claim_.attributes.mode == (state.mode & 0700);
-    };
-    if (closed && (field == Field::kOwner || field == Field::kMode) && std::ranges::any_of(states_, went_to_root))
-      return true;
-    return std::ranges::any_of(states_, [&](const Attributes& state) {
-      return sameField(field, state, claim_.attributes) ||
-             (closed && sameField(field, closedToOthers(state), claim_.attributes));
-    });
-  }
-
-  // Its ACL must still be one of the window.
-  bool hadXattrsEarlier() const {
-    const auto only = [](std::vector<Xattr> xattrs, bool acl) {
-      std::erase_if(xattrs, [&](const Xattr& xattr) { return (xattr.name == kAccessAcl) != acl; });
-      return xattrs;
-    };
-    const auto had_those = [&](const States& states, bool acl, bool may_lack) {
-      const std::vector<Xattr> claimed = only(claim_.attributes.xattrs, acl);
-      return (may_lack && claimed.empty()) ||
-             std::ranges::any_of(states, [&](const Attributes& state) { return only(state.xattrs, acl) == claimed; });
-    };
-    return had_those(states_, true, claim_.may_be_closed) &&
-           had_those(statesOf(history_, id_, {0, window_.to}), false, true);
+    return std::ranges::any_of(states_,
+                               [&](const Attributes& state) { return sameField(field, state, claim_.attributes); });
   }
 
   // Writes and changes of names move an mtime without a word to the inode.
@@ -141,12 +115,6 @@ class Examination {
 };
 
 }  // namespace
-
-Attributes closedToOthers(Attributes attributes) {
-  attributes.mode &= ~077U;
-  std::erase_if(attributes.xattrs, [](const Xattr& xattr) { return xattr.name == kAccessAcl; });
-  return attributes;
-}
 
 States statesOf(const History& history, Id id, Window window) {
   States states;

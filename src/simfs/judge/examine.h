@@ -15,16 +15,12 @@ struct Claim {
   bool any_servers = false;
   bool prefix = false;  // the file may have been longer
   bool any_version = false;
-  bool may_be_closed = false;   // to all but its owner
-  bool earlier_xattrs = false;  // or none
 };
 
 struct Objection {
   std::string kind;
   std::string detail;
 };
-
-Attributes closedToOthers(Attributes attributes);
 
 // The contents and the size must be of one instant in the window, and each attribute of some instant.
 std::optional<Objection> examine(const History& history, Id id, Window window, const Claim& claim);

@@ -23,8 +23,7 @@ History::History(const std::string& address, Truth& truth, unsigned threads) : g
   const EventVisitor visitor{
       std::bind_front(&History::addName, this), std::bind_front(&History::addInode, this),
       std::bind_front(&History::addWrite, this),
-      [this](Stamp stamp, const FaultEvent& event, size_t server) { faults_[server][stamp] = event; },
-      std::bind_front(&History::addWriter, this)};
+      [this](Stamp stamp, const FaultEvent& event, size_t server) { faults_[server][stamp] = event; }};
   std::atomic<size_t> next_server = 0;
   runOnThreads(threads, [&](unsigned) {
     Client client(address);
@@ -79,24 +78,6 @@ void History::addInode(Stamp stamp, const InodeEvent& event) {
 void History::addWrite(Stamp stamp, DataEvent event) {
   Bytes bytes(std::exchange(event.bytes, {}));
   change(event.id, [&](Trail& trail) { trail.writes.push_back({stamp, event, std::move(bytes)}); });
-}
-
-void History::addWriter(Stamp stamp, Id file, bool opens) {
-  Shard& shard = shards_[shardOf(file)];
-  const std::scoped_lock lock(shard.mutex);
-  shard.writers[file].emplace_back(stamp, opens);
-}
-
-bool History::hadWriter(Id file, Window window) const {
-  const Shard& shard = shards_[shardOf(file)];
-  const auto found = shard.writers.find(file);
-  if (found == shard.writers.end()) return false;
-  int handles = 0;
-  for (const auto& [stamp, opens] : found->second) {
-    if (opens && stamp <= window.to) ++handles;
-    if (!opens && stamp <= window.from) --handles;
-  }
-  return handles > 0;
 }
 
 const Trail* History::trail(Id id) const {

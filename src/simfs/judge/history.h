@@ -84,8 +84,6 @@ class History {
   // Whether `test` holds for the object, or for a directory that it was below at some time in the
   // window. Nothing above `top` is tested.
   bool anyAbove(Id id, Id top, Window window, const std::function<bool(Id)>& test) const;
-  // Whether the file was open for writing at some time in the window.
-  bool hadWriter(Id file, Window window) const;
   // Whether the file or directory gave I/O errors at some time in the window.
   bool wasFailing(Id id, Window window) const;
   // Whether the server may have been down at some time in the window.
@@ -104,7 +102,6 @@ class History {
     std::deque<Trail> trails;
     absl::flat_hash_map<Id, uint64_t> indexes;
     absl::flat_hash_map<size_t, boost::container::small_vector<Id, 1>> holders;  // by the hash of the place
-    absl::flat_hash_map<Id, std::vector<std::pair<Stamp, bool>>> writers;        // true for an open
     uint64_t first_number = 0;
   };
 
@@ -116,7 +113,6 @@ class History {
   void addName(Stamp stamp, const NameEvent& event);
   void addInode(Stamp stamp, const InodeEvent& event);
   void addWrite(Stamp stamp, DataEvent event);
-  void addWriter(Stamp stamp, Id file, bool opens);
 
   const Generator& generator_;
   std::vector<Shard> shards_{kShards};

@@ -13,8 +13,7 @@ bool isNamedDirectory(const Listed& object) {
 bool isCopyOf(const Listed& object, const Listed& former) {
   Attributes attributes = former.attributes;
   attributes.links = object.attributes.links;
-  // It is closed if it has lost a guard.
-  return former.hasContents() && (attributes == object.attributes || closedToOthers(attributes) == object.attributes) &&
+  return former.hasContents() && attributes == object.attributes &&
          (object.version == former.version || object.version == Listed::kNoVersion);
 }
 
@@ -93,10 +92,7 @@ bool Inheritance::hasName(const Listed& object, const Place& place) const {
 bool Inheritance::hasCopy(const Listed& object) const {
   return std::ranges::any_of(object.names, [&](const Place& place) {
     const Listed* former = formerAt(place);
-    if (former == nullptr || !isCopyOf(object, *former)) return false;
-    if (former->id != object.id) return object.isHeir();
-    return former->attributes.mode == object.attributes.mode || isStandIn(object.id) ||
-           trial_.mayBeClosed(object.id.low);
+    return former != nullptr && isCopyOf(object, *former) && (former->id == object.id || object.isHeir());
   });
 }
 

@@ -79,8 +79,6 @@ class RestoreCheck {
       const Window window =
           trial_.skipped(original) || trial_.unseen(original) ? Window{0, trial_.window.to} : trial_.window;
       claim.prefix = trial_.prefix(original);
-      claim.may_be_closed = trial_.mayBeClosed(original);
-      claim.earlier_xattrs = trial_.mayHaveEarlierXattrs(original);
       objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
       if (objection && trial_.skipped(original) && (heirs_.contains(original) || trial_.mayHaveStandIn(original)))
         objection = trial_.examineAsHeir(original, window, claim);

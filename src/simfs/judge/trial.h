@@ -27,19 +27,11 @@ class Census {
   std::vector<std::atomic<uint64_t>> words_;
 };
 
-// Of the snapshots between the last complete one and this.
-struct Gaps {
-  Stamp began = 0;  // the first of them, or else this one
-  absl::flat_hash_set<Id> unread;
-};
-Gaps gapsBefore(const Testimony& testimony, SnapshotFacts facts);
-
 struct Circumstances {
   uint64_t filesystem = 0;
   Id root = 0;  // of the backup
   Window window;
   Stamp predecessor_began = 0;
-  Gaps gaps;
   bool proved = true;  // by a log, or by its verdict
   unsigned threads = 1;
 };
@@ -53,7 +45,7 @@ class Trial : public Circumstances {
   // Without a proof, that is promised only where nothing above it moved.
   bool owed(Id id) const;
   // Whether the claim is true of the object, or for an heir of a file that had its name.
-  std::optional<Objection> examine(const Listed& listed, Window when, Claim claim) const;
+  std::optional<Objection> examine(const Listed& listed, Window when, const Claim& claim) const;
   // Whether the claim is true of any file that has had one of this one's names.
   std::optional<Objection> examineAsHeir(Id id, Window when, Claim claim) const;
   // Whether all these names were held for the whole run.
@@ -69,7 +61,7 @@ class Trial : public Circumstances {
   // Whether the run lists the file as saved only in part, since it kept growing.
   bool prefix(Id id) const { return prefixes_.contains(id); }
   // Whether it is a directory that was removed or left pending before it could be read, and is listed so. A snapshot
-  // may keep it, with attributes made up, as the place of children that outlived it.
+  // may keep it, as root's and 0700, as the place of children that outlived it.
   bool standIn(Id id, const Attributes& claimed) const;
   // Those that the run lists as stored under another name, since their own was taken.
   const absl::flat_hash_set<Id>& renamed() const { return renamed_; }
@@ -79,11 +71,6 @@ class Trial : public Circumstances {
   bool unseen(Id id) const;
   // Whether it is a removed directory that once held what is hidden behind an error now, and so may be kept.
   bool guards(Id id) const { return guards_.contains(id); }
-  // Whether the run lists it as closed to all but its owner, for a cause that may be true. A last copy may have been
-  // closed, and listed, under another id or before it went to `~lost`.
-  bool mayBeClosed(Id id) const { return closed_.contains(id) || (skipped(id) && mayBeMisplaced(id)); }
-  // Whether it was hidden as it changed, and is listed so.
-  bool mayHaveEarlierXattrs(Id id) const { return guarded_.contains(id) && mayHideXattrs(id); }
   bool sawAll() const { return failed_.empty(); }
   bool readAll() const { return sawAll() && skipped_.empty(); }
 
@@ -100,14 +87,7 @@ class Trial : public Circumstances {
  private:
   void weigh(const Skip& skip);
   bool wasTrue(const Skip& skip) const;
-  bool hasFurtherGuard(Id directory, Id other) const;
-  bool mayBeHidden(Id id) const;
-  bool mayHoldSecrets(Id file) const;
-  bool leftAGuard(Id id) const;
-  bool mayBeMisplaced(Id id) const;
-  bool mayBeHeldBack(Id file) const;
-  bool mayHideXattrs(Id id) const;
-  bool cameLate(Id directory) const;
+  bool isNewFile(Id id) const;
   bool stirred(Id directory) const;
 
   absl::flat_hash_set<Id> skipped_;
@@ -116,10 +96,7 @@ class Trial : public Circumstances {
   absl::flat_hash_set<Id> renamed_;
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
-  absl::flat_hash_set<Id> pending_;
   absl::flat_hash_set<Id> guards_;
-  absl::flat_hash_set<Id> guarded_;  // listed as lacking attributes
-  absl::flat_hash_set<Id> closed_;
 };
 
 struct Counts {

@@ -23,11 +23,6 @@ void visitNote(const EventVisitor& visitor, size_t server, Note note, ByteView b
   } else if (note == Note::kFault && visitor.fault) {
     const Stamp stamp = in.varint();
     visitor.fault(stamp, in.get<FaultEvent>(), server);
-  } else if (note == Note::kRecord && visitor.writer) {
-    const Stamp stamp = in.varint();
-    const auto record = in.get<Record>();
-    if (record.kind == Record::kOpen || record.kind == Record::kClose)
-      visitor.writer(stamp, record.id, record.kind == Record::kOpen);
   }
 }
 

@@ -16,7 +16,6 @@ struct EventVisitor {
   std::function<void(Stamp, const InodeEvent&)> inode;
   std::function<void(Stamp, const DataEvent&)> data;
   std::function<void(Stamp, const FaultEvent&, size_t server)> fault;
-  std::function<void(Stamp, Id, bool opens)> writer;  // opens the file for writing, or closes it again
 };
 
 class Truth {

@@ -3,7 +3,6 @@
 SHEAF_TEST_SCALE=100 gives the full sizes: 10 million tiny files, and 200,000 small ones.
 """
 
-import errno
 import os
 
 import pytest
@@ -11,7 +10,6 @@ import pytest
 from programs import simfs
 from simfs_tools import churning, judge, mounted, requests
 
-GUARDED = ("attributes that the snapshot's run could not save", "rights: it is closed to others")
 SCALE = int(os.environ.get("SHEAF_TEST_SCALE", 1))
 JOBS = ("--jobs", 4, "--walkers", 2)
 
@@ -54,12 +52,6 @@ def test_large_sparse_files_of_several_extents(repo, simfs_up):
     assert_restores_identically(repo, filesystem, simfs_up)
 
 
-def guarded(repo, snapshot):
-    """What is listed as closed, or as having earlier xattrs, since it was hidden. The judge checks that it was."""
-    return {line["path"] for line in repo.json("skipped", snapshot)
-            if line["reason"] == "closed" or (line["reason"], line["errno"]) == ("lacks_attributes", errno.EBUSY)}
-
-
 @pytest.mark.parametrize("path", ["", "/big"])
 def test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was(path, repo, simfs_up):
     """Everything changes all the time. With a path, subtrees also move into and out of the source."""
@@ -72,9 +64,7 @@ def test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was(path, repo, si
         assert run["verdict"] == "complete"
         result = repo("restore", run["snapshot"], f"{target}/{run['snapshot']}", "--jobs", 1, "--walkers", 2, "--json",
                       code=None)
-        remarks = [line for line in result.lines("remark") if line["cause"] != "name"]
-        listed = guarded(repo, run["snapshot"])
-        kinds = {line["kind"] for line in remarks if not (line["path"] in listed and line["cause"].startswith(GUARDED))}
+        kinds = {line["kind"] for line in result.lines("remark") if line["cause"] != "name"}
         assert kinds <= {"old", "missing"} and result.code == (3 if result.lines("remark") else 0)
         judge(repo, source, run["snapshot"], "--restored", f"{target}/{run['snapshot']}")
 

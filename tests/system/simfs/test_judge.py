@@ -145,56 +145,34 @@ def test_an_old_snapshot_does_not_pass_for_a_later_run(kind, change, repo, simfs
     assert kind in findings(judge(repo, source, "--from", mark(filesystem), "--to", mark(filesystem), code=1))
 
 
-def test_only_what_may_be_private_and_new_may_be_held_back_or_closed(repo, simfs_up, tmp_path):
-    """With the servers' clocks behind, all that is written before the first mark is dated before the run."""
-    filesystem = simfs_up("--preset", "empty", "--clock-skew", -5)
-    with mounted(filesystem, tmp_path / "mnt") as root:
-        (root / "closed").mkdir(0o700)
-        for name in ("hidden", "shown"):
-            (root / name).mkdir(0o755)
-            (root / name / "idle").write_text("old")
-        start = mark(filesystem)
-        (root / "hidden").rename(root / "closed" / "hidden")
-        (root / "shown").rename(root / "renamed")
-        for name in ("closed/hidden", "renamed"):
-            (root / name / "new").mkdir()
-    repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
-    ids = {line["path"]: line["id"] for line in repo.json("ls", "-R", "latest")}
-
-    def caught(lie, path):
-        env = {**repo.env, "LIE": lie, "LIE_ABOUT": ids[path]}
-        return findings(simfs("judge", filesystem, "--from", start, "--sheaf", LIAR, env=env, code=None).summary)
-
-    assert caught("busy", "closed/hidden/idle") == {"excuse"}
-    assert caught("lacks_attributes", "closed/hidden") == {"excuse"}
-    assert caught("listed_closed", "renamed/new") == caught("listed_closed", "renamed/idle") == {"excuse"}
-    assert caught("listed_closed", "closed/hidden/new") == set()
-
-
-def test_closing_needs_a_guard_that_was_passed_and_a_file_that_was_touched(repo, simfs_up, tmp_path):
+def test_only_what_was_written_may_be_held_back_and_nothing_may_be_closed(repo, simfs_up, tmp_path):
     filesystem = simfs_up("--preset", "empty")
     with mounted(filesystem, tmp_path / "mnt") as root:
-        (root / "home").mkdir(0o700)
-        for name in ("home/a", "home/b", "project"):
-            (root / name).mkdir(0o755)
-        for name in ("home/a/stays", "home/a/leaves", "project/idle", "project/opened"):
-            (root / name).write_text("old")
+        (root / "vault").mkdir(0o700)
+        (root / "project").mkdir(0o755)
+        for name in ("idle", "opened", "renamed", "written"):
+            (root / "project" / name).write_text("old")
     start = mark(filesystem)
     with mounted(filesystem, tmp_path / "again") as root:
-        (root / "home/a/stays").rename(root / "home/b/stays")
-        (root / "home/a/leaves").rename(root / "leaves")
-        (root / "vault").mkdir(0o700)
-        (root / "project").rename(root / "vault/project")
-        (root / "vault/project/opened").open("a").close()
+        project = (root / "project").rename(root / "vault/project")
+        (project / "opened").open("a").close()
+        (project / "renamed").rename(project / "moved")
+        (project / "written").write_text("secret")
+        (project / "made").open("x").close()
+        (project / "directory").mkdir()
     repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
-    ids = {line["path"]: line["id"] for line in repo.json("ls", "-R", "latest")}
+    ids = {line["path"].rpartition("/")[2]: line["id"] for line in repo.json("ls", "-R", "latest")}
 
-    def caught(path):
-        env = {**repo.env, "LIE": "listed_closed", "LIE_ABOUT": ids[path]}
+    def caught(lie, about):
+        env = {**repo.env, "LIE": lie, "LIE_ABOUT": about}
         return findings(simfs("judge", filesystem, "--from", start, "--sheaf", LIAR, env=env, code=None).summary)
 
-    assert caught("home/b/stays") == caught("vault/project/idle") == {"excuse"}
-    assert caught("leaves") == caught("vault/project/opened") == set()
+    for name in ("idle", "opened", "moved", "directory"):
+        assert caught("busy", ids[name]) == {"excuse"}, name
+    for name in ("written", "made"):
+        assert caught("busy", ids[name]) == set(), name
+    assert caught("lacks_attributes", ids["written"]) == {"excuse"}
+    assert caught("listed_closed", ids["written"]) == {"excuse", "attributes"}
 
 
 def write_striped(path, contents, layout):

@@ -110,9 +110,7 @@ def test_only_a_directory_that_failed_and_is_removed_may_still_be_listed_as_unre
     assert site.caught("unlisted", ids["removed"]) == {"excuse"}
 
 
-def test_only_what_was_not_read_and_may_have_lost_a_guard_may_be_closed_to_others(site, simfs_up):
-    """With the servers' clocks behind, the file is dated before all nights."""
-    site.filesystem = simfs_up("--preset", "empty", "--clock-skew", -3600)
+def test_a_last_copy_may_not_be_closed_to_others(site):
     with site.changing() as root:
         write(root / "d/file", b"x").chmod(0o644)
         (root / "closed").mkdir()
@@ -122,7 +120,7 @@ def test_only_what_was_not_read_and_may_have_lost_a_guard_may_be_closed_to_other
     assert site.caught("closed") == {"attributes"}
     site.night("--rescan", directories=["d"], files=["d/file"])
     site.night("--full", files=["d/file"])
-    assert (site.caught("closed"), site.caught("mode")) == (set(), {"attributes"})
+    assert (site.caught("closed"), site.caught("mode")) == ({"attributes"}, {"attributes"})
 
 
 def test_each_link_of_an_unread_file_may_have_the_copy_of_its_path(site):
