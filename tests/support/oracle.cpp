@@ -347,6 +347,11 @@ void Oracle::observe(const Change& change) {
 
 void Oracle::noteIfGuarded(ObjectId id, const MemoryFilesystem::Object& file) {
   if (file.attributes.type != FileType::kRegular || !filesystem_.isOpenedAfterCuts(id)) return;
+  if (placesInside(id).empty()) return;
+  // The files' clock must agree with the log's. A local log and the mock of Lustre's go by the true one, and a file's
+  // time here has only whole seconds of that.
+  if (filesystem_.log_elsewhere && filesystem_.options.clock_lag != 0) return;
+  if (!filesystem_.options.persistent && file.attributes.mtime.seconds <= began_.seconds + 1) return;
   for (ObjectId at = file.places.begin()->parent; at > MemoryFilesystem::kRoot;
        at = filesystem_.find(at)->places.begin()->parent) {
     if (!isOpenToAll(filesystem_.find(at)->attributes)) guards_[{id, file.version}].insert(at);
@@ -518,8 +523,6 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
 // A file with one name has gone below a closed directory of the source, which stays so and in place, and was opened
 // and written there. Those bytes are not stored under its old name.
 std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
-  // The run's own clock dates what a local log tells, and the files' clock must agree with it.
-  if (!filesystem_.options.persistent && filesystem_.options.clock_lag != 0) return {};
   for (const auto& [id, contents] : rows.contents) {
     const auto guards = guards_.find({id, versionOf(contents)});
     if (guards == guards_.end() || together_.contains(id) || isInherited(id, rows.records.at(id))) continue;
