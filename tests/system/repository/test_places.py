@@ -118,7 +118,8 @@ def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path, kind, s
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="assumption: a clone behind the same export answers every call alike")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="assumption: a clone behind the same export answers every call alike")
 def test_a_clone_behind_the_same_export_keeps_off_the_ledger(owned, tree, tmp_path):
     disk = owned(Local, "ext4")
     export = owned(Remote, disk.path, True)
