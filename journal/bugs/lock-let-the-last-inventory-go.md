@@ -13,7 +13,7 @@
 
 Comparing the finished draft with a later listing was the first idea. But a backup beside it always adds keys, so that would never end.
 
-**Left.** Deleting bundles alone still looks like a prune.
+Deleting bundles alone still looked like a prune: see [the later fix](lock-took-any-deletion-for-a-prune.md).
 
 **Cost.** A second listing of the bucket. Whoever retires a source must tell `lock` once.
 

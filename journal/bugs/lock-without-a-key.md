@@ -10,7 +10,7 @@ no inventory restored anything. Deleting a snapshot's manifest did the same.
 **Fix.** No command removes the last key, or the last manifest of a snapshot that is kept. Either now counts like an overwrite: exit 3, and nothing of the last
 inventory is dropped. Both are judged again after the listing lag, and also in a first inventory.
 
-**Left.** `lock` has no password, so that its machine can read nothing. So it cannot know which segments and bundles a snapshot uses, and a prune removes both even
+**Left.** [With a password, `lock` now checks](lock-took-any-deletion-for-a-prune.md). Without one its machine can read nothing, so it cannot know which segments and bundles a snapshot uses, and a prune removes both even
 if nothing was forgotten. A deleted key beside a forged one is exactly what `key passwd` leaves. To keep all keys locked for ever would keep every removed password valid.
 
 **Cost.** Eight more listings for each `lock`, of as many objects as there are snapshots.

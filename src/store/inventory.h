@@ -28,6 +28,7 @@ class Inventory {
   Inventory& operator=(const Inventory&) = delete;
   ~Inventory();
 
+  const std::string& path() const { return path_; }
   ByteView text() const { return text_; }
   InventoryHeading heading() const;
   // Reads all of it.

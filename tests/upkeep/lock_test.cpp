@@ -109,15 +109,30 @@ class LockedSite : public Site {
   }
 
   LockReport lock(std::vector<std::string> forgotten = {}) {
-    return lockRepository(store, versions, {9 * kDay, folder.path, std::move(forgotten), /*batch=*/4});
+    LockOptions options{9 * kDay, folder.path, std::move(forgotten), /*batch=*/4};
+    if (has_password) options.check = std::bind_front(&LockedSite::checkInventory, this);
+    return lockRepository(store, versions, options);
+  }
+
+  void copyInto(Site& then, const Inventory& inventory) {
+    inventory.verify();
+    for (ByteView lines = inventory.from({}); const auto version = inventory.next(lines);)
+      then.store.put(version->key, versions.read(*version, 0, version->size));
+  }
+
+  InventoryCheck checkInventory(const std::string& path) {
+    ++checks;
+    Site then;
+    copyInto(then, Inventory(path));
+    const Stage last = then.runProgram(makeCheck, CheckParameters());
+    CheckFindings findings(then.repository, then.scratch_cache, last.state);
+    return judgeInventory(then.repository, findings, last.counters);
   }
 
   // Returns its snapshots.
   std::set<std::string> expectWhole(const Inventory& inventory) {
-    inventory.verify();
     Site then;
-    for (ByteView lines = inventory.from({}); const auto version = inventory.next(lines);)
-      then.store.put(version->key, versions.read(*version, 0, version->size));
+    copyInto(then, inventory);
     then.saved = saved;
     then.expectAllRestore();
     std::set<std::string> ids;
@@ -138,6 +153,8 @@ class LockedSite : public Site {
 
   ScratchPath folder;
   MemoryVersions versions{store};
+  bool has_password = false;
+  int checks = 0;
 };
 
 TEST(Lock, AShortListingDropsNothingFromTheInventory) {
@@ -154,6 +171,7 @@ TEST(Lock, APruneAtAnyStepLeavesTheInventoryWhole) {
   for (int step = 0, calls = 1; step < calls; ++step) {
     simulate(1, [&] {
       LockedSite site;
+      site.has_password = true;
       for (uint64_t file = 0; file < kFiles; file += 2) site.remove(file);
       site.publish();
       site.keepLast(1);
@@ -267,6 +285,45 @@ TEST(Lock, TheLastKeyAndTheManifestsOfKeptSnapshotsStayLocked) {
   }
 }
 
+TEST(Lock, NoDeletionOfOneObjectLetsASnapshotRunOut) {
+  const WarningListener quiet([](const std::string&) {});
+  for (size_t victim = 0, objects = 1; victim < objects; ++victim) {
+    simulate(1, [&] {
+      LockedSite site;
+      site.has_password = true;
+      for (int night = 0; night < 2; ++night) {
+        for (uint64_t file = night; file < kFiles; file += 3) site.remove(file);
+        site.publish();
+      }
+      site.keepLast(2);
+      site.prune(0);
+      site.lock();
+      site.lock();
+      EXPECT_EQ(site.checks, 0);
+      const std::vector<std::string> keys = listKeys(site.store, "");
+      objects = keys.size();
+      SCOPED_TRACE(keys[victim]);
+      removeWithTwins(site.store, {keys[victim]});
+      for (int week = 0; week < 3; ++week, sleepFor(7 * 24h))
+        EXPECT_NO_THROW(EXPECT_EQ(site.expectWhole(Inventory(site.lock().inventory)).size(), 2));
+    });
+  }
+}
+
+TEST(Lock, ContentsStayLockedWhileADamagedCatalogHidesWhoNeedsThem) {
+  const WarningListener quiet([](const std::string&) {});
+  simulate(1, [] {
+    LockedSite site;
+    site.has_password = true;
+    site.flipWithTwin(site.repository.snapshots().front().manifest, 50);
+    site.lock();
+    site.store.remove(listKeys(site.store, "packs/"));
+    const LockReport report = site.lock();
+    EXPECT_FALSE(report.isSound());
+    EXPECT_EQ(report.gone, 0);
+  });
+}
+
 TEST(Lock, NoFailureStopsTheRenewalOfTheOthers) {
   for (const std::string_view fault : {"lost", "refused", "listing"}) {
     simulate(1, [&] {
@@ -302,6 +359,7 @@ TEST(Lock, AnInventoryGoesAMonthAfterItsLocks) {
 
 void lockBesideNights(Counters& seen) {
   LockedSite site;
+  site.has_password = randomNumber() % 4 != 0;
   const auto stall = [] { sleepFor((randomNumber() % 20 == 0 ? randomNumber() % 200 : 1) * 1ms); };
   site.store.before = [&](std::string_view call, const std::string&) {
     if (call == "put" || call == "remove") stall();

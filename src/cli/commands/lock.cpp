@@ -1,8 +1,14 @@
 #include "upkeep/lock/lock.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <filesystem>
+
 #include "cli/arguments/criteria.h"
-#include "cli/command.h"
 #include "cli/output/output.h"
+#include "cli/upkeep_run.h"
+#include "repository/config.h"
+#include "store/approach.h"
 
 namespace sheaf {
 namespace {
@@ -15,6 +21,26 @@ struct Options {
   std::vector<std::string> forgotten;
   bool force = false;
 };
+
+// The first inventory unlocks the repository, since the one before may have only the key of an earlier password.
+std::optional<InventoryCheck> checkInventory(Session& session, std::optional<RepositoryAccess>& access,
+                                             const std::string& path) {
+  approachTo(session.location).inventory = std::filesystem::absolute(path);
+  const absl::Cleanup reset = [&] { approachTo(session.location).inventory.clear(); };
+  if (!access) {
+    const std::optional<Config> config = readConfig(*openStore(session.location));
+    if (config && config->encrypted && session.givenPassword().empty()) return std::nullopt;
+    access = unlockRepository(session.location, [&] { return session.givenPassword(); });
+    access->ledger.clear();
+  }
+  OtherRepository caller(session, *access);
+  ScratchRun scratch(caller, {}, isSmallRepository(caller.repository()));
+  const RunReport report = scratch.drive({"check-inventory", kCheckKind, encode(CheckParameters{.location = path})});
+  if (report.exit != Exit::kComplete)
+    fail(caller.stop_requested ? Fault::kUnavailable : Fault::kFailed, "the check has not ended: {}", report.failure);
+  CheckFindings findings(caller.repository(), scratch.cache(), report.run.result);
+  return judgeInventory(caller.repository(), findings, report.run.counters);
+}
 
 void print(const Session& session, const LockReport& report) {
   for (const StoredVersion& version : report.overwrites)
@@ -36,6 +62,21 @@ void print(const Session& session, const LockReport& report) {
     warn(
         fmt::format("nothing is left under {}, which a restore needs. All of the last inventory stays locked", folder));
   }
+  for (const std::string& loss : report.losses) warn(loss);
+  if (!report.losses.empty()) {
+    warn(
+        "objects have gone since the last inventory, and the repository does not pass a check without them. All of "
+        "that inventory stays locked. Restore with --inventory, from one that is older than the loss");
+  }
+  if (report.old_problems > 0) {
+    warn(fmt::format("the inventory has {} problems that the last one had too. `sheaf check` names them",
+                     report.old_problems));
+  }
+  if (report.is_unverified) {
+    warn(
+        "the inventory is unverified: objects have gone since the last one, and only with the password can `lock` "
+        "check that no snapshot needs them");
+  }
   for (const auto& [key, reason] : report.failures) warn(fmt::format("{} could not be locked: {}", key, reason));
   if (report.failed > 0) {
     warn(
@@ -54,7 +95,10 @@ void print(const Session& session, const LockReport& report) {
                  {"overwritten", report.overwritten},
                  {"failed", report.failed},
                  {"removed_sources", report.removed},
-                 {"emptied_folders", report.emptied}};
+                 {"emptied_folders", report.emptied},
+                 {"losses", report.losses},
+                 {"old_problems", report.old_problems},
+                 {"unverified", report.is_unverified}};
     if (!report.inventory.empty()) {
       line.update({{"until", until}, {"sha256", report.sha256}});
       setBytes(line, "inventory", report.inventory);
@@ -75,8 +119,10 @@ Exit lock(Session& session, const Options& options) {
   if (seconds > kYearSeconds && !options.force)
     fail(Fault::kUsage, "nobody can shorten a lock, so one of over a year takes --force");
   const VersionedStore bucket = openVersionedStore(session.requireLocation());
-  const LockReport report =
-      lockRepository(*bucket.store, *bucket.versions, {seconds, options.folder, options.forgotten});
+  LockOptions chosen{seconds, options.folder, options.forgotten};
+  std::optional<RepositoryAccess> access;
+  chosen.check = [&](const std::string& path) { return checkInventory(session, access, path); };
+  const LockReport report = lockRepository(*bucket.store, *bucket.versions, chosen);
   print(session, report);
   return report.isSound() ? Exit::kComplete : Exit::kPartial;
 }

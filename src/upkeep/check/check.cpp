@@ -6,6 +6,7 @@
 #include "engine/merge.h"
 #include "format/lost.h"
 #include "repository/sealed_object.h"
+#include "store/approach.h"
 #include "upkeep/check/audit.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/check/records.h"
@@ -187,6 +188,7 @@ class Check final : public Program {
   }
 
   void conclude(const Stage& last) override {
+    if (isReadThroughInventory(repository_.access().location)) return;
     CheckFindings findings(repository_, services_.cache, last.state);
     const std::vector<std::string> reports = listKeys(repository_.store(), stored::kDamageReports.folder());
     const bool noted = tryWriting("the damage", [&] { findings.tellBackups(); });

@@ -110,10 +110,14 @@ void InventoryDraft::add(const std::vector<StoredVersion>& versions) {
   requireWritten();
 }
 
-InventoryFile InventoryDraft::finish() {
+std::string InventoryDraft::complete() {
   file_.seekp(0) << heading_.line();
   requireWritten();
-  sync(draft_.path);
+  return draft_.path;
+}
+
+InventoryFile InventoryDraft::finish() {
+  sync(complete());
   const fs::path folder = draft_.path.parent_path();
   const Time now = wallClock();
   const absl::Time time = absl::FromUnixSeconds(now.seconds) + absl::Nanoseconds(now.nanoseconds);

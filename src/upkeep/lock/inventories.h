@@ -25,6 +25,8 @@ class InventoryDraft {
 
   // In the order of their keys.
   void add(const std::vector<StoredVersion>& versions);
+  // Writes its heading, so that a repository can be read through it. Returns its path.
+  std::string complete();
   // Makes it an inventory, durably, and removes the repository's other drafts.
   InventoryFile finish();
 

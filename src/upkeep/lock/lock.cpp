@@ -4,6 +4,7 @@
 
 #include <list>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/retry.h"
@@ -12,6 +13,7 @@
 #include "repository/listing.h"
 #include "store/key.h"
 #include "store/listing_lag.h"
+#include "upkeep/check/records.h"
 #include "upkeep/lock/inventories.h"
 #include "upkeep/lock/newest_versions.h"
 
@@ -21,6 +23,7 @@ namespace {
 constexpr size_t kLocksAtOnce = 64;
 constexpr size_t kMostListings = 3;
 constexpr size_t kMostNamed = 20;
+constexpr size_t kMostCompared = 100'000;
 constexpr size_t kLinesTried = 16;
 constexpr uint64_t kBytesCompared = 16 * kMiB;
 
@@ -137,7 +140,11 @@ class Locker {
       const bool dropped_too_much = report_.overwritten > 0 && !std::exchange(is_overwritten_, true) && has_dropped_;
       const bool lacks_the_same =
           removedSources(after) == report_.removed && emptiedFolders(before, after) == report_.emptied;
-      if (!is_overtaken_ && !dropped_too_much && before.holdIn(after) && lacks_the_same) return publish(draft.finish());
+      if (!is_overtaken_ && !dropped_too_much && before.holdIn(after) && lacks_the_same) {
+        if (has_dropped_) checkDraft(draft.complete());
+        if (!has_dropped_ || losses_.empty()) return publish(draft.finish());
+        --listings_;
+      }
       before = std::move(after);
     }
     fail(Fault::kUnavailable,
@@ -238,14 +245,32 @@ class Locker {
     return emptied;
   }
 
-  bool dropsNothing() const { return is_overwritten_ || !report_.removed.empty() || !report_.emptied.empty(); }
+  // Rule 9.
+  void checkDraft(const std::string& path) try {
+    std::optional<InventoryCheck> found = options_.check(path);
+    report_.is_unverified = !found;
+    if (!found || found->problems.empty()) return;
+    if (!found->is_blind || !has_dropped_contents_) {
+      for (const InventoryCheck last = options_.check(last_->path()).value(); const std::string& old : last.problems)
+        report_.old_problems += found->problems.erase(old);
+    }
+    std::ranges::copy(found->problems | std::views::take(kMostNamed), std::back_inserter(losses_));
+  } catch (const Error& error) {
+    if (endsAllRequests(error)) throw;
+    losses_ = {error.what()};
+  }
+
+  bool dropsNothing() const {
+    return is_overwritten_ || !report_.removed.empty() || !report_.emptied.empty() || !losses_.empty();
+  }
 
   // Goes through the listing and the last inventory side by side.
   void lockAll(const Landmarks& landmarks, InventoryDraft& draft) {
     report_ = {.locked = report_.locked,
                .removed = removedSources(landmarks),
-               .emptied = emptiedFolders(landmarks, landmarks)};
-    has_dropped_ = is_overtaken_ = false;
+               .emptied = emptiedFolders(landmarks, landmarks),
+               .losses = losses_};
+    has_dropped_ = has_dropped_contents_ = is_overtaken_ = false;
     std::vector<Chosen> batch;
     const auto add = [&](std::optional<Chosen> chosen) {
       if (chosen) batch.push_back(std::move(*chosen));
@@ -295,6 +320,7 @@ class Locker {
     if (dropsNothing()) return Chosen{old};
     ++report_.gone;
     has_dropped_ = true;
+    has_dropped_contents_ |= kindOfKey(old.key).holds_contents;
     return std::nullopt;
   }
 
@@ -403,14 +429,27 @@ class Locker {
   KeptSnapshots last_kept_;
   std::optional<Error> refusal_;
   bool is_overwritten_ = false;  // as an earlier listing has shown
+  std::vector<std::string> losses_;
   size_t listings_ = 0;
   // Of the present listing: it has left out a version of the last inventory; a new one has gone before its lock.
   bool has_dropped_ = false;
+  bool has_dropped_contents_ = false;
   bool is_overtaken_ = false;
   LockReport report_;
 };
 
 }  // namespace
+
+InventoryCheck judgeInventory(Repository& repository, CheckFindings& findings, const Counters& counters) {
+  InventoryCheck found;
+  const auto add = [&](const Problem& problem) {
+    if (!problem.harmless && found.problems.size() < kMostCompared) found.problems.insert(problem.message);
+  };
+  findings.forEachProblem(add);
+  checkRecords(repository, findings, add);
+  found.is_blind = counter(counters, kUnaudited) > 0 || found.problems.size() == kMostCompared;
+  return found;
+}
 
 LockReport lockRepository(Store& store, BucketVersions& versions, const LockOptions& options) {
   return Locker(store, versions, options).run();

@@ -13,16 +13,30 @@
 // 6. No policy removes a source's newest snapshot. If that has gone, all of the last inventory stays locked too.
 // 7. Whatever fails, every other version of the last inventory is renewed.
 // 8. No command removes the last key, or the last manifest of a snapshot that is kept. That too drops nothing.
+// 9. Only the catalogs tell a prune's deletions from others. So if they can be read, nothing leaves the inventory until
+//    a check has found no problem in the new one that the last did not have too.
 
 #include "store/inventory.h"
+#include "upkeep/check/check.h"
 
 namespace sheaf {
+
+// What a plain check finds in an inventory.
+struct InventoryCheck {
+  std::set<std::string> problems;
+  bool is_blind = false;  // they may hide a loss of contents, or are too many to compare
+};
+
+// `repository` is read through the inventory, and `counters` are those of the check's run.
+InventoryCheck judgeInventory(Repository& repository, CheckFindings& findings, const Counters& counters);
 
 struct LockOptions {
   int64_t seconds = 0;                 // the least that each lock is to have left
   std::string folder;                  // of inventories; several repositories may share it
   std::vector<std::string> forgotten;  // the sources for which rule 6 is waived
   size_t batch = 1000;                 // the versions that are locked before their lines are written
+  // For rule 9, given an inventory's path. Nothing without the password.
+  std::function<std::optional<InventoryCheck>(const std::string&)> check = [](const auto&) { return std::nullopt; };
 };
 
 struct LockReport {
@@ -38,8 +52,13 @@ struct LockReport {
   std::vector<std::string> emptied;                           // the folders of rule 8
   uint64_t failed = 0;                                        // versions that are lost, or whose lock was refused
   std::vector<std::pair<std::string, std::string>> failures;  // the keys of the first few, with the reasons
+  std::vector<std::string> losses;  // of rule 9: the first few new problems, or why the check has failed
+  uint64_t old_problems = 0;        // that the check has found, and the last inventory had too
+  bool is_unverified = false;       // versions have left the inventory without a check
 
-  bool isSound() const { return overwritten == 0 && removed.empty() && emptied.empty() && failed == 0; }
+  bool isSound() const {
+    return overwritten == 0 && removed.empty() && emptied.empty() && failed == 0 && losses.empty();
+  }
 };
 
 // Throws Error(kUnavailable) if rule 3 keeps it from ending.

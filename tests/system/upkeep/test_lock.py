@@ -249,3 +249,68 @@ def test_what_no_command_removes_stays_locked(owned, minio, tmp_path, folder):
     assert contents(tmp_path / "out") == contents(bucket.home)
     bucket.folder /= "new"
     assert folder in bucket.lock(code=3).stderr
+
+
+def delete_all(bucket, prefix):
+    listing = bucket.ask("GET", [f"?list-type=2&prefix=repo%2F{prefix}%2F"], prefix="")[0][1]
+    keys = re.findall("<Key>repo/(.*?)<", listing)
+    assert {status for status, _ in bucket.ask("DELETE", keys)} == {204}
+
+
+@pytest.mark.parametrize("after_prune", [False, True])
+def test_contents_that_no_prune_has_deleted_stay_locked(bucket, tmp_path, after_prune):
+    """The bundles into which a prune has just moved the contents were never locked, but the earlier ones were."""
+    (bucket.home / "7").unlink()
+    bucket.sheaf.backup(bucket.home, *ONE)
+    first = Path(bucket.lock().summary["inventory"])
+    if after_prune:
+        bucket.sheaf("forget", "--keep-last", 1, "--prune", "--max-unused", 0)
+    delete_all(bucket, "packs")
+    for period in ("60d", "90d"):
+        summary = bucket.lock(period=period, code=3).summary
+        assert summary["losses"] and summary["gone"] == 0
+    renewed = Path(summary["inventory"]).read_text()
+    assert {row[1] for row in lines(first.read_text())} <= {row[1] for row in lines(renewed)}
+    bucket.assert_locked(renewed)
+    bucket.sheaf("--inventory", summary["inventory"], "restore", "latest", tmp_path / "out", *ONE)
+    assert contents(tmp_path / "out") == contents(bucket.home)
+
+
+def test_jobs_check_a_larger_repository_and_write_nothing_to_it(bucket):
+    bucket.sheaf.backup(fill(bucket.home / "large", files=1, size=65 << 20).parent, *ONE)
+    bucket.lock()
+    delete_all(bucket, "packs")
+    writes = []
+    bucket.proxy.spoil_path = lambda method, path: writes.append(path) if method not in ("GET", "HEAD") else None
+    result = bucket.lock(*bucket.through_proxy, code=3)
+    assert "missing" in result.summary["losses"][0] and "cannot note" not in result.stderr
+    assert [path for path in writes if "/inventories/" not in path and "retention" not in path] == []
+
+
+def test_damage_that_the_last_inventory_had_too_keeps_nothing_locked(bucket, tmp_path):
+    delete_all(bucket, "packs")
+    for seed in (1, 2):
+        bucket.sheaf.backup(fill(tmp_path / "other", seed=seed), *ONE)
+    bucket.lock()
+    bucket.sheaf("forget", "--keep-last", 1, "--prune", code=None)
+    summary = bucket.lock().summary
+    assert summary["gone"] > 0 and summary["old_problems"] > 0
+    delete_all(bucket, "packs")
+    assert bucket.lock(code=3).summary["losses"]
+
+
+def test_only_the_right_password_verifies_what_has_gone(owned, minio, tmp_path):
+    bucket = Bucket(owned, minio, tmp_path)
+    bucket.sheaf.cheapen_key()
+
+    def lock_after_prune(seed, **more):
+        bucket.sheaf.backup(fill(bucket.home, seed=seed), *ONE)
+        bucket.sheaf("forget", "--keep-last", 1, "--prune")
+        return bucket.sheaf("lock", "--for", "1d", "--inventories", bucket.folder, "--json", **more)
+    assert not bucket.lock().summary["unverified"]
+    result = lock_after_prune(1, env={"SHEAF_PASSWORD": None})
+    assert result.summary["unverified"] and "unverified" in result.stderr
+    summary = lock_after_prune(2, env={"SHEAF_PASSWORD": "wrong"}, code=3).summary
+    assert summary["gone"] == 0 and "password" in summary["losses"][0]
+    summary = lock_after_prune(3).summary
+    assert summary["gone"] > 0 and not summary["unverified"]
