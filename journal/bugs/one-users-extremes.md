@@ -11,6 +11,6 @@
 | An ACL on an overlay of XFS never restored cleanly | XFS's own copy of it was dropped only on XFS | It is dropped everywhere |
 | `--map-uid` read a pipe without end | Only a file's size was checked | The bytes are counted |
 
-**`forget` took quadratic time in the configured sources,** since it read all sources' records for each. Reading them once for all would let it delete by an older view. So it passes the whole gate once, keeps only the sources' names, and reads each source and its extracts afresh in their turn (`test_forget_reads_no_more_for_each_configured_source_beside_many`).
+**`forget` took quadratic time in the configured sources,** since it read all sources' records for each. Reading them once for all would let it delete by an older view. So it passes the whole gate once, keeps only the sources' names, and reads each source and its extracts afresh in their turn (`test_forget_reads_no_more_for_each_configured_source_beside_many`). It [came back once](forget-read-every-run-for-each-source.md).
 
 **Tests.** `test_extremes.py`.

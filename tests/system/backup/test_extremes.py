@@ -64,12 +64,14 @@ def test_a_chain_of_directories_costs_a_drill_and_an_erasure_no_more_than_as_man
 
 def test_forget_reads_no_more_for_each_configured_source_beside_many(repo, tmp_path):
     reads, tables = [], ""
-    for number in range(1, 17):
+    for number in range(1, 25):
         repo.backup(path := write(tmp_path / f"s{number}/file").parent, "--name", path.name, *ONE)
         tables += f'[[source]]\nname = "{path.name}"\npath = "{path}"\nkeep-last = 1\n'
-        if number in (4, 16):
+        if number in (4, 8, 16, 24):
             repo.prefix = ["sh", "-c", '"$@" && grep syscr /proc/$$/io; true', "sh"]
             told = repo("-c", write(tmp_path / "sheaf.toml", tables.encode()), "forget").stdout
             reads.append(int(re.search(r"syscr: (\d+)", told)[1]))
             repo.prefix = []
-    assert reads[1] < 4 * reads[0]
+    assert reads[2] < 4 * reads[0]
+    # Differences leave out the fixed cost, which would hide a square.
+    assert (reads[3] - reads[2]) / 8 < 1.2 * (reads[1] - reads[0]) / 4, reads
