@@ -15,6 +15,14 @@
 
 **What it costs.** `forget` reads the top directories of each snapshot since the last extract. A period that ends in a short night has two extracts. Where ids go by path, a deleted project stops `forget` once, since it may have been renamed.
 
-**Not done.** `forget ID` still removes a snapshot that owes an extract: a person has named it, and a damaged one must be able to go. A vault believes no class that its origin notes, since that could fill it.
+**By name.** At first `forget ID` still removed a snapshot that owed an extract: a person had named it, and a damaged one must be able to go. That was a wrong guess about the person, who cannot see the debt. January's only snapshot went with exit code 0 and no warning, and a class of ten years had no January. Now that takes `--force`, by the classes that the newest manifest notes.
+
+- Each rule of the class is asked by itself, and all named snapshots count as gone together. Another snapshot takes the place if it shares that rule's period, is not cut short where the named one was whole, and has no damage that the named one is free of. Counting the due snapshots before and after would miss a month whose place in the count an older month takes.
+- A snapshot whose catalog cannot be read owes nothing and stands for nothing.
+- The first version also refused in a copy, and broke the test of a copy that is thinned by hand. A copy gets its extracts from its origin, so it owes none.
+
+The tests are `test_a_snapshot_is_forgotten_by_its_id...` and the two after it, in `test_class_history.py`.
+
+**Not done.** A vault believes no class that its origin notes, since that could fill it.
 
 **Tests.** `test_class_history.py`, and `Seasons.*`, which draws rough nights, `forget` beside a backup or without the class, failing extracts, `prune` and moves to a copy. The storms' checker and the model of extracts now demand `~lost`.

@@ -12,7 +12,12 @@ So the snapshot had the file only under its old name, outside the class, and the
 **Cost.** One extract has what left the class with that directory, as it has a project that was taken out. `forget` looks each unlisted directory up in the snapshots since the last extract.
 The storms' checker now allows those further files, where the snapshot lists such a directory. A second reader found that it must also ask whether that was ever in the class.
 
-**Still open.** If the directory is newer than the last extract, and `forget` has since removed each snapshot that had it in the class, nothing shows that it was there. Keeping the last such snapshot until the extract would mend that, and was not tried.
-`test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_forgetting` is expected to fail.
+**The witness.** That left one loss, by the policy alone. If the directory was newer than the last extract, a nightly `forget` removed each snapshot that had it in the class, and nothing showed that it had been there. Now the last such snapshot, its *witness*, owes an extract for as long as the newest snapshot or a due one has the directory unlisted. That holds without a configuration too, and for `forget ID`.
+
+- A first trial sought witnesses only since the last extract. That saves January. February's extract would lack the file again, since January's has the directory under its new path. So all of the source's snapshots are searched, from the newest back.
+- A short night has many unlisted directories. They are looked up together, and the search for one ends at the first snapshot that has listed it outside the class. So it mostly reads one or two catalogs, and a project that left long ago does not come back.
+- A copy keeps no witness. It makes no extracts, and its origin could name any snapshot so.
+
+`test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_forgetting` was an expected failure that removed the witness with `--force`, which no fix can pass. It now forgets by the policy, and requires the file in two months' extracts.
 
 **Test.** `test_a_directory_that_leaves_the_class_unlisted_takes_no_file_out_of_its_extract`.

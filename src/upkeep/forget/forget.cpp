@@ -13,6 +13,7 @@
 #include "repository/sealed_object.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/extract/members.h"
+#include "upkeep/forget/by_class.h"
 #include "upkeep/forget/by_policy.h"
 #include "upkeep/scratch.h"
 #include "upkeep/superseded.h"
@@ -145,10 +146,10 @@ void requireId(const std::vector<SnapshotInfo>& heads, const std::string& name) 
   }
 }
 
-// A policy needs to know the source's extracts too.
+// What a snapshot owes depends on the source's extracts.
 bool covers(const ForgetOptions& options, const std::vector<SnapshotInfo>& heads, const std::string& source) {
   if (options.source.empty() || source == options.source) return true;
-  if (options.policy == RetentionPolicy{} || !source.starts_with(extractSource(options.source, ""))) return false;
+  if (options.all || !source.starts_with(extractSource(options.source, ""))) return false;
   const auto head = std::ranges::find(heads, source, &SnapshotInfo::source);
   return head != heads.end() && (head->removed || head->extract_of == options.source);
 }
@@ -199,11 +200,14 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
   const std::vector<SnapshotInfo> snapshots = repository.describe(listing, [&](const Error& damage) {
     if (by_policy) report.problems.emplace_back(damage.what());
   });
-  if (by_policy) {
+  const auto readList = [&] {
     SnapshotList list{newest, listing, isSet(repository.store(), kVaultSetting)};
     list.damage = {loadCheckRecord(repository).value_or(CheckRecord{}), listing};
     for (const SnapshotInfo& info : snapshots) list.by_source[info.source].push_back(info);
-    decideByPolicy(repository, list, options, report);
+    return list;
+  };
+  if (by_policy) {
+    decideByPolicy(repository, readList(), options, report);
     const Superseded superseded(repository, options.source);
     if (std::ranges::any_of(snapshots, [&](const SnapshotInfo& info) { return superseded.contains(info); }))
       return std::nullopt;
@@ -211,10 +215,12 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
   if (options.all) decideAll(repository, listing, snapshots, report);
   std::set<std::string> beheaded;
   if (options.all) beheaded.insert(options.source);
+  std::vector<Listed> nameable = listing;
+  std::erase_if(nameable, [&](const Listed& each) { return !options.source.empty() && each.source != options.source; });
   for (const std::string& name : names) {
     requireId(heads, name);
     const Listed& listed =
-        findListed(listing, name == "latest" ? repository.findSnapshot(name, options.source).id : name);
+        findListed(nameable, name == "latest" ? repository.findSnapshot(name, options.source).id : name);
     requireNotHeld(repository, listed);
     const auto head = std::ranges::find(heads, listed.source, &SnapshotInfo::source);
     if (head == heads.end() || listed.sequence > head->sequence) return std::nullopt;
@@ -227,6 +233,7 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
     if (std::ranges::none_of(report.decisions, same))
       report.decisions.push_back(decideByName(snapshots, listed, options.force));
   }
+  if (!names.empty()) requireNoExtractOwed(repository, readList(), options, report);
   if (options.dry_run || !report.extracts.empty()) return report;
 
   for (const std::string& consent : report.consents) recordConsent(repository.store(), consent);

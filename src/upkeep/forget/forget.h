@@ -40,7 +40,7 @@ struct ForgetReport {
 };
 
 // A held snapshot is never forgotten. Nor is the newest of a source, which backups build on, except with `all`. Naming
-// one of those, or the newest complete one, throws before anything has changed.
+// one of those, the newest complete one, or one that owes an extract, throws before anything has changed.
 ForgetReport forget(Repository& repository, ForgetOptions options);
 
 }  // namespace sheaf

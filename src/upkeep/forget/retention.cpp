@@ -283,6 +283,10 @@ const char* periodName(Period period) {
   return std::array{"last", "hourly", "daily", "weekly", "monthly", "yearly"}.at(static_cast<size_t>(period));
 }
 
+bool sharePeriod(Period period, const SnapshotInfo& one, const SnapshotInfo& other) {
+  return periodOf(period, one) == periodOf(period, other);
+}
+
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now,
                                                   Settled settled) {

@@ -36,6 +36,7 @@ struct RetentionPolicy {
 
 // "last" or "daily", and so on.
 const char* periodName(Period period);
+bool sharePeriod(Period period, const SnapshotInfo& one, const SnapshotInfo& other);
 
 // Every project has been saved twice since then, so what had moved by then has been found.
 struct Settled {

@@ -35,6 +35,9 @@ class Site:
     def forget(self, *options, **more):
         return self.repo("forget", *options, *SMALL, **more)
 
+    def ids(self, source="site"):
+        return [line["id"] for line in self.repo.json("snapshots") if line["source"] == source]
+
     def days(self, project="trial-a", source="site.long"):
         dumps = (self.repo("dump", line["id"], f"{project}/results", code=None).stdout
                  for line in self.repo.json("snapshots") if line["source"] == source)
@@ -109,21 +112,63 @@ def test_a_directory_that_leaves_the_class_unlisted_takes_no_file_out_of_its_ext
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: no snapshot shows it in the class any more")
-def test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_forgetting(site):
+@pytest.mark.parametrize("is_configured", [True, False])
+def test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_forgetting(site, is_configured):
     site.repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    site.nights("01-01")
     thesis = write(site.path / "trial-a/old/thesis", b"years of work")
-    site.nights("01-20")
     (site.path / "trial-a/closed").mkdir(mode=0)
+    site.repo("backup", "--time", "2020-01-20", *SMALL, code=3)
+    witness = site.ids()[-1]
     thesis.rename(site.path / "trial-a/closed/thesis")
     thesis.parent.rename(site.path / "other/old").chmod(0)
-    for day in ("01-21", "01-22", "01-23", "02-01"):
+    for day in ("01-21", "01-22", "01-23", "02-01", "02-02", "03-01"):
         site.repo("backup", "--time", f"2020-{day}", *SMALL, code=3)
-        if day == "01-22":
-            site.repo("forget", site.repo.json("snapshots")[0]["id"], "--force")
+        site.forget() if is_configured else site.forget("--keep-last", 1, env=ALONE, code=3)
+    assert "owes an extract" in site.repo("forget", witness, code=1).stderr
     site.forget()
-    assert any(b"years of work" in site.repo("dump", line["id"], ".", "--with-lost", code=None).out
-               for line in site.repo.json("snapshots") if line["source"] == "site.long")
+    has_it = [b"years of work" in site.repo("dump", extract, ".", "--with-lost", code=None).out
+              for extract in site.ids("site.long")]
+    assert has_it == [False, True, True]
+
+    for closed in ("trial-a/closed", "other/old"):
+        (site.path / closed).chmod(0o700)
+    site.nights("03-02")
+    (site.path / "other/old").chmod(0)
+    site.repo("backup", "--time", "2020-03-03", *SMALL, code=3)
+    assert witness in [line["id"] for line in site.forget("--json").lines() if line.get("action") == "forget"]
+
+
+def test_a_snapshot_is_forgotten_by_its_id_only_while_another_can_stand_for_its_month(site):
+    site.nights("01-29", "01-30", "01-31", "02-01", "02-02")
+    ids = site.ids()
+    for options in [(), ("--source", "site"), ("--dry-run",)]:
+        assert "owes an extract" in site.repo("forget", *ids[:3], *options, code=1).stderr
+    site.repo("forget", ids[0], ids[2], ids[3])
+    assert "owes an extract" in site.repo("forget", ids[1], env=ALONE, code=1).stderr
+    assert "given up" in site.repo("forget", ids[1], "--force", "--dry-run").stderr
+    site.forget("--keep-daily", 9)
+    assert site.days() == ["01-30"]
+    site.repo("forget", *site.ids("site.long"), "--source", "site", "--force", code=1)
+    site.repo("forget", ids[1], "--source", "site")
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_a_damaged_snapshot_neither_owes_an_extract_nor_stands_for_one(site, damaged):
+    site.nights("01-30", "01-31", "02-01")
+    ids = site.ids()
+    for half in ("", "twin/"):
+        shutil.rmtree(f"{site.repo.location}/{half}manifests/{ids[damaged]}")
+    site.repo("forget", ids[1 - damaged], code=1)
+    site.repo("forget", ids[damaged])
+    site.forget()
+    assert site.days() == [("01-31", "01-30")[damaged]]
+
+
+def test_a_vault_believes_no_class_of_its_origin(site, tmp_path):
+    site.nights("01-31", "02-01")
+    site.repo.new_copy(tmp_path / "vault", "--vault", *SMALL)
+    site.repo("-r", tmp_path / "vault", "forget", site.ids()[0], env=ALONE)
 
 
 def test_extracts_go_by_their_class_but_for_the_rule_that_is_typed(site):
