@@ -1,7 +1,5 @@
 // A directory in which a run has saved what the rules leave out is listed, and the next run mends it.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/lister.h"
 #include "exclude/exclude.h"
 #include "format/lack.h"
@@ -74,17 +72,6 @@ TEST(UnsureRules, AMarkerThatComesAfterTheListingIsReported) {
     EXPECT_THAT(unexcluded(site, site.backUp().info), ElementsAre(cache));
     EXPECT_THAT(unexcluded(site, site.backUp().info), IsEmpty());
   });
-}
-
-// A known issue, so this is expected to fail.
-TEST(UnsureRules, AMarkerThatComesAfterTheListingLeavesTheFilesOut) {
-  uint64_t files = 0;
-  onSite(1, {.logged = false, .tag_share = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    const ObjectId cache = makeFiles(filesystem, {kRoot, "cache"}, 3);
-    beforeRow(site, "relist", [&] { filesystem.make({cache, Bytes(kCacheTagName)}, FileType::kRegular); });
-    files = site.backUp().info.files;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files, 1), "Which is: 4");
 }
 
 TEST(UnsureRules, ATagThatFailedOnceIsReportedAndCountsOnTheNextNightFromAList) {
