@@ -100,5 +100,32 @@ TEST(HiddenVictims, AFileThatLeftTheTreeBeforeTheCutsDoesNotComeBack) {
   EXPECT_FALSE(storesVictim(Met::kByARecord, Stays::kNot));
 }
 
+// A link is replaced after the cuts, and before its file is read. The snapshot has both names, and so a count of two,
+// beside the version of a file with one.
+TEST(HiddenVictims, ACountOfLinksThatWasRaisedIsReadAnewOnTheNextNight) {
+  int raised = 0;
+  // The log hides every other victim, by lot.
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    const auto test = [&](Scene& scene, MemoryFilesystem& filesystem) {
+      const ObjectId file = scene.create(kRoot, "a");
+      filesystem.link(file, {kRoot, "b"});
+      scene.create(kRoot, "new");
+      filesystem.random.seed(seed);
+      scene.before_stage = [&](const Stage& stage) {
+        if (stage.name == "walk") filesystem.chgrp(file);
+        if (!decode<BackupState>(stage.state).in("catch-up/objects") || !filesystem.at({kRoot, "new"})) return;
+        filesystem.write(file);
+        filesystem.rename({kRoot, "new"}, {kRoot, "b"});
+      };
+      raised += scene.rows(BackupMode::kFull).records.at(file).attributes.links == 2;
+      scene.before_stage = [](const Stage&) {};
+      sleepFor(24h);
+      EXPECT_EQ(scene.rows(BackupMode::kRescan).records.at(file).attributes.links, 1);
+    };
+    play(test, {.servers = 1, .persistent = false, .lists_ids = false, .hides_ids = true, .hides_victims = true});
+  }
+  EXPECT_GT(raised, 0);
+}
+
 }  // namespace
 }  // namespace sheaf

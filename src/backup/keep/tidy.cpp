@@ -110,9 +110,7 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
     } else if (what == OrphanRow::kBroken) {
       salvage(id, step);
     } else if (what == OrphanRow::kTooFewLinks) {
-      ObjectRecord record = *catalog_.record(id);
-      record.attributes.links = catalog_.places(id, SIZE_MAX).size();
-      step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+      raiseCount(id, *catalog_.record(id), catalog_.places(id, SIZE_MAX).size(), step);
     } else if (what == OrphanRow::kChunks) {
       const std::optional<ObjectRecord> record = catalog_.record(id);
       std::vector<uint64_t> used;
