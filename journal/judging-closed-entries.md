@@ -1,5 +1,7 @@
 # Judging closed entries
 
+This is history: since 0.7.0 [no checker accepts a closed entry](judges-without-closed.md).
+
 A backup may save an entry closed to others if its path may be more open than where it was read. Three checkers must tell a needed closing from a needless one.
 Two of them had been widened after failures that nobody traced, until nearly any move was a cause. Meanwhile a tester found that a plain `rsync -a` closed public files. No checker had noticed.
 

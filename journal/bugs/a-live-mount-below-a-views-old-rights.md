@@ -12,4 +12,4 @@
 
 **What is left.** A run that is kept, or whose source does not answer for 20 s, closes nothing. As without a view, a directory that is closed and opened again in between leaves no sign.
 
-**Test.** `test_a_directory_that_has_become_private_above_a_live_mount_is_closed`, and the two after it.
+**Since 0.7.0** that fix is gone, since a backup alters no rights. A mount below a view is read live, and has the gaps of any live scan.

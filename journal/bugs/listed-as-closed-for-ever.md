@@ -19,4 +19,4 @@ Each closing of 44 nights with stalling servers was held against the judge's cau
 
 **Cost.** One lookup in the notes for each private entry that is read again, unless it is a settled file.
 
-**Tests.** `ClosedOnce.*`.
+**Since 0.7.0** nothing is closed, and this serves only the records of 0.6.0: `test_closed_by_an_old_release.py`.

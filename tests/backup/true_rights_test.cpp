@@ -98,22 +98,39 @@ TEST(TrueRights, StayWhenACutRescanFollowsACutNight) {
   });
 }
 
-TEST(TrueRights, StayWhileAMetadataServerIsDown) {
-  for (size_t server = 0; server < 3; ++server) {
-    onSite(server, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+TEST(TrueRights, StayInAShortNightWhileAMetadataServerIsDown) {
+  for (uint64_t calls = 1; calls < 60 && !HasFailure(); calls += 2) {
+    onSite(calls, {.width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       const std::vector<ObjectId> files = makeProjects(filesystem);
       backUp(site);
       sleepFor(12h);
       for (const ObjectId file : files) filesystem.write(file);
-      for (const auto& [name, project] : filesystem.find(kRoot)->children)
-        filesystem.make({filesystem.at({project, "data"}), "new"}, FileType::kRegular);
       sleepFor(12h);
-      site.parameters.has_deadline = true;
       site.parameters.patience_ms = 1000;
-      filesystem.metadata_server_down = server;
-      expectTrueRights(site, backUp(site, Verdict::kIncomplete).info);
+      filesystem.metadata_server_down = (filesystem.serverOf(kRoot) + 1) % 3;
+      expectTrueRights(site, Night(site, {.begin = calls, .hurry = calls}).run([] {}));
     });
   }
+}
+
+TEST(TrueRights, TheOracleObjectsToAnyThatWereMadeUp) {
+  onSite(1, {.owners = 3}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = makeProjects(filesystem).front();
+    filesystem.setXattrs(file, {{"system.nfs4_acl", "A::ann:r"}});
+    const SnapshotRows saved(site.repository, backUp(site).info);
+    const std::vector<void (*)(Attributes&)> faults{[](Attributes& own) { own.mode &= 0700; },
+                                                    [](Attributes& own) { own.uid = (own.uid + 1) % 3; },
+                                                    [](Attributes& own) { own.xattrs = {{"system.nfs4_acl", ""}}; }};
+    for (const ObjectId id : {file, filesystem.at({kRoot, "a"})}) {
+      for (const auto plant : faults) {
+        SnapshotRows rows = saved;
+        plant(rows.records.at(id).attributes);
+        rows.records.at(id).old = true;
+        rows.notes.push_back({.reason = Note::kClosed, .id = id});
+        EXPECT_NE(findInventedRights(filesystem, rows), "");
+      }
+    }
+  });
 }
 
 }  // namespace
