@@ -9,7 +9,7 @@ A backup no longer alters rights. This page lists what each check lost and gaine
 |---|---|---|---|
 | `Oracle`, in the C++ tests and the simulator | A closed entry at or below anything touched, and any at all in a night that is not `complete`. Each record's owner, group, mode and ACL must be ones that its object had together, under every verdict and kind of id. | Leaks outside the guard's promise: see below. | `TrueRights.TheOracleObjectsToAnyThatWereMadeUp` |
 | `simfs judge` | A `closed` line. A mode without others' rights, a dropped ACL or root as owner. `lacks_attributes` with earlier xattrs. `busy` for a file that was only moved or opened. Any attributes of a removed directory: it must be root's and 0700, or true. | `busy` for any file that was made during the run. One that was written always passed, and an empty one only if it was hidden. | `test_only_what_was_written_may_be_held_back_and_nothing_may_be_closed`, `test_a_last_copy_may_not_be_closed_to_others` |
-| The oracle of mounts | A `closed` line. A closed mode for what is listed so, and for any old copy. 0700 for anything but a directory that shows no sign of having been read. The mode of another file that had the path. | Nothing | `test_nothing_excuses_a_mode_that_it_never_had` |
+| The oracle of mounts | A `closed` line. A closed mode for what is listed so, and for any old copy. 0700 for anything but a directory that shows no sign of having been read. The mode of another file that had the path. | 0700 for a directory that was removed before it could be read, and is listed as `vanished`. Seed 710036 met one, which holds a name that slipped; the other checkers knew of those. | `test_nothing_excuses_a_mode_that_it_never_had` |
 | Storms | Any other mode than the file's own, and now in every restore: of extracts, from the vault, and in `~lost` too. | Nothing | Three plants of the kind `mode` |
 | `test_main_job.py` | A restore's remarks on rights and xattrs. | Nothing | |
 

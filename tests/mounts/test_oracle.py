@@ -555,6 +555,16 @@ def test_nothing_excuses_a_mode_that_it_never_had(scene, path, mode, verdict, re
     assert any(f"{path} has the mode" in fault.text for fault in faults) != is_never_read
 
 
+@pytest.mark.parametrize("is_removed, is_listed", [(True, True), (True, False), (False, True)])
+def test_only_a_directory_that_was_removed_unread_and_is_listed_may_be_0700(scene, is_removed, is_listed):
+    empty = scene.tree.make(Place(scene.b, "empty"), "directory")
+    entries = {**scene.look(), "b/empty": Entry("directory", 0o700)}
+    if is_removed:
+        scene.tree.remove(empty.places[0])
+    kinds = scene.kinds(entries, proof="log", listed={"b/empty": "vanished"} if is_listed else {})
+    assert ("stale" in kinds) != (is_removed and is_listed)
+
+
 def test_what_was_not_read_gets_no_wider_mode(scene):
     entries = scene.look()
     entries["b"].mode = 0o777
