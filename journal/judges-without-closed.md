@@ -13,6 +13,8 @@ A backup no longer alters rights. This page lists what each check lost and gaine
 | Storms | Any other mode than the file's own, and now in every restore: of extracts, from the vault, and in `~lost` too. | Nothing | Three plants of the kind `mode` |
 | `test_main_job.py` | A restore's remarks on rights and xattrs. | Nothing | |
 
+**Older rights.** A directory that was opened may keep its older rights while older entries lie below it. `simfs judge` and the oracle of mounts accept that only if it is listed as `older_rights`, really had those rights, has wider ones now, and has something pending or unreadable below it. Each has a test with a planted fault for each condition.
+
 The seasons compare exactly, and never had an excuse. A directory that was never read is still root's and 0700, and must be listed.
 
 ## Secrets in `Oracle`

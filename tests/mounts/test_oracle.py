@@ -565,6 +565,22 @@ def test_only_a_directory_that_was_removed_unread_and_is_listed_may_be_0700(scen
     assert ("stale" in kinds) != (is_removed and is_listed)
 
 
+@pytest.mark.parametrize("before, now, stored, listed, passes", [
+    (0o700, 0o755, 0o700, {"a": "older_rights", "a/inner": "pending"}, True),
+    (0o700, 0o755, 0o700, {"a/inner": "pending"}, False),
+    (0o700, 0o755, 0o700, {"a": "older_rights", "b": "pending"}, False),
+    (0o750, 0o755, 0o700, {"a": "older_rights", "a/inner": "pending"}, False),
+    (0o755, 0o700, 0o755, {"a": "older_rights", "a/inner": "pending"}, False)])
+def test_only_an_opened_directory_above_pending_work_keeps_its_older_mode(scene, before, now, stored, listed, passes):
+    scene.tree.chmod(scene.a, before)
+    scene.next_night()
+    scene.tree.chmod(scene.a, now)
+    scene.tree.begin_night()
+    entries = scene.look()
+    entries["a"].mode = stored
+    assert scene.kinds(entries, proof="log", verdict="incomplete", listed=listed) == (set() if passes else {"stale"})
+
+
 def test_what_was_not_read_gets_no_wider_mode(scene):
     entries = scene.look()
     entries["b"].mode = 0o777

@@ -113,11 +113,11 @@ def main() -> None:
         LIES[lie](rows)
         rows.append(["end", *(str(sum(row[0] == tag for row in rows)) for tag in "on")])
         printed = "".join("\t".join(row) + "\n" for row in rows)
-    elif (command, lie) == ("ls", "listed_closed"):
+    elif command == "ls" and lie in ("listed_closed", "older_rights"):
         rows = [line.split("\t") for line in printed.splitlines()]
         for row in rows:
             if row[:2] == ["o", os.environ["LIE_ABOUT"]]:
-                row[MODE] = "600"
+                row[MODE] = "700" if row[TYPE] == "d" else "600"
         printed = "".join("\t".join(row) + "\n" for row in rows)
     elif command == "skipped" and lie in ("excuse", "outage"):
         root = ask("ls", sys.argv[2], "--by-id").split("\t")[1]
@@ -126,6 +126,8 @@ def main() -> None:
         printed += claim_an_unreadable(os.environ["LIE_ABOUT"])
     elif command == "skipped" and lie in ("busy", "lacks_attributes", "listed_closed"):
         printed += claim_a_guard(lie.removeprefix("listed_"), os.environ["LIE_ABOUT"])
+    elif (command, lie) == ("skipped", "older_rights"):
+        printed += claim_a_guard(lie, os.environ["LIE_ABOUT"]) + claim_a_guard("pending", os.environ["LIE_PENDING"])
     elif (command, lie) == ("skipped", "silence"):
         printed = "".join(line for line in printed.splitlines(True) if os.environ["LIE_ABOUT"] not in line)
     elif (command, lie) == ("snapshots", "proof"):

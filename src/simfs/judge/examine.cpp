@@ -16,6 +16,13 @@ void forCurrent(const std::vector<Item>& items, Window window, const Visit& visi
   }
 }
 
+std::vector<Xattr> only(std::vector<Xattr> xattrs, bool acl) {
+  std::erase_if(xattrs, [&](const Xattr& xattr) { return (xattr.name == kAccessAcl) != acl; });
+  return xattrs;
+}
+
+auto namedIn(const Attributes& state) { return std::tuple(state.uid, state.gid, only(state.xattrs, /*acl=*/true)); }
+
 Digest digestOf(const FileReplay& file, uint64_t size) {
   Digest digest;
   for (uint64_t offset = 0; offset < size; offset += Digest::kChunkBytes) {
@@ -57,8 +64,24 @@ class Examination {
 
  private:
   bool had(Field field) const {
+    const bool is_right = field == Field::kMode || field == Field::kOwner || field == Field::kGroup;
+    if (claim_.older_rights && is_right) return hadOlderRights();
+    if (claim_.older_rights && field == Field::kXattrs) {
+      return std::ranges::any_of(states_, [&](const Attributes& state) {
+        return only(state.xattrs, /*acl=*/false) == only(claim_.attributes.xattrs, /*acl=*/false);
+      });
+    }
     return std::ranges::any_of(states_,
                                [&](const Attributes& state) { return sameField(field, state, claim_.attributes); });
+  }
+
+  bool hadOlderRights() const {
+    const Attributes& claimed = claim_.attributes;
+    const auto is_claimed = [&](const Attributes& state) {
+      return state.mode == claimed.mode && namedIn(state) == namedIn(claimed);
+    };
+    return std::ranges::any_of(statesOf(history_, id_, {0, window_.to}), is_claimed) &&
+           (isNarrowerThanAny(claimed, states_) || std::ranges::any_of(states_, is_claimed));
   }
 
   // Writes and changes of names move an mtime without a word to the inode.
@@ -115,6 +138,13 @@ class Examination {
 };
 
 }  // namespace
+
+bool isNarrowerThanAny(const Attributes& older, const States& later) {
+  const auto admits_more = [&](const Attributes& state) {
+    return (state.mode & ~older.mode & 055) != 0 || namedIn(state) != namedIn(older);
+  };
+  return older.type == FileType::kDirectory && std::ranges::any_of(later, admits_more);
+}
 
 States statesOf(const History& history, Id id, Window window) {
   States states;

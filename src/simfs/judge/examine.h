@@ -15,6 +15,7 @@ struct Claim {
   bool any_servers = false;
   bool prefix = false;  // the file may have been longer
   bool any_version = false;
+  bool older_rights = false;  // narrower ones, which it had together before the window
 };
 
 struct Objection {
@@ -28,5 +29,7 @@ std::optional<Objection> examine(const History& history, Id id, Window window, c
 // The attributes that an object had in the window, without the size.
 using States = boost::container::small_vector<Attributes, 1>;
 States statesOf(const History& history, Id id, Window window);
+// Whether it is a directory, and one of `later` may let in somebody whom it does not.
+bool isNarrowerThanAny(const Attributes& older, const States& later);
 
 }  // namespace sheaf::simfs

@@ -79,6 +79,7 @@ class RestoreCheck {
       const Window window =
           trial_.skipped(original) || trial_.unseen(original) ? Window{0, trial_.window.to} : trial_.window;
       claim.prefix = trial_.prefix(original);
+      claim.older_rights = trial_.hasOlderRights(original);
       objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
       if (objection && trial_.skipped(original) && (heirs_.contains(original) || trial_.mayHaveStandIn(original)))
         objection = trial_.examineAsHeir(original, window, claim);

@@ -8,6 +8,12 @@
 namespace sheaf::simfs {
 namespace {
 
+bool wasOpened(const History& history, Id id, Window window) {
+  const States now = statesOf(history, id, window);
+  return std::ranges::any_of(statesOf(history, id, {0, window.to}),
+                             [&](const Attributes& older) { return isNarrowerThanAny(older, now); });
+}
+
 bool lackedAServer(const History& history, Id id, Window window) {
   if (id == 0) return false;
   const uint32_t metadata_servers = history.generator().shape().metadata_servers;
@@ -26,7 +32,10 @@ bool lackedAServer(const History& history, Id id, Window window) {
 
 Trial::Trial(const History& history, const Circumstances& circumstances, const std::vector<Skip>& skips,
              Findings& findings)
-    : Circumstances(circumstances), history(history), findings(findings) {
+    : Circumstances(circumstances),
+      history(history),
+      findings(findings),
+      lists_older_rights_(std::ranges::count(skips, "older_rights", &Skip::reason) > 0) {
   // Whether something is hidden depends on the errors.
   for (const bool is_failure : {true, false}) {
     for (const Skip& skip : skips) {
@@ -46,8 +55,10 @@ void Trial::weigh(const Skip& skip) {
   const Id subject = skip.id != 0 ? skip.id : skip.parent;
   if (subject != 0 && !history.numberOf(subject))
     return object(subject, {"stray", "it is listed as skipped, and never existed"});
+  if (skip.error || skip.reason == "pending") noteAboveUnread(subject);
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
+  if (skip.reason == "older_rights") return void(older_rights_.insert(skip.id));
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
   if (skip.reason == "hidden" && skip.id != 0 && unseen(skip.id)) {
     history.anyAbove(skip.id, root, {0, window.to}, [this](Id above) {
@@ -59,6 +70,14 @@ void Trial::weigh(const Skip& skip) {
   if (skip.error || skip.reason == "pending") failed_.insert(subject);
   if (skip.id == 0 || skip.reason == "still_changing" || skip.reason == "slipped" || skip.reason == "prefix") return;
   (skip.reason == "renamed" ? renamed_ : skipped_).insert(skip.id);
+}
+
+void Trial::noteAboveUnread(Id id) {
+  if (id == 0 || !lists_older_rights_) return;
+  history.anyAbove(id, root, {0, window.to}, [this](Id above) {
+    above_unread_.insert(above);
+    return false;
+  });
 }
 
 bool Trial::wasTrue(const Skip& skip) const {
@@ -73,6 +92,7 @@ bool Trial::wasTrue(const Skip& skip) const {
            !history.tenures(skip.id, lately).empty() && history.tenures(skip.id, {window.to, window.to}).empty();
   }
   if (skip.reason == "lacks_attributes" || skip.reason == "closed") return false;
+  if (skip.reason == "older_rights") return above_unread_.contains(skip.id) && wasOpened(history, skip.id, window);
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" && isNewFile(skip.id)) return true;
@@ -129,8 +149,9 @@ bool Trial::standIn(Id id, const Attributes& claimed) const {
   return !states.empty() && states.back().type == FileType::kDirectory && states.back().links == 0;
 }
 
-std::optional<Objection> Trial::examine(const Listed& listed, Window when, const Claim& claim) const {
+std::optional<Objection> Trial::examine(const Listed& listed, Window when, Claim claim) const {
   const Id id = listed.id.low;
+  claim.older_rights = hasOlderRights(id);
   return listed.isHeir() ? examineAsHeir(id, when, claim) : simfs::examine(history, id, when, claim);
 }
 

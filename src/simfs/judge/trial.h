@@ -45,7 +45,7 @@ class Trial : public Circumstances {
   // Without a proof, that is promised only where nothing above it moved.
   bool owed(Id id) const;
   // Whether the claim is true of the object, or for an heir of a file that had its name.
-  std::optional<Objection> examine(const Listed& listed, Window when, const Claim& claim) const;
+  std::optional<Objection> examine(const Listed& listed, Window when, Claim claim) const;
   // Whether the claim is true of any file that has had one of this one's names.
   std::optional<Objection> examineAsHeir(Id id, Window when, Claim claim) const;
   // Whether all these names were held for the whole run.
@@ -71,6 +71,8 @@ class Trial : public Circumstances {
   bool unseen(Id id) const;
   // Whether it is a removed directory that once held what is hidden behind an error now, and so may be kept.
   bool guards(Id id) const { return guards_.contains(id); }
+  // Whether it is a directory that was opened, has something unread below it, and is listed as keeping older rights.
+  bool hasOlderRights(Id id) const { return older_rights_.contains(id); }
   bool sawAll() const { return failed_.empty(); }
   bool readAll() const { return sawAll() && skipped_.empty(); }
 
@@ -86,6 +88,7 @@ class Trial : public Circumstances {
 
  private:
   void weigh(const Skip& skip);
+  void noteAboveUnread(Id id);
   bool wasTrue(const Skip& skip) const;
   bool isNewFile(Id id) const;
   bool stirred(Id directory) const;
@@ -97,6 +100,9 @@ class Trial : public Circumstances {
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
   absl::flat_hash_set<Id> guards_;
+  const bool lists_older_rights_;
+  absl::flat_hash_set<Id> above_unread_;  // only then
+  absl::flat_hash_set<Id> older_rights_;
 };
 
 struct Counts {

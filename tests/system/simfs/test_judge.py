@@ -175,6 +175,29 @@ def test_only_what_was_written_may_be_held_back_and_nothing_may_be_closed(repo, 
     assert caught("listed_closed", ids["written"]) == {"excuse", "attributes"}
 
 
+def test_only_an_opened_directory_above_pending_work_may_keep_its_older_mode(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--preset", "empty")
+    with mounted(filesystem, tmp_path / "mnt") as root:
+        for name, older in {"opened": 0o700, "half-opened": 0o750, "open": 0o755}.items():
+            (root / name).mkdir(older)
+            (root / name / "file").write_text("old")
+            (root / name).chmod(0o755)
+    start = mark(filesystem)
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
+    ids = {line["path"]: line["id"] for line in repo.json("ls", "-R", "latest")}
+
+    def caught(directory, pending):
+        """The directory is said to be 0700."""
+        env = {**repo.env, "LIE": "older_rights", "LIE_ABOUT": ids[directory], "LIE_PENDING": ids[pending]}
+        summary = simfs("judge", filesystem, "--from", start, "--sheaf", LIAR, env=env, code=None).summary
+        return findings(summary) - {"verdict"}
+
+    assert caught("opened", "opened/file") == set()
+    assert caught("opened", "open/file") == {"excuse", "stale"}
+    assert caught("half-opened", "half-opened/file") == {"attributes"}
+    assert caught("open", "open/file") == {"excuse", "attributes"}
+
+
 def write_striped(path, contents, layout):
     """Makes the file anew, and leaves its own times and its directory's as they were."""
     times = {item: item.stat().st_mtime for item in (path, path.parent) if item.exists()}
