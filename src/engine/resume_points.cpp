@@ -50,7 +50,7 @@ void retire(Store& store, const std::vector<std::string>& keys) {
 struct Point {
   std::string key;
   Run run;
-  std::map<std::string, Bytes> terms;  // values of the ledger. The points of release 0.5.0 have none.
+  std::map<std::string, Bytes> terms;  // values of the ledger
 };
 
 std::optional<Point> readPoint(Workspace& workspace, const std::string& key) {

@@ -195,15 +195,18 @@ Bytes loadResult(Workspace& workspace, const Run& run) {
   return key.empty() ? run.result : workspace.sealer.open(key, workspace.store.get(key));
 }
 
+void requireLegible(const Run& run) {
+  if (run.legible()) return;
+  fail(Fault::kFailed,
+       "Sheaf {} began the open run {}, and this build of Sheaf {} keeps its runs in another form. Finish the run "
+       "with that release{}, or give it up with `sheaf abort {}`, which discards its work",
+       run.release, run.name, SHEAF_VERSION,
+       run.kind == "backup" ? " (its `sheaf abort --keep` publishes at once what is saved, to build on)" : "",
+       run.name);
+}
+
 Run withParameters(Workspace& workspace, Run run) {
-  if (!run.legible()) {
-    fail(Fault::kFailed,
-         "Sheaf {} began the open run {}, and this build of Sheaf {} keeps its runs in another form. Finish the run "
-         "with that release{}, or give it up with `sheaf abort {}`, which discards its work",
-         run.release, run.name, SHEAF_VERSION,
-         run.kind == "backup" ? " (its `sheaf abort --keep` publishes at once what is saved, to build on)" : "",
-         run.name);
-  }
+  requireLegible(run);
   run.parameters = loadParameters(workspace, run);
   return run;
 }

@@ -85,8 +85,9 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
 
 // However long they are, and of whatever revision.
 Bytes loadParameters(Workspace& workspace, const Run& run);
-// The run as a Job needs it, with its parameters however long they are. Throws, and names the release, if the run
-// is of another revision.
+// Throws if a live run is of another revision, and names its release and the ways on.
+void requireLegible(const Run& run);
+// The run as a Job needs it, with its parameters however long they are. It must be legible.
 Run withParameters(Workspace& workspace, Run run);
 
 // For the run that is about to be decided. A long result goes to the store, where it stays until the next prune.

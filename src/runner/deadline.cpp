@@ -136,11 +136,7 @@ RunReport finishWithoutSource(Runner& runner, const Run& run) {
 
 RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run) {
   if (run.kind != kBackupKind) fail(Fault::kUsage, "--keep is for backups, and {} is none", run.name);
-  if (!run.legible()) {
-    fail(Fault::kFailed,
-         "Sheaf {} began {}, and only its own `abort --keep` can publish that. Without --keep its work is discarded",
-         run.release, run.name);
-  }
+  requireLegible(run);
   if (loadStage(runner.workspace(), run).state.empty()) {
     fail(Fault::kFailed, "{} has saved nothing yet: give it up without --keep", run.name);
   }

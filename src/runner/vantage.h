@@ -57,9 +57,6 @@ void askLowerMounts(const std::string& directory, Vantage& vantage);
 // ones.
 void hearWitnesses(const std::string& directory, const Vantage* opener, Vantage& vantage);
 
-// Whether this process reaches some server of `opener` through another mount than that one did.
-bool hasOwnMountsOfServers(const Vantage& opener);
-
 struct Comparison {
   bool resumes = false;     // this is a command that takes the run up, and not one that joins
   bool crosses = false;     // the run works in the mounts below the root too

@@ -40,7 +40,6 @@ TEST(Handover, ReadsTheBytesOfRelease050) {
   EXPECT_EQ(read.holes_until, 10);
   EXPECT_FALSE(read.may_lack_names);
   EXPECT_TRUE(readHandover(snapshot).may_lack_names);
-  EXPECT_TRUE(readHandover(written({.began_by_older_rules = true})).may_lack_names);
 }
 
 TEST(Handover, GathersWhatRelease040KeptInTwoRecords) {

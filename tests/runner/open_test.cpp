@@ -209,16 +209,13 @@ TEST_F(OpenOrResume, RefusesTheRunOfAnotherRevisionByName) {
   });
 }
 
-// The tasks of merges have changed since.
-TEST(RunRevision, NoRunOfRelease040IsResumed) {
-  for (const char* kind : {"backup", "restore", "prune", "check", "copy"})
-    EXPECT_FALSE((sheaf::Run{.kind = kind, .revision = 4}).legible()) << kind;
-}
-
-// The filter's stages have changed their order, so it would leave some out.
-TEST(RunRevision, NoErasureOrExtractOfRelease050IsResumed) {
-  for (const char* kind : {"erase", "dry-erase", "extract"})
-    EXPECT_FALSE((sheaf::Run{.kind = kind, .revision = 5}).legible()) << kind;
+TEST(RunRevision, NoRunOfRelease060OrOlderIsResumed) {
+  const std::map<std::string, uint32_t> last = {{"backup", 6},  {"restore", 7}, {"erase", 6}, {"dry-erase", 6},
+                                                {"extract", 6}, {"prune", 5},   {"check", 5}, {"copy", 5}};
+  for (const auto& [kind, newest] : last) {
+    for (uint32_t revision = 0; revision <= newest; ++revision)
+      EXPECT_FALSE((sheaf::Run{.kind = kind, .revision = revision}).legible()) << kind << ' ' << revision;
+  }
 }
 
 TEST_F(OpenOrResume, KeepsLongParametersOutOfTheLedger) {

@@ -1,4 +1,4 @@
-"""Adds a release's open backup, and the simfs that it reads, to fixtures/open-runs: `open_run_fixture.py RELEASE`.
+"""Adds a repository with a release's open backup to fixtures/open-runs: `open_run_fixture.py RELEASE`.
 
 Run it with SHEAF_BIN naming that release's programs.
 """
@@ -22,14 +22,12 @@ def add_release(release: str, scratch: Path) -> None:
         repo("init")
         run = repo.start("backup", source, "--name", "open", "--jobs", 1, "--walkers", 1, "--max-ops", 30,
                          "--checkpoint-interval", 0.2)
-        wait_until(lambda: list(repo.path.glob("resume/*/[0-9]*")), "a resume point")
+        wait_until(lambda: any(line.get("saved") for line in repo.json("status")), "a saved file")
         run.process.send_signal(signal.SIGINT)
         assert 0 < run.wait(4).summary["files"] < FILES
     finally:
         source.stop()
-    for name in ("repository", "simfs"):
-        passing = shutil.ignore_patterns("reserve*", "~drafts", "log", "pid", "lock")
-        shutil.copytree(scratch / name, OPEN_RUNS / release / name, ignore=passing)
+    shutil.copytree(repo.path, OPEN_RUNS / release, ignore=shutil.ignore_patterns("reserve*", "~drafts", "lock"))
 
 
 if __name__ == "__main__":

@@ -31,7 +31,7 @@ struct tagged::Schema<Handover> {
     visit(optional(41), &Handover::rereads_when_met);
     visit(optional(42), &Handover::view_made);
     visit(optional(43), &Handover::view_since);
-    visit(optional(47), &Handover::covers);
+    // Release 0.6.0 wrote 47, for what lay beneath mounts.
     visit(optional(50), &Handover::opens);
   }
 };
@@ -181,7 +181,7 @@ void writeHandover(const Handover& handover, Snapshot& snapshot) {
   snapshot.handover.clear();
   Encoder out(snapshot.handover);
   tagged::put(out, handover);
-  snapshot.facts.revision = handover.began_by_older_rules ? kHolesRevision : kDebtsRevision;
+  snapshot.facts.revision = kDebtsRevision;
   for (const CarriedTable& each : kCarriedTables) {
     if (const Table& table = handover.tables.*each.field; !table.empty()) snapshot.tables[each.id] = table;
   }

@@ -3,7 +3,6 @@
 // What one night hands to the next, beside its catalog and notes. Only this file knows how a snapshot stores that,
 // which tables it carries, and what older releases left undone.
 
-#include "backup/run/cover.h"
 #include "backup/run/state.h"
 
 namespace sheaf {
@@ -52,7 +51,6 @@ struct Handover {
   bool stores_again = false;      // and stored again, for --full
   bool rereads_when_met = false;  // all that is left of `reread_until` was out of reach, so no night seeks it
   std::vector<LostNight> lost;
-  std::vector<Cover> covers;
   // If it has read a view of known age: when that was made, and the stamp above which all records are of it.
   std::optional<Time> view_made;
   uint64_t view_since = 0;
@@ -73,9 +71,6 @@ struct Handover {
     Table pages;
   };
   Carried tables;
-
-  // An older release began the run, so the next must still make up for that. RunFacts::revision tells it.
-  bool began_by_older_rules = false;
 
   // The rest follows from how the snapshot was made, and is not written.
   bool may_lack_names = false;  // that no log or list will bring back

@@ -185,9 +185,6 @@ enum class BackupTask : uint8_t {
   // seal/twins
   kWriteTwins = 216,
 
-  // seal/covers
-  kCheckCovers = 218,
-
   // night/unplaced_mounts
   kMarkUnplaced = 219,
 

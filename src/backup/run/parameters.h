@@ -2,8 +2,6 @@
 
 // What a backup is asked to do. Its run keeps that in the ledger.
 
-#include <set>
-
 #include "backup/run/change_list.h"
 #include "format/snapshot.h"
 #include "source/view.h"
@@ -11,12 +9,6 @@
 namespace sheaf {
 
 constexpr const char* kBackupKind = "backup";
-
-struct Ownership {
-  uint32_t user = 0;
-  uint32_t group = 0;
-  auto operator<=>(const Ownership&) const = default;
-};
 
 // Fixed when the run is opened.
 struct BackupParameters {
@@ -54,9 +46,6 @@ struct BackupParameters {
   std::optional<Time> stops_at;  // as the opening command saw it. It only orders the work.
   Bytes bearings;                // for SourceOptions, if the source could not be opened without
   Bytes birth;                   // SourceInfo::birth
-  // Only in the processes of `join`, and if their mounts may map owners in their own way: those that need no question
-  // (backup/run/owners.h).
-  std::optional<std::set<Ownership>> sure_owners;
 };
 
 }  // namespace sheaf

@@ -50,10 +50,9 @@ struct BackupState {
   Counters before_audit;
   uint32_t climbs = 0;  // stages that have passed the sums on, since the last audit
   ProjectCounts projects;
-  std::vector<LostNight> lost;       // while `~lost` is written; the last is tonight
-  SnapshotInfo result;               // in the last stage
-  bool began_by_older_rules = true;  // as a run of release 0.5.0, whose state ends before this field
-  bool lacks_history = false;        // the source has snapshots, but damage hides what they hold
+  std::vector<LostNight> lost;  // while `~lost` is written; the last is tonight
+  SnapshotInfo result;          // in the last stage
+  bool lacks_history = false;   // the source has snapshots, but damage hides what they hold
 
   // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
   bool in(std::string_view part) const { return cursor.row.starts_with(part); }

@@ -10,8 +10,8 @@ namespace sheaf {
 // kFormerNamesTable and its objects kFormerObjectsTable.
 struct FormerSnapshot {
   ObjectId root;
-  bool is_reusable = true;           // kReusableTable has its objects, as it does until the run starts over
-  std::optional<SnapshotInfo> info;  // release 0.5.0 did not note it
+  bool is_reusable = true;  // kReusableTable has its objects, as it does until the run starts over
+  std::optional<SnapshotInfo> info;
 };
 
 // See backup/night/reread.h.

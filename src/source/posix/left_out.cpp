@@ -19,7 +19,7 @@ Bytes anchorOf(const Node& directory, ByteView name, bool is_subvolume, bool is_
 }
 
 LeftOut::LeftOut(const Node& view_root, const View& view)
-    : subvolumes_(view.subvolumes), snapshots_(view.snapshots), anchors_(view.anchors), mounts_(view.mounts) {
+    : subvolumes_(view.subvolumes), snapshots_(view.snapshots), anchors_(view.anchors) {
   for (const Bytes& path : view.mounts) {
     // The view may have a mount of its own there.
     const Node placeholder = view_root.openBeneath(path, O_PATH);

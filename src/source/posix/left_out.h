@@ -20,7 +20,6 @@ class LeftOut {
   LeftOut(const Node& view_root, const View& view);
 
   // Paths are from the root. These are also of the mounts that lie on others.
-  const std::vector<Bytes>& mounts() const { return mounts_; }
   bool has(ByteView path) const { return paths_.contains(path); }
   // Whether the path leads to one, or into it.
   bool holds(ByteView path) const;
@@ -43,7 +42,6 @@ class LeftOut {
   std::map<Bytes, bool> subvolumes_;
   std::vector<Bytes> snapshots_;
   std::map<Bytes, Bytes> anchors_;
-  std::vector<Bytes> mounts_;
   Node live_;
   bool is_local_ = false;
 };

@@ -151,17 +151,7 @@ def test_nobody_reads_through_a_shared_mount_what_the_source_kept_from_them(repo
         print("night of", root, name, options)
         uncapped = (*ONE_JOB, "--max-ops", 0, "--max-rate", 0)
         command = (root, "--name", name, "--cross-mounts", *uncapped, *options)
-        may_be_covered = seed % 3 == 1 and root == top and bool(repo.json("snapshots"))
-        result = repo("backup", *command, "--json", code=None if may_be_covered else 0)
-        summary = result.summary
-        # The bound `home` covers its own files, which change. A file that has gone may have moved there.
-        if result.code != 0:
-            assert (result.code, summary["verdict"]) == (3, "partial")
-            assert [summary[lack] for lack in ("out_of_reach", "errors", "unproved", "pending")] == [1, 0, 0, 0]
-            listed = repo("skipped", summary["snapshot"]).stdout.splitlines()
-            assert any("home" in line and "may cover files which have gone" in line for line in listed), listed
-            summary = repo.backup(*command)
-        return summary["snapshot"]
+        return repo.backup(*command)["snapshot"]
 
     def check(newest, is_last=False):
         """All that is read stays in the kernel's cache, for the next user and the next night."""

@@ -147,13 +147,6 @@ def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected, rele
     assert sheaf("status", "--json", code=None).lines("status")[0]["run"] == run["run"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only 0.3.0 can publish its own open run")
-@pytest.mark.parametrize("expected", ["release-0.3.0"], indirect=True)
-def test_what_its_open_run_has_saved_can_be_published(sheaf, expected):
-    sheaf("abort", "--keep", code=None)
-    assert "open" in [line["source"] for line in sheaf.json("snapshots")]
-
-
 @pytest.mark.parametrize("expected", ["release-0.2.0", "release-0.4.0"], indirect=True)
 def test_a_file_is_erased_from_it(sheaf, expected, tmp_path):
     sheaf("abort", code=None)

@@ -1,44 +1,48 @@
-"""A backup that the last release has left open loses nothing to the upgrade."""
+"""A backup that an older release has left open is refused whole, and the message has the ways on."""
 
-import json
 import shutil
 
 import pytest
 
-from open_run_fixture import FILES, OPEN_RUNS
-from programs import BIN, Sheaf, run
+from open_run_fixture import OPEN_RUNS
+from programs import Sheaf
 from runs.test_joiners import ONE
+from trees import write
+
+pytestmark = pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
 
 
 @pytest.fixture
-def old(owned, tmp_path):
-    shutil.copytree(OPEN_RUNS / "0.5.0", tmp_path / "old")
+def old(owned, tmp_path, release):
+    shutil.copytree(OPEN_RUNS / release, tmp_path / "old/repository")
     return owned(Sheaf, tmp_path / "old/repository")
 
 
-@pytest.mark.parametrize("ledger_lost", [False, True])
-def test_it_is_resumed(old, private_network, tmp_path, ledger_lost):
-    [status] = old("status", "--json", code=None).lines("status")
-    if ledger_lost:
-        shutil.rmtree(old.path / "ledger")
-        old("rebuild-ledger")
-    old.prefix = private_network
-    source = run(*private_network, BIN / "simfs", "up", tmp_path / "old/simfs").stdout.splitlines()[-1]
-    try:
-        old("limit", "--max-ops", 0)
-        summary = old.backup(source, "--name", "open", *ONE)
-        assert old.json("snapshots")[0]["id"] == status["run"]
-        assert (summary["verdict"], summary["files"]) == ("complete", FILES)
-        old("diff", status["run"], source)
-    finally:
-        run(*private_network, BIN / "simfs", "down", tmp_path / "old/simfs", code=None)
-    old("check", "--read-data")
-    assert "evidence" in json.loads((old.path / "config").read_text())["features"]["read"]
+@pytest.fixture
+def backup(tmp_path):
+    return "backup", write(tmp_path / "tree/file").parent, "--name", "open", *ONE
 
 
-def test_what_it_has_saved_is_published_without_the_source(old):
+def test_it_stays_as_that_release_needs_it(old, backup, release):
     [status] = old("status", "--json", code=None).lines("status")
+
+    def needed():
+        files = [path for path in old.path.rglob("*") if path.is_file()]
+        return {path: path.read_bytes() for path in files if status["run"] in str(path) or "backup-open" in str(path)}
+    before, config = needed(), (old.path / "config").read_bytes()
+    for command in (backup, ("join",), ("abort", "--keep")):
+        refusal = old(*command, code=1).stderr
+        assert f"Sheaf {release} " in refusal and "`sheaf abort backup-open`" in refusal
+        assert "with that release" in refusal and (release == "0.5.0" or "`sheaf abort --keep`" in refusal)
     old("prune")
-    [kept] = old("abort", "--keep", "--json").lines("aborted")
-    assert kept["snapshot"] == status["run"] and kept["files"] >= status["saved"] > 0
+    assert before and needed() == before and (old.path / "config").read_bytes() == config
+
+
+@pytest.mark.parametrize("way", ["abort", "rebuild-ledger"])
+def test_a_new_backup_follows_once_it_is_given_up(old, backup, way):
+    if way == "rebuild-ledger":
+        shutil.rmtree(old.path / "ledger")
+    old(way)
+    assert old(*backup, "--json").summary["files"] == 1
+    old("prune")
     old("check", "--read-data")
