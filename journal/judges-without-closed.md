@@ -15,7 +15,7 @@ A backup no longer alters rights. This page lists what each check lost and gaine
 
 **Older rights.** A directory that was opened may keep its older rights while older entries lie below it. `simfs judge` and the oracle of mounts accept that only if it is listed as `older_rights`, really had those rights, has wider ones now, and has something pending or unreadable below it. Each has a test with a planted fault for each condition.
 
-The seasons compare exactly, and never had an excuse. A directory that was never read is still root's and 0700, and must be listed.
+The seasons did not look at the rights in a snapshot that is not `complete`. Now each entry needs a mode and owner that something with its contents had. A directory that was never read is still root's and 0700, and must be listed.
 
 ## Secrets in `Oracle`
 

@@ -22,7 +22,7 @@ from typing import Callable, Collection
 
 from mounts import Local, SimfsMount
 from programs import BIN, PASSWORD, Background, Line, Result, Simfs, simfs
-from season_tree import MARKER, Inventory, Tree, differences, inventory
+from season_tree import MARKER, Inventory, Tree, differences, inventory, with_new_rights
 from servers import Etcd, Minio
 
 WITH_JOBS = ("backup", "restore", "prune", "check", "copy", "verify")
@@ -142,6 +142,8 @@ class Season:
     def judge(self, snapshot: Line, oldest_look: str | None) -> None:
         code, got = self.restore(snapshot["id"])
         self.restored[snapshot["id"]] = got
+        if not self.options.old:  # which may have altered rights
+            assert not (wrong := with_new_rights(got, [tree for _, tree in self.nights])), f"wrong rights: {wrong[:5]}"
         if snapshot["verdict"] == "complete":
             # These lists name nothing, so only the rolling rescan finds a change.
             since = snapshot["time"] if snapshot["mode"] != "list" else oldest_look

@@ -53,6 +53,14 @@ def differences(one: Inventory, other: Inventory) -> list[str]:
     return [path for path in sorted(one.keys() | other.keys()) if one.get(path) != other.get(path)]
 
 
+def with_new_rights(got: Inventory, trees: list[Inventory]) -> list[str]:
+    """The entries whose mode and owner nothing with those contents has had. A directory may never have been read."""
+    def rights(entry: dict[str, Any]) -> tuple[object, ...]:
+        return entry.get("data"), entry["mode"], entry["owner"]
+    ever = {rights(entry) for tree in trees for entry in tree.values()} | {(None, stat.S_IFDIR | 0o700, (0, 0))}
+    return [path for path, entry in got.items() if rights(entry) not in ever]
+
+
 class Tree:
     """Its sizes lie around those at which a file is stored or read in another way."""
 
