@@ -13,7 +13,7 @@ from programs import run
 
 FIXTURES = Path(__file__).parents[2] / "fixtures"
 FORMAT_1_RELEASES = ["release-0.1.0", "release-0.2.0"]
-FORMAT_2_RELEASES = ["release-0.3.0", "before-0.4.0", "release-0.4.0", "release-0.5.0"]
+FORMAT_2_RELEASES = ["release-0.3.0", "before-0.4.0", "release-0.4.0", "release-0.5.0", "release-0.6.0"]
 
 
 @pytest.fixture(params=["format-1", *FORMAT_1_RELEASES, *FORMAT_2_RELEASES])
@@ -34,7 +34,8 @@ def format_of(sheaf):
 
 
 def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
-    assert list(sheaf.path.glob("moved/*/*/*")) and list(sheaf.path.glob("snapshots/*/*.forgotten"))
+    moved_packs = [*sheaf.path.glob("moved/*/*/*"), *sheaf.path.glob("pack-layers/*")]
+    assert moved_packs and list(sheaf.path.glob("snapshots/*/*.forgotten"))
     assert [line["id"] for line in sheaf.json("snapshots") if line["verdict"] == "complete"] == list(expected)
     assert sheaf("check", "--read-data", "--json").summary["verdict"] == "sound"
     assert "password" in sheaf("snapshots", env={"SHEAF_PASSWORD": "wrong"}, code=1).stderr
