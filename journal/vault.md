@@ -24,6 +24,18 @@ Two first guesses were wrong.
 - **That an unchanged file keeps its place.** The benchmark's first run raised the alarm with 35% of the files, where it had rewritten 1.6%. A file under 2 KiB has no digest, so it is stored anew whenever it is read again, as a young one is.
   Trusting an equal size and mtime would let ransomware through that keeps both. Reading all of them would read the whole vault after a `chmod -R`. So each task reads 32 such pairs at random, and counts all as dropped if one differs.
 
+**The same bytes in a new inode** raised the alarm in 0.6.0, since the count went by ids. Rebalancing half the files stored 1,540 bytes, and counted as 50% gone.
+
+| Option | Why not, or why |
+|---|---|
+| Count the places that any file still refers to | It needs a table sorted by place, and so a stage. One decoy file could also refer to everything. |
+| Believe the new file's digest | The origin can copy it |
+| Look up a sample of the files that are gone | A night that deletes some and rebalances others would need an estimate |
+| **Look up each name that a file has left, and count what is there as its version** | The same test of places and the same samples then judge it |
+
+That is a lookup or two for each file that is gone, in each new snapshot, and none for one that is changed in place. It tries the same directory, and then the one with that directory's path. It was not measured at scale.
+Small files are stored anew under a new id. Equal digests now choose which of them are sampled, where both have one, so a copy with a new mtime passes too.
+
 The hold is placed before the next snapshot is published. Every later pull exits with 3 as well, since the one that raised it may have been killed before it could tell.
 
 ## Refusing

@@ -1,4 +1,5 @@
 #include "base/warnings.h"
+#include "browse/snapshot_reader.h"
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "upkeep/copy/admission.h"
@@ -147,6 +148,34 @@ TEST(Vault, AFileWithoutContentsOrWithoutANameCountsAsDroppedToo) {
       vault.pull(origin);
       EXPECT_THAT(vault.held(), ElementsAre(last_good));
     });
+  }
+}
+
+TEST(Vault, AFileUnderANewIdIsDroppedUnlessTheVaultFindsItsBytesThere) {
+  for (const size_t size : {500, 5000}) {
+    for (const bool is_scrambled : {false, true}) {
+      playWithOneNight([&](Origin& origin, Vault& vault, const std::string&) {
+        for (uint64_t file = kFiles; file < 2 * kFiles; ++file) origin.write(file, size);
+        const std::string last_good = origin.night();
+        vault.pull(origin);
+        SegmentCache cache(origin.store, origin.repository.sealer());
+        SnapshotReader before(cache, origin.repository.load(origin.newest()));
+        // They keep their sizes, times and digests.
+        for (uint64_t file = kFiles; file < 2 * kFiles; ++file) {
+          ObjectRecord record = before.requireRecord({2, file});
+          if (is_scrambled) record.content = before.requireRecord({2, kFiles + (file + 1) % kFiles}).content;
+          const ObjectId id{3, file};
+          origin.put(kObjectsTable, recordKey({2, file}), {}, /*deleted=*/true);
+          origin.put(kObjectsTable, backlinkKey({2, file}, Site::kRoot, Site::nameOf(file)), {}, /*deleted=*/true);
+          origin.put(kObjectsTable, recordKey(id), encodeRecord(record));
+          origin.put(kObjectsTable, backlinkKey(id, Site::kRoot, Site::nameOf(file)), {});
+          origin.put(kNamesTable, nameKey(Site::kRoot, Site::nameOf(file)), encodeName({id, FileType::kRegular}));
+        }
+        origin.night();
+        vault.pull(origin);
+        EXPECT_EQ(vault.held(), is_scrambled ? std::multiset{last_good} : std::multiset<std::string>());
+      });
+    }
   }
 }
 

@@ -3,7 +3,7 @@
 // A vault's alarm. If a new snapshot has dropped much of what the source's head had, the head is held, and so is the
 // last snapshot before that one. Each is held before the next is published, and until a person releases it. The count
 // is made in the vault's own catalogs, and goes by where the contents lie, since the origin can make up sizes, times
-// and digests.
+// and digests. A file is known by its id, and by its paths where it has left those.
 //
 // Small steps add up, so new snapshots are also compared with a *baseline* from about a week before, which is held if
 // they have dropped kWeeksFactor times as much of that.
@@ -31,10 +31,13 @@ struct Drops {
   void add(const Drops& more);
 };
 
+// Reads one of the compared snapshots, by its place.
+using ComparedSnapshots = std::function<Snapshot(size_t place)>;
+
 // Runs a task whose state is a VersionRange of one source. The head has the first place, and the `later` snapshots
 // those after it.
 Drops countDrops(Repository& vault, SegmentCache& cache, const Task& task, size_t first_place, size_t later,
-                 Step& step);
+                 const ComparedSnapshots& load, Step& step);
 
 struct Alarm {
   std::string snapshot;  // the first that has dropped too much

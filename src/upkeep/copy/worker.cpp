@@ -50,6 +50,7 @@ class CopyWorker final : public Worker {
         unfetched_(services.cache, tableOf(stage.tables, kUnfetched)),
         catalogs_(origin_, origin_cache_, destination, stage, services),
         listed_(services.cache, tableOf(stage.tables, kListed)),
+        manifests_(services.cache, tableOf(stage.tables, kManifests)),
         shelves_(shelvesOf(decode<State>(stage.state).snapshots)),
         comparisons_(comparisonsOf(decode<State>(stage.state))),
         all_read_(counter(stage.counters, kCatalogsUnread) == 0),
@@ -265,7 +266,11 @@ class CopyWorker final : public Worker {
     if (range.shares.empty()) return;
     const size_t place = SnapshotSet(range.shares.front().snapshots).places().front();
     const auto& [first, comparison] = *std::prev(comparisons_.upper_bound(place));
-    const Drops drops = countDrops(destination_, services_.cache, task, first, comparison.later.size(), step);
+    const auto load = [&](size_t compared) {
+      return compared == first ? destination_.load(comparison.head)
+                               : decode<Snapshot>(manifests_.get(comparison.later.at(compared - first - 1)).value());
+    };
+    const Drops drops = countDrops(destination_, services_.cache, task, first, comparison.later.size(), load, step);
     step.put(kDrops, comparison.key() + randomName(), encode(drops));
   }
 
@@ -284,6 +289,7 @@ class CopyWorker final : public Worker {
   TableReader unfetched_;
   CatalogCopier catalogs_;
   TableReader listed_;
+  TableReader manifests_;
   std::vector<uint32_t> shelves_;
   std::map<size_t, Comparison> comparisons_;
   bool all_read_;
