@@ -47,17 +47,40 @@ Now the copy remembers the chosen versions and pieces, and the pieces that some 
 
 | A file with | Inside the selection | Outside |
 |---|---|---|
-| Contents that no name has kept | Left out | **The source is refused** |
+| Contents that no name has kept | Left out | Left out, as [a guess](#guesses) |
 | An erased version, whose contents were kept or are none | Left out | Arrives |
 | New contents | Arrives, but for a link to a file outside | Arrives |
 
 None of this runs once the origin has erased the same from all snapshots in which the copy found it. What the origin carries on then was meant to stay, also if it has forgotten the night that showed the move.
 
-**Why one refusal is left.** Ann is handed a folder, the copy erases its old path, and then a backup sees the move. Or the copy erases, and then the folder is moved. The copy gets the same rows from both: a ctime may be later for any reason. The first history wants the files, and the second must not get the bytes. To leave them out would cost Ann her second copy, with exit code 0.
-The refusal ends the run as any other does, so it holds up no other source and no prune.
+**Why one row is a guess.** Ann is handed a folder, the copy erases its old path, and then a backup sees the move. Or the copy erases, and then the folder is moved. The copy gets the same rows from both: a ctime may be later for any reason. The first history wants the files, and the second must not get the bytes.
+Release 0.6.0 refused the source, since to leave them out would have cost Ann her second copy with exit code 0. That cost everybody else theirs.
 
 **Tried in thought.** Marks of kept backlinks, each with a time, instead of the search by path. They would save a pass. But a directory that moves changes none of the rows below it, and a `chown` changes no backlink.
 
 `test_drawn_erasures.py` draws all of this. It passed 48 seeds, and the build before this change failed the first six. The simulator's `erasures` ends with such a pull, under faults.
 
 It showed how much hangs on the clocks. If the copy's is hours ahead of the origin's, the next night passes for one from before the erasure. New work at the erased path then stays out until it is edited, or `--full` stores it anew. The origin's sequence numbers would not help, since a copy that is behind does not know them.
+
+## Guesses
+
+**The problem** was listed as one of clocks, and needs no wrong clock. A copy erases `/guest` while a night of its origin is open, and the next guest's file gets into that night. Three nights later the copy still lacked it, and each pull was `complete`.
+No exact answer exists: a secret written just before the erasure, and new work just after it, give the copy the same rows. So the pull keeps it out, and must say that it has guessed.
+
+| When a pull is `partial` | Verdict |
+|---|---|
+| Whenever it leaves anything out | In a trial it broke 16 tests, and the manual's own procedure. |
+| Whenever a pass leaves anything out, and knows some guess | 10 lines in that trial. But one guess that is long over makes every pull partial while the origin keeps what `erase` chose. |
+| Sift once without guesses, count, and start again | Exact also for late nights, but writes each catalog twice for as long as a guess is remembered. Not built. |
+| **A second round of passes, which alone follows the guesses** | What it finds, no `erase` has chosen. It writes only if it finds something, and is not planned if there are no guesses. |
+
+The search of a late night counts as a guess even if it finds only what `erase` had. That is one partial pull. To take those out first would cut the ties that `--everywhere` follows.
+
+**Accepting.** A repetition of the erasure stores the list of the guesses' keys, also if it finds nothing. To rename the parts would let a listing that lags show neither name, and the bytes come back. To store a new receipt would write all catalogs, and make more nights late.
+A file that has moved out is remembered by its id, so to accept one accepts no later one.
+
+**Two mistakes.**
+- At first all that a pull remembered was a guess, also the pieces that a late night had *kept*. The first round did not know those, and took a file that had been handed over. An older test found it.
+- The drawn test found a second round that took a directory with no guess below it. The first round should have: a file of an earlier erasure had kept it, since that pass ran last. So in 0.6.0 the directory's name came back. The earlier erasures now run before each pass for `--keep-elsewhere`.
+
+The drawn test and the simulator work out each pull's verdict from their own models, and fail for a 3 too many as for one too few. Both at first took an entry for erased by its id. But an origin that has erased a link stores its rows anew, and only a guess still knows that one.

@@ -14,6 +14,10 @@ Below a directory that is unlisted, hidden or pending, no record is marked as ol
 
 Now each pulled snapshot notes a digest of the contents that it lacks. The one before is held unless it has the same digest. So a file that is mended while others stay damaged costs a needless hold. To look each file up in the copy's head would not tell what a replaced file, or one in `~lost`, was called there.
 
+**A copy of that copy** saw a sound snapshot in which the file was merely unread. It overwrote the digest with its own, and a vault takes no holds. So it forgot the last sound version, with exit code 0.
+It now adds its origin's digest to its own. A hacked origin can cause holds that way, so each pull that brings such a snapshot names them and exits with 3. The hold's reason has lost its count, which no snapshot stores.
+The note that a snapshot was sifted is handed on too. Without it, the mended contents would add to a pack that the second copy has in part, which it takes for tampering.
+
 **Not chosen.** The backup could drop such a copy. But it may be mended, and one bad chunk would cost all others of a file that nobody can read.
 
 **What it costs.** While the damage lasts, each pull plans twice, and writes that source's catalog whole. The copy's new snapshots lack the file's sound chunks too.

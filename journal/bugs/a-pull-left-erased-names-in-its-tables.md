@@ -10,6 +10,8 @@
 
 **Not chosen.** Digests as the tables' keys. The rewriting reads them in the order of the names, and the catalogs between two passes and the tasks' ranges have names too.
 
-**Left.** A pull that is stopped, or that needs over ten seconds for the removal, leaves some to the next prune. A bucket that keeps versions keeps these too, and there `erase` never exits with 0.
+**A run that never concludes** kept them until the next prune, if it was aborted or replaced. One that was resumed did not. Now `abort` removes them, and so does each pull for the run before, also if that had run out of its ten seconds. Segments that are copies stay, since a run that is given up may have published some. A run of an older release is left to prune, since its copies may have other names.
 
-**Test.** `test_the_tables_of_a_pull_keep_no_erased_name`.
+**Left.** The ledger knows only the last run, so a pull that is killed just as it replaces one leaves that one's to the next prune. A bucket that keeps versions keeps these too, and there `erase` never exits with 0.
+
+**Tests.** `test_the_tables_of_a_pull_keep_no_erased_name`, `test_a_pull_that_is_given_up_keeps_no_erased_name`.

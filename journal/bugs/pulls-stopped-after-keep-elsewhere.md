@@ -6,7 +6,7 @@
 
 **Cause.** The copy kept no record of such an erasure, and judged by the two snapshots' counts whether the origin had erased as much. Those counts also differ by what other erasures have left out.
 
-**Fix.** It [remembers, and sifts by the path or the owner](../sifted-pulls.md#with---keep-elsewhere). That page has the one case that is still refused, and why. Counts are now compared only after an erasure by release 0.5.0, less what later erasures took from the copy alone.
+**Fix.** It [remembers, and sifts by the path or the owner](../sifted-pulls.md#with---keep-elsewhere). A file that then gets a name elsewhere still stopped the pulls in 0.6.0. It is now left out as [a guess](../sifted-pulls.md#guesses). Counts are now compared only after an erasure by release 0.5.0, less what later erasures took from the copy alone.
 
 **The same mistake elsewhere.** An erasure with no option remembered what it found in a late extract. So a file that had once lain at the path, in a night that the copy had forgotten, was left out of all later snapshots under its new name.
 

@@ -62,6 +62,11 @@ void findWhatIsLeft(Repository& origin, Repository& copy, const std::string& sou
   outcome.declined = std::move(left.declined);
   outcome.refusals.merge(left.refusals);
   outcome.passed_over = snapshotsPassedOver(origin, copy, source);
+  std::set<std::string> lacking;
+  for (const SiftedSnapshot& each : outcome.sifted) {
+    if (each.lacksLastCopies() && lacking.insert(each.info.source).second)
+      std::ranges::move(holdsForLastCopies(copy, each.info.source), std::back_inserter(outcome.last_sound));
+  }
   if (isSet(copy.store(), kVaultSetting)) outcome.alarms = standingAlarms(copy, copy.listing(source));
 }
 
@@ -114,6 +119,15 @@ class Pull {
     return due;
   }
 
+  // The ledger knows only the last run, so that is tidied before another takes its place, if it has ended by then.
+  OpenedRun open(const CopyParameters& parameters) {
+    const std::optional<Run> last = findRun(runner_.workspace(), kCopyKind);
+    if (last && !last->live()) removeScratchOfEnded(copy_, *last);
+    OpenedRun opened = runner_.open({kCopyKind, kCopyKind, encode(parameters), {}, {}, request_.limits});
+    if (last && last->id == opened.replaced) removeScratchOfEnded(copy_, *last);
+    return opened;
+  }
+
   // Returns why nothing was taken, if that may be the fault of one source.
   std::optional<std::string> take(const std::string& source) {
     for (uint64_t& allowed = request_.guards.most_new_bytes;; holdDueSnapshots(source)) {
@@ -123,7 +137,7 @@ class Pull {
                                       .source = source,
                                       .guards = request_.guards,
                                       .inventory = approachTo(from.location).inventory};
-      const OpenedRun opened = runner_.open({kCopyKind, kCopyKind, encode(parameters), {}, {}, request_.limits});
+      const OpenedRun opened = open(parameters);
       applyLimits(runner_.workspace(), opened, request_.limits);
       const auto due = [&] { return admitSnapshots(origin_, copy_, source).snapshots; };
       const std::vector<SnapshotInfo> planned = due();
@@ -152,7 +166,6 @@ class Pull {
       const bool too_much = counter(own, kTooMuchNew) > 0;
       if (!too_much && allowed != UINT64_MAX) allowed -= std::min(allowed, counter(own, kNewBytes));
       if (opened.outdated) continue;
-      outcome_.refusals.merge(refusalsIn(report().run.result));
       if (!too_much) return std::nullopt;
       return fmt::format("it has {} bytes of new contents, and --max-new leaves room for {}", counter(own, kNewBytes),
                          allowed);
@@ -171,7 +184,9 @@ class Pull {
 
   // It knows only the snapshots that the copy had when it began, so it may not go on after another.
   bool giveUpFailedRun() {
-    if (report().exit != Exit::kComplete && !runner_.abandon(report().run)) return false;
+    if (report().exit == Exit::kComplete) return true;
+    if (!runner_.abandon(report().run)) return false;
+    removeScratchOfEnded(copy_, report().run);
     report().exit = Exit::kComplete;
     return true;
   }
@@ -211,7 +226,6 @@ CopyOutcome reviewJoinedCopy(Repository& copy, const RunReport& report) {
   const std::unique_ptr<Repository> origin = openOrigin(parameters, copy.access().key);
   CopyOutcome outcome{report};
   noteResult(report.run.result, outcome);
-  outcome.refusals = refusalsIn(report.run.result);
   std::vector<SnapshotInfo> due = admitSnapshots(*origin, copy, parameters.source).snapshots;
   if (counter(report.run.counters, kTooMuchNew) > 0) {
     for (const SnapshotInfo& info : due) outcome.refusals[pulledWith(info)] = "this run has more than --max-new allows";

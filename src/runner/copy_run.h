@@ -25,6 +25,7 @@ struct CopyOutcome {
   std::map<std::string, DamagedSnapshot> damaged;  // by id: those that this pull has left out
   bool is_behind = false;                          // it has no later one than some of those
   std::vector<SiftedSnapshot> sifted;
+  std::vector<Hold> last_sound;        // of the snapshots that may have the files whose last copies those lack
   std::vector<SnapshotInfo> declined;  // extracts that could undo an erasure
 };
 

@@ -72,7 +72,10 @@ GivenUp giveUpRun(Repository& repository, Runner& runner, const Run& run) {
     if (!abandoned) fail(Fault::kFailed, "{} has just ended, or is about to", run.name);
   };
   run.kind == kRestoreKind ? giveUpRestore(repository, runner.workspace(), run, abandon) : abandon();
-  if (run.kind == kCopyKind) releaseHoldsOfCopy(repository, runner.workspace(), run);
+  if (run.kind == kCopyKind) {
+    releaseHoldsOfCopy(repository, runner.workspace(), run);
+    removeScratchOfEnded(repository, run);
+  }
   if (livesInRepository(run)) regainReserve(repository.store());
   return {.log = backup ? releaseUnusedLog(repository, *backup) : std::nullopt};
 }

@@ -125,6 +125,12 @@ class Checker:
                            for night in self.requests("backup"))
         return False
 
+    def may_guess(self, pull: Line) -> bool:
+        """Whether the vault has erased something that its origin may still have had."""
+        return any(erasure["began"] < pull["ended"] and not any(
+            (line["repo"], line["serials"]) == ("origin", erasure["serials"]) and line["at"] < erasure["began"]
+            for line in self.of["erased"]) for erasure in self.requests("erase", "vault"))
+
     def may_fail(self, asked: Line) -> bool:
         said = asked["said"]
         return bool(asked.get("unchecked") or self.has_cause_to_refuse(asked)
@@ -143,6 +149,10 @@ class Checker:
                 yield f"crash: {who} died of signal {-code}"
             elif command == "backup" and code >= 0 and (code == 0) != (summary.get("verdict") == "complete"):
                 yield f"verdict: {who} exits with {code}, and is {summary.get('verdict')}"
+            elif command == "copy" and code in (0, 3) and (code == 0) != (summary.get("verdict") == "complete"):
+                yield f"verdict: {who} exits with {code}, and is {summary.get('verdict')}"
+            elif "a pull has chosen" in asked["said"] and (code == 0 or not self.may_guess(asked)):
+                yield f"verdict: {who} exits with {code}, and has guessed what to leave out"
             elif any(summary.get(kind) for kind in ("damaged", "failed", "unread", "overwritten")) or (
                     command == "check" and summary.get("problems")):
                 yield f"damage: {who} says {asked['lines'][:2]}"

@@ -222,6 +222,11 @@ def exit_with_0_too_early(checker: "Checker") -> None:
     next(asked for asked in checker.requests("backup") if asked["code"] == 4)["code"] = 0
 
 
+@brings("verdict")
+def guess_without_an_erasure(checker: "Checker") -> None:
+    refuse(checker, "copy", "a pull has chosen some").update(code=3, lines=[{"type": "summary", "verdict": "partial"}])
+
+
 @brings("excuse")
 def list_an_error_without_a_cause(checker: "Checker") -> None:
     next(line for _, line in checker.answers("backup", "summary")

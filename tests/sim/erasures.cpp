@@ -36,6 +36,25 @@ std::set<ObjectId> lacking(const SnapshotRows& whole, const SnapshotRows& left) 
   return ids;
 }
 
+// What a pull knows each object by: its stored contents, and its very rows. Its names count only if it has no contents.
+using Marks = std::map<ObjectId, std::set<Bytes>>;
+
+bool isBare(const ObjectRecord& record) { return record.content.size == 0 && record.data != ObjectRecord::kChunked; }
+
+void addMarks(Repository& repository, const SnapshotInfo& info, Marks& marks) {
+  SegmentCache cache(repository.store(), repository.sealer());
+  TableReader objects(cache, tableOf(withLost(repository.load(info)).tables, kObjectsTable));
+  bool is_bare = false;
+  for (Cursor rows = objects.scan({}); rows.row() != nullptr; rows.next()) {
+    const Row& row = *rows.row();
+    const ObjectKey key = parseObjectKey(row.key);
+    if (const ContentRef content = pieceOf(row).content; content.size > 0) marks[key.id].insert(encode(content));
+    if (key.part == ObjectPart::kRecord) is_bare = isBare(decodeRecord(row.value));
+    if (key.part == ObjectPart::kRecord || (key.part == ObjectPart::kBacklink && is_bare))
+      marks[key.id].insert(encode(std::pair(Bytes(row.key), row.stamp)).append(row.value));
+  }
+}
+
 class ErasingSite {
  public:
   ErasingSite(Simulation& simulation, bool holds_late)
@@ -70,8 +89,11 @@ class ErasingSite {
       if (days == 1 || world_.chance(0.3)) erase(cluster_);
     }
     if (expected_[&cluster_.mirror].empty()) return;
+    Marks before;
+    for (const SnapshotInfo& info : cluster_.mirror.truth.snapshots()) addMarks(cluster_.mirror.truth, info, before);
     erase(cluster_.mirror);
-    pullAfterErasure();
+    std::erase_if(before, [&](const auto& each) { return !taken_.contains(each.first); });
+    pullAfterErasure(before);
   }
 
  private:
@@ -207,7 +229,7 @@ class ErasingSite {
   }
 
   // The new night may lack only objects that have lost a name in the copy, or in a night that it had not yet pulled.
-  void pullAfterErasure() {
+  void pullAfterErasure(const Marks& erased) {
     RowsById& copied = expected_[&cluster_.mirror];
     // The clocks differ by up to ten minutes.
     sleepFor(11min);
@@ -215,24 +237,49 @@ class ErasingSite {
     const std::vector<SnapshotInfo> due = dueSnapshots();
     Run run;
     harass({[&] { run = pull(); }, maybe([this] { prune(cluster_.mirror); })});
-    for (const auto& [source, refusal] : refusalsIn(run.result)) {
-      if (has_left_names_ && refusal.find("has got other names") != std::string::npos) return;
-      fail(Fault::kFailed, "the pull after an erasure is refused: {}", refusal);
-    }
-    const SnapshotInfo newest = cluster_.truth.newest(kName).value();
-    const std::string& night = newest.id;
-    // After a clock has jumped, it may pass for a night from before the erasure.
+    const std::string night = cluster_.truth.newest(kName)->id;
+    // After a clock has jumped, it too may pass for a night from before the erasure.
     const std::vector<Erasure> receipts = listErasures(cluster_.mirror.truth);
-    const bool is_later = receipts.empty() || newest.started > receipts.back().time;
+    bool has_guessed = false;
     for (const SnapshotInfo& info : due) {
       copied.emplace(info.id, rowsWithLost(cluster_.mirror.truth, cluster_.mirror.truth.findSnapshot(info.id)));
-      if (info.id != night || !is_later) taken_.merge(lacking(expected_[&cluster_].at(info.id), copied.at(info.id)));
+      const bool is_late = !receipts.empty() && info.started <= receipts.back().time;
+      if (is_late) taken_.merge(lacking(expected_[&cluster_].at(info.id), copied.at(info.id)));
+      has_guessed |= lacksAGuess(info, erased, is_late);
     }
+    const bool is_partial = std::ranges::any_of(siftedSnapshotsIn(run.result),
+                                                [](const SiftedSnapshot& each) { return !each.guesses_for.empty(); });
+    if (is_partial != has_guessed)
+      fail(Fault::kFailed, "the pull after an erasure is {}", is_partial ? "partial" : "complete");
+    if (is_partial) ++world_.seen["partial pull"];
     for (const ObjectId id : lacking(expected_[&cluster_].at(night), copied.at(night))) {
       if (!taken_.contains(id)) fail(Fault::kFailed, "the pull has left out {}, which was not erased", formatId(id));
       ++world_.seen["sifted pull"];
     }
     checkSnapshots();
+  }
+
+  // Whether it has arrived without a name that a pull has chosen, and not the erasure.
+  bool lacksAGuess(const SnapshotInfo& info, const Marks& erased, bool is_late) {
+    const SnapshotRows& whole = expected_[&cluster_].at(info.id);
+    const bool leaves = last_selection_.elsewhere == Elsewhere::kLeave;
+    const bool is_everywhere = last_selection_.elsewhere == Elsewhere::kChoose;
+    filter::Selection alone = last_selection_;
+    alone.elsewhere = Elsewhere::kLeave;
+    const SnapshotRows unselected = ModelledErasure({{"", whole}}, last_path_, alone).left.at("");
+    Marks marks;
+    addMarks(cluster_.truth, info, marks);
+    const auto isErased = [&](ObjectId id) {
+      const auto isKnown = [&](const Bytes& mark) { return erased.at(id).contains(mark); };
+      return erased.contains(id) &&
+             ((leaves && isBare(whole.records.at(id))) || std::ranges::any_of(marks[id], isKnown));
+    };
+    return std::ranges::any_of(whole.names, [&](const auto& name) {
+      const auto& [place, row] = name;
+      if (expected_[&cluster_.mirror].at(info.id).names.contains(place) || isInLost(row.id)) return false;
+      const bool is_selected = !unselected.names.contains(place);
+      return !isErased(row.id) || (is_late && (is_selected || is_everywhere)) || (leaves && !is_selected);
+    });
   }
 
   // It goes to `~lost` on the night when its directory gets another name.
@@ -280,7 +327,8 @@ class ErasingSite {
                                .selection = selectionOfPath(truth.sealer(), fmt::to_string(fmt::join(path, "/")))};
     if (world_.chance(0.25)) parameters.selection = {.owner = world_.below(2)};
     parameters.selection.elsewhere = world_.pick(std::array{Elsewhere::kRefuse, Elsewhere::kChoose, Elsewhere::kLeave});
-    has_left_names_ |= parameters.selection.elsewhere == Elsewhere::kLeave;
+    last_path_ = path;
+    last_selection_ = parameters.selection;
     SnapshotInfo held = !holds_late_ && world_.chance(0.15) ? world_.pick(truth.snapshots()) : SnapshotInfo();
     if (!held.id.empty()) holdForRun(truth, held, "court", "");
     const std::string held_before = held.id;
@@ -409,8 +457,9 @@ class ErasingSite {
   const RetentionClass class_{"long", {"/a"}, {{kUnlimited}}};
   std::map<Servers*, RowsById> expected_;
   std::map<std::pair<Servers*, std::optional<uint32_t>>, std::set<Place>> top_stubs_;
-  bool has_left_names_ = false;  // an erasure has had --keep-elsewhere
-  std::set<ObjectId> taken_;     // what has lost a name in the copy, or would have but for a hold
+  std::vector<Bytes> last_path_;  // of the last erasure
+  filter::Selection last_selection_;
+  std::set<ObjectId> taken_;  // what has lost a name in the copy, or would have but for a hold
   Group jobs_;
 };
 

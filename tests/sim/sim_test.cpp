@@ -158,7 +158,7 @@ TEST(Simulator, ErasuresAndExtractsTakeJustWhatWasChosen) {
   sweepUntilSeen(
       erasuresWorkload, "erasures", 40,
       {"erased", "owner erased", "erased everywhere", "kept elsewhere", "names elsewhere", "old path in ~lost",
-       "extract", "night after an erasure", "every block opened", "takeover", "sifted pull"});
+       "extract", "night after an erasure", "every block opened", "takeover", "sifted pull", "partial pull"});
 }
 
 TEST(Simulator, FindsEachPlantedBugOfErasing) {

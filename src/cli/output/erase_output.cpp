@@ -2,12 +2,15 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/retry.h"
 #include "browse/snapshot_reader.h"
 #include "cli/output/output.h"
 #include "repository/holds.h"
 #include "repository/sealed_object.h"
 #include "upkeep/lock/inventories.h"
+#include "upkeep/scratch.h"
 
 namespace sheaf {
 namespace {
@@ -19,6 +22,30 @@ struct Keeper {
   std::string advice;
   bool lasts = false;  // in this repository, whatever prune does
 };
+
+void addUncompared(Repository& repository, const Erasure& erasure, std::vector<Keeper>& keepers) {
+  if (erasure.uncompared.empty()) return;
+  SegmentCache cache(repository.store(), repository.sealer());
+  const std::vector<SnapshotInfo> all = repository.snapshots([](const Error& /*damage*/) {});
+  auto left = erasure.uncompared;
+  for (const SnapshotInfo& info : all | std::views::reverse) {
+    if (left.empty() || (info.source != erasure.source && info.extract_of != erasure.source)) continue;
+    SnapshotReader snapshot(cache, withLost(repository.load(info)));
+    std::erase_if(left, [&](const auto& file) {
+      // Once its own snapshot is forgotten, another may still have it.
+      const bool is_sought = file.first == info.id || std::ranges::count(all, file.first, &SnapshotInfo::id) == 0;
+      if (!is_sought || !snapshot.record(file.second)) return false;
+      const Bytes path = '/' + snapshot.pathOf(file.second);
+      keepers.push_back(
+          {"uncompared", path,
+           fmt::format("{} in snapshot {} may have the bytes of an erased file whose path it has had, but "
+                       "one of the two was damaged or on tape. If it has, erase it too",
+                       sheaf::quoted(path), info.id),
+           true});
+      return true;
+    });
+  }
+}
 
 std::vector<Keeper> keepersOf(Session& session, const Erasure& erasure, bool dry_run) {
   Repository& repository = session.repository();
@@ -47,6 +74,8 @@ std::vector<Keeper> keepersOf(Session& session, const Erasure& erasure, bool dry
   }
   if (const uint64_t more = erasure.cold_objects - erasure.cold.size(); more > 0)
     keepers.push_back({"tape", "", fmt::format("so may {} more objects", more), true});
+  if (const auto damage = damageIn([&] { addUncompared(repository, erasure, keepers); }))
+    keepers.push_back({"uncompared", "", "files that could not be compared with it may be left: " + *damage, true});
   if (const std::optional<Time> until = lockedUntil(store))
     keepers.push_back(
         {"lock", formatTime(*until),

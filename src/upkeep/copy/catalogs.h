@@ -19,11 +19,11 @@ struct ListCopy {
   Table known;  // the entries of the destination's newest snapshot that may be, or hold, copies of these
 };
 
-// Those tasks, in one walker.
 // The run's sifted catalogs, and the tables of its filters, which have the erased names. The `last` ones have none, and
 // stay, since the run may be concluded again.
 void removeScratch(Repository& copy, const std::string& run, const Tables& last);
 
+// Those tasks, in one walker.
 class CatalogCopier {
  public:
   // All must outlive it, but for the stage.

@@ -164,7 +164,6 @@ std::optional<std::string> endBlame(SegmentCache& scratch, Stage& stage, State& 
 
 std::vector<SnapshotInfo> withoutDamaged(Repository& origin, const DueSnapshots& admitted, State& state) {
   std::vector<SnapshotInfo> due = admitted.snapshots;
-  std::erase_if(due, [&](const SnapshotInfo& info) { return state.refusals.contains(pulledWith(info)); });
   for (const SnapshotInfo& info : due) {
     if (isDamaged(state, info)) continue;
     // One that is not found has been forgotten, or has a later edition.

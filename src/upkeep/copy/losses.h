@@ -27,7 +27,7 @@ void tellOriginOfLosses(Repository& origin, SegmentCache& scratch, const Stage& 
 // unless it has found spoilt copies, which that plan does without.
 std::optional<std::string> endBlame(SegmentCache& scratch, Stage& stage, State& state);
 
-// Those that are neither refused nor known to be damaged. It tries their manifests, and so may add to State::damaged.
+// Those that are not known to be damaged. It tries their manifests, and so may add to State::damaged.
 std::vector<SnapshotInfo> withoutDamaged(Repository& origin, const DueSnapshots& admitted, State& state);
 
 }  // namespace sheaf::copy

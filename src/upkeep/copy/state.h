@@ -61,11 +61,12 @@ struct Pass {
   std::string source;
   filter::Mode mode = filter::Mode::kSelect;
   std::vector<uint32_t> places;  // in State::snapshots
-  std::string erasure;           // for kSelect and kLeaveAgain: the id of the one to repeat
+  std::string erasure;           // the id of the one to repeat; kEraseAgain repeats those before it, or all
   filter::Selection selection;
   bool always_writes = false;
   bool remembers = false;
-  Bytes state;  // the filter's
+  std::set<std::string> guesses_for;  // the erasures for which it chooses, or follows the guesses of a pull
+  Bytes state;                        // the filter's
 };
 
 struct State {
@@ -88,11 +89,16 @@ struct State {
   std::string failed_pass;                        // the damage that has stopped one
   std::map<std::string, SiftedSnapshot> sifted;   // by id
   bool has_sifted = false;                        // in any plan
-  std::map<std::string, std::string> refusals;    // by source: why a pass has taken all of it out of `snapshots`
 
   // One of `snapshots`, as an Offer has it.
   SnapshotInfo offered(const SnapshotInfo& info) const {
     return sifted.contains(info.id) ? sifted.at(info.id).info : info;
+  }
+  // All that it arrives without. The last copies that an origin lacks of its own origin, its copy lacks too.
+  SiftedSnapshot lackOf(const SnapshotInfo& info) const {
+    SiftedSnapshot lack = sifted.contains(info.id) ? sifted.at(info.id) : SiftedSnapshot{info};
+    lack.spoilt_digest += info.arrival.value_or(PullDates()).spoilt;
+    return lack;
   }
   SnapshotInfo newestFor(const SnapshotInfo& base) const {
     return left.contains(base.source) ? left.at(base.source) : base;

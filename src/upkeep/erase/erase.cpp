@@ -26,7 +26,7 @@ using Elsewhere = filter::Selection::Elsewhere;
 
 constexpr size_t kMostExamples = 8;
 // The result lies in the ledger.
-constexpr size_t kMostColdNamed = 1000;
+constexpr size_t kMostNamed = 1000;
 
 std::string whatIsInTheWay(Repository& repository, const std::string& source) {
   Workspace workspace = workspaceOf(repository);
@@ -117,7 +117,12 @@ class Erase final : public filter::Filter {
 
   void conclude(const Stage& last) override {
     auto result = decode<EraseResult>(last.state);
-    if (result.outcome != EraseResult::kErased || parameters_.dry_run) return;
+    if (parameters_.dry_run || result.outcome == EraseResult::kElsewhere || result.outcome == EraseResult::kRefused)
+      return;
+    // No pull runs while this run is open, so it accepts only what the pulls before it have told of.
+    if (acceptGuesses(repository, parameters_.source, result.erasure.subject, services.require_decided))
+      warnUser("what pulls have left out for an earlier erasure of this now counts as erased too");
+    if (result.outcome == EraseResult::kAbsent) return;
     Store& store = repository.store();
     std::map<std::string, SnapshotInfo> editions;
     forEachPrepared(last, [&](ByteView prepared) {
@@ -213,9 +218,24 @@ class Erase final : public filter::Filter {
     }
     TableReader cold(services.cache, tableOf(stage.tables, filter::kColdBundles));
     for (Cursor rows = cold.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
-      if (++erasure.cold_objects <= kMostColdNamed) erasure.cold.emplace_back(rows.row()->key);
+      if (++erasure.cold_objects <= kMostNamed) erasure.cold.emplace_back(rows.row()->key);
     }
+    if (selection.elsewhere != Elsewhere::kLeave) erasure.uncompared = uncompared(stage, state);
     return erasure;
+  }
+
+  // Those that stay.
+  decltype(Erasure::uncompared) uncompared(const Stage& stage, const State& state) {
+    decltype(Erasure::uncompared) files;
+    TableReader examples(services.cache, tableOf(stage.tables, filter::kExamples));
+    TableReader chosen(services.cache, tableOf(stage.tables, filter::kChosenObjects));
+    for (Cursor rows = examples.scan(prefixRange(filter::kUncomparedPrefix)); rows.row() && files.size() < kMostNamed;
+         rows.next()) {
+      const auto example = decode<filter::Example>(rows.row()->value);
+      if (!filter::marksAt(chosen, idKey(example.id)).has(example.place))
+        files.emplace_back(state.snapshots.at(example.place).info.id, example.id);
+    }
+    return files;
   }
 
   // Of what is excluded, a snapshot has only the name.
@@ -230,7 +250,8 @@ class Erase final : public filter::Filter {
   EraseResult judge(const Stage& stage, const State& state) {
     EraseResult result{.erasure = receipt(stage, state)};
     TableReader examples(services.cache, tableOf(stage.tables, filter::kExamples));
-    for (Cursor rows = examples.scan({}); rows.row() && result.examples.size() < kMostExamples; rows.next()) {
+    for (Cursor rows = examples.scan({.to = Bytes(filter::kUncomparedPrefix)});
+         rows.row() && result.examples.size() < kMostExamples; rows.next()) {
       const auto example = decode<filter::Example>(rows.row()->value);
       result.examples.emplace_back(state.snapshots.at(example.place).info, example);
     }

@@ -28,6 +28,7 @@ struct tagged::Schema<Erasure> {
     visit(required(13), &Erasure::is_finished);
     visit(optional(14), &Erasure::last_sequence);
     visit(optional(15), &Erasure::followed);
+    visit(optional(16), &Erasure::uncompared);
   }
 };
 
@@ -38,6 +39,9 @@ namespace {
 
 // A store that serves reads and blocks writes must not hold up a copy.
 constexpr Duration kNotePatience = 10s;
+
+// What follows erasedPrefix() in the key of a list of accepted guesses.
+constexpr const char* kAcceptedName = "accepted-";
 
 template <typename Record>
 void forEachRecord(Repository& repository, const std::vector<std::string>& keys,
@@ -131,10 +135,30 @@ std::vector<RememberedErasure> rememberedErasures(Repository& copy, const std::s
     const auto named = [&](std::string_view name) {
       return startingWith(keys, erasedPrefix(source, receipt.id).append(name));
     };
-    if (const std::vector<std::string> selections = named(filter::kErasedSelectionName); !selections.empty())
-      remembered.push_back({receipt, selections.front(), named(filter::kErasedPartName), named(filter::kLeftPartName)});
+    const std::vector<std::string> selections = named(filter::kErasedSelectionName);
+    if (selections.empty()) continue;
+    std::set<std::string> guesses;
+    for (const std::string_view name : {filter::kErasedPartName, filter::kLeftPartName})
+      std::ranges::move(named(std::string(name).append(filter::kGuessMark)), std::inserter(guesses, guesses.end()));
+    forEachRecord<std::set<std::string>>(copy, named(kAcceptedName), [&](const std::set<std::string>& accepted) {
+      for (const std::string& key : accepted) guesses.erase(key);
+    });
+    remembered.push_back({receipt, selections.front(), named(filter::kErasedPartName), named(filter::kLeftPartName),
+                          std::move(guesses)});
   }
   return remembered;
+}
+
+bool acceptGuesses(Repository& copy, const std::string& source, const std::string& subject,
+                   const std::function<void()>& before_writing) {
+  std::vector<RememberedErasure> erasures = rememberedErasures(copy, source);
+  std::erase_if(erasures, [&](const auto& each) { return each.receipt.subject != subject || each.guesses.empty(); });
+  for (const RememberedErasure& each : erasures) {
+    before_writing();
+    putSealed(copy.store(), copy.sealer(), erasedPrefix(source, each.receipt.id) + kAcceptedName + randomName(),
+              each.guesses);
+  }
+  return !erasures.empty();
 }
 
 std::vector<Erasure> unrememberedErasures(Repository& copy, const std::string& source) {

@@ -42,6 +42,9 @@ struct Erasure {
   bool is_finished = false;           // one is also stored before the first snapshot changes
   uint64_t last_sequence = 0;         // of the source's newest snapshot then; release 0.5.0 did not note it
   std::vector<std::string> followed;  // the runs from whose trails it has started
+  // The first files that may have the bytes of an erased one, which was damaged or on tape, or they were. Each is given
+  // by the last snapshot that has those bytes, and its id there.
+  std::vector<std::pair<std::string, ObjectId>> uncompared;
 
   bool leavesNothing() const { return is_finished && std::ranges::none_of(shares, &Share::is_left); }
   void encodeTo(Encoder& out) const;
@@ -72,9 +75,13 @@ struct RememberedErasure {
   std::string selection;
   std::vector<std::string> parts;       // for Mode::kEraseAgain
   std::vector<std::string> left_parts;  // for Mode::kLeaveAgain
+  std::set<std::string> guesses;        // those of either that nobody has accepted
 };
 std::string erasedPrefix(const std::string& source, const std::string& run);
 std::vector<RememberedErasure> rememberedErasures(Repository& copy, const std::string& source);
+// Of all erasures with that subject. Returns whether there were any.
+bool acceptGuesses(Repository& copy, const std::string& source, const std::string& subject,
+                   const std::function<void()>& before_writing);
 // The others: those of release 0.5.0, and those from before the source's first pull.
 std::vector<Erasure> unrememberedErasures(Repository& copy, const std::string& source);
 // The keys of the parts with tops, of the erasures with that subject. An empty one means all.

@@ -8,6 +8,9 @@
 // - If other names were to stay, only the selection tells which. So Mode::kLeaveAgain is for one erasure, and takes out
 //   what is still at its path, or has its owner.
 //
+// What a pull chooses by itself is a *guess*: it may as well be new work, or meant to stay. It is remembered apart,
+// until a repetition of the erasure accepts it.
+//
 // Every repository remembers the *tops* of what it has erased, since later backups may be told to exclude those.
 
 #include "upkeep/filter/tasks.h"
@@ -29,6 +32,8 @@ constexpr std::string_view kErasedPartName = "part-";
 constexpr std::string_view kLeftPartName = "left-";
 constexpr std::string_view kErasedTopsName = "tops-";
 constexpr std::string_view kErasedSelectionName = "selection-";
+// It follows the name of a part that is a guess.
+constexpr std::string_view kGuessMark = "guess-";
 
 // The rest is for the filter's tasks.
 

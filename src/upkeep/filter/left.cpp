@@ -10,6 +10,9 @@ Bytes versionMark(Tools& tools, ObjectId id, const ObjectRecord& record) {
   return markOf(tools, id, "version " + idKey(id) + encode(std::pair(record.content, record.attempt)));
 }
 
+// A key of kErasedRows: a pull has found the object's erased contents outside the selection.
+Bytes movedKey(ObjectId id) { return idKey(id) + 'm'; }
+
 void rememberVersions(Tools& tools, const Task& task, Step& step) {
   ErasedPart part;
   const Time erased_at = timeOfErasure(tools.state);
@@ -33,6 +36,7 @@ void rememberVersions(Tools& tools, const Task& task, Step& step) {
 }
 
 void findCarriedInside(Tools& tools, const Task& task, Step& step) {
+  ErasedPart moved;
   tools.visitObjects(kShared, task, step, [&](ObjectId id, MarkCursor& shared, VersionCursor& objects) {
     const ObjectVersions object(objects, id);
     const SnapshotSet with_contents = sharesChosenContents(tools, id, shared.takeObject(), object);
@@ -45,9 +49,12 @@ void findCarriedInside(Tools& tools, const Task& task, Step& step) {
     SnapshotSet outside;
     for (const auto& [key, snapshots] : object.backlinks) outside.add(snapshots - inside(key));
     mark(step, kOwned, recordKey(id), with_contents);
-    if (with_contents.meets(outside)) step.put(kMovedOut, idKey(id), {});
-
-    const ErasedRows erased = erasedRowsOf(tools, id);
+    ErasedRows erased = erasedRowsOf(tools, id);
+    // Nothing tells whether it was handed over before the erasure, or moved after it.
+    if (erased.erase(movedKey(id)) == 0 && with_contents.meets(outside)) {
+      step.put(kMovedOut, idKey(id), {});
+      moved.rows.emplace_back(movedKey(id), Time());
+    }
     if (erased.empty()) return;
     // An erased link stays out even after an edit, if the file arrives under another name.
     SnapshotSet carried = outside;
@@ -61,6 +68,7 @@ void findCarriedInside(Tools& tools, const Task& task, Step& step) {
       mark(step, kMet, key, chosen - object.asDirectory());
     }
   });
+  remember(tools, moved);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 // Two files share their stored contents only if one has replaced the other between two nights, and is not small. After
 // `--full`, or a deletion and a restore, only their path and their bytes lead from one to the other.
 
-#include "repository/contents.h"
+#include "browse/file_reader.h"
 #include "upkeep/filter/tasks.h"
 
 namespace sheaf::filter {
@@ -11,11 +11,11 @@ namespace sheaf::filter {
 // For one task.
 class Namesakes {
  public:
-  explicit Namesakes(Tools& tools) : tools_(tools) {}
+  Namesakes(Tools& tools, Step& step) : tools_(tools), step_(step) {}
 
   // For a version of a file, which those snapshots have: a piece of each file with its owner and its bytes that has
   // replaced it, or that it has replaced, and so on. A file replaces the one that had its path the night before, and
-  // one that was last seen where it is first seen.
+  // one that was last seen where it is first seen. Those that it cannot compare go into kExamples.
   std::vector<ContentRef> contentsLike(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots);
 
  private:
@@ -29,11 +29,8 @@ class Namesakes {
     ObjectVersions versions;
     SnapshotSet all;  // that have it outside `~lost`
   };
-  // Of one version.
-  struct Pieces {
-    uint64_t hash = 0;  // of the chunks' places and digests
-    ContentRef first;   // that is no hole
-  };
+  class Pieces;
+  enum class Likeness : uint8_t { kEqual, kOther, kUnknown };
 
   // Adds what has that name in any of those.
   void lookUp(const Objects& directories, ByteView name, Objects& found);
@@ -45,10 +42,13 @@ class Namesakes {
   // The first or the last of those. An extract has the time of its snapshot.
   SnapshotSet endOf(const SnapshotSet& snapshots, bool is_last) const;
   Time startOf(const SnapshotSet& snapshots) const;
-  Pieces piecesOf(ObjectId id, const ObjectRecord& record, const SnapshotSet& snapshots);
-  bool mayBeAlike(const ObjectRecord& one, const ObjectRecord& other);
+  // If it `reads`, then only what the digests leave open, and nothing from tape.
+  Likeness compare(Pieces one, Pieces other, bool reads);
+  Likeness compareBytes(const FilePiece& one, const FilePiece& other);
+  void noteUncompared(ObjectId id, const SnapshotSet& snapshots);
 
   Tools& tools_;
+  Step& step_;
   std::map<std::pair<ObjectId, size_t>, Directory> directories_;
 };
 

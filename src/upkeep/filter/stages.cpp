@@ -171,7 +171,7 @@ void planAllContents(Lead& run) {
 }
 
 void planRemembering(Lead& run) {
-  if (!run.state.own_erased.empty()) run.scan(kChosenNames, kRememberTops);
+  if (selects(run) && !run.state.own_erased.empty()) run.scan(kChosenNames, kRememberTops);
   if (!remembers(run)) return;
   if (run.state.stores_selection) run.stage.tasks.push_back(makeTask(kRememberSelection, Bytes()));
   run.scan(kMet, leavesNames(run) ? kRememberVersions : kRememberRows);

@@ -68,7 +68,7 @@ enum : TableId {
   kSpoilt,         // marks: idKey() of the files that lose their contents, and the keys of unfinished chunks that go
   kSpared,         // a piece -> (empty): those of kContents that a name has kept
   kInside,         // marks: what kLeaveAgain finds in its selection, as kMet or kOwned would have it
-  kMovedOut,       // has rows if it finds erased contents elsewhere
+  kMovedOut,       // has rows if it finds erased contents elsewhere, and nobody has accepted that they stay out
   kTops,           // topKey() -> (empty): what earlier erasures have taken from directories that stayed
   kTableEnd
 };
@@ -151,6 +151,10 @@ struct Example {
   Bytes name;  // digestOfName()
 };
 
+// How the keys of kExamples begin whose files may have a chosen one's bytes (namesakes.h). They come last, and have no
+// parent or name.
+constexpr ByteView kUncomparedPrefix = "uncompared";
+
 struct Written {
   SnapshotSet snapshots;
   Table segments;
@@ -192,6 +196,7 @@ struct State {
   std::string own_erased;           // how the keys of its own begin, if it is an erasure or goes on with one
   bool remembers_all = false;       // and not only its tops
   bool stores_selection = false;
+  bool guesses = false;  // it is a pull, so what it remembers was not chosen by `erase`
   Time erased_at;
 
   // For the audit, which reads such a tree as one more snapshot.

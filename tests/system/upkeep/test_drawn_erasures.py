@@ -1,6 +1,7 @@
 """Seeded days of changes, nights, pulls, and erasures in the copy, its origin or both.
 
 Each snapshot that arrives may lack only what the copy has erased. No pull brings back contents that it has lost.
+A pull is partial just if it leaves out something that a pull has chosen, and that no repeated erasure has accepted.
 SHEAF_DRAWN_ERASURES sets the number of seeds.
 """
 
@@ -27,6 +28,7 @@ class Entry:
     owner: int
     contents: bytes  # they are stored as they are, and no two edits give the same
     saving: int  # how often the origin has had to store them anew
+    name: tuple  # and how often the origin has had to store that anew
 
     def stored(self):
         return self.contents, self.saving
@@ -37,8 +39,13 @@ class Erasure:
     what: tuple
     late: set  # the nights that had not yet arrived
     taken: set = field(default_factory=set)
+    guessed: set = field(default_factory=set)  # what pulls have taken for it
+    accepted: set = field(default_factory=set)  # of that, by a repetition
+    kept: set = field(default_factory=set)  # the contents that some name has kept, by stored()
+    moved: dict = field(default_factory=dict)  # whether it is accepted that such an object stays out elsewhere
     lost: set = field(default_factory=set)  # what no name has kept of that, by stored()
     is_undone: bool = False  # by a full backup
+    is_lifted: bool = False  # by the same in the origin
 
     def covers(self, path, entry):
         return entry.owner == self.what[1] if self.what[0] == "--owner" else f"{path}/".startswith(f"{self.what[1]}/")
@@ -46,10 +53,20 @@ class Erasure:
     def keeps_elsewhere(self):
         return "--keep-elsewhere" in self.what
 
+    def remembered(self, with_guesses):
+        """What stays out only within the selection, and what does under any name."""
+        pulled = self.guessed if with_guesses else self.accepted
+        if "--everywhere" in self.what:
+            return set(), self.taken | pulled
+        if self.keeps_elsewhere():
+            return set() if self.is_lifted else self.taken | pulled, set()
+        return pulled, self.taken
+
 
 class Days:
     def __init__(self, site, seed):
         self.site, self.draw, self.number = site, random.Random(seed), 0
+        self.operator = random.Random(seed)
         self.nights = {}  # as the source had them
         self.arrived = {}  # the paths that the copy has of each
         self.erasures, self.may_take, self.savings = [], {}, Counter()
@@ -64,7 +81,8 @@ class Days:
     def tree(self):
         def entry(path):
             name, contents = path.name.split(".")[0], path.read_bytes() if path.name[0] == "f" else b""
-            return Entry(name, path.lstat().st_uid, contents, self.savings[contents] if contents else 0)
+            return Entry(name, path.lstat().st_uid, contents, self.savings[contents] if contents else 0,
+                         (path.name, self.savings[path.name]))
         return {str(path.relative_to(self.site.home)): entry(path) for path in sorted(self.site.home.rglob("*"))}
 
     def directory(self):
@@ -114,14 +132,15 @@ class Days:
         done = self.site.repo("-r", where, "erase", "--source", "home", "--reason", "left", *what, *SMALL, code=None)
         print("erase", where.name, *what, "exits with", done.code)
         assert done.code in (0, 1), done.stderr
-        return done.code == 0
+        return done if done.code == 0 else None
 
     def erase_in_origin(self, what):
         if not self.erase_in(self.site.repo.path, (*what, "--even-if-absent")):
             return False
         night, tree = list(self.nights.items())[-1]
-        self.savings.update({entry.contents for entry in tree.values()} -
-                            {tree[path].contents for path in self.in_origin(night)})
+        left = self.in_origin(night)
+        self.savings.update({entry.contents for entry in tree.values()} - {tree[path].contents for path in left})
+        self.savings.update(os.path.basename(path) for path in tree.keys() - left)
         return True
 
     def erase(self):
@@ -132,59 +151,110 @@ class Days:
             what = ("--path", "/".join(parts[:self.draw.randint(1, len(parts))]))
         what += self.draw.choice([(), ("--everywhere",), ("--keep-elsewhere",), ("--keep-elsewhere",)])
         is_in_both = self.draw.random() < 0.25 and self.erase_in_origin(what)
-        if not self.erase_in(self.site.copy, what):
-            return
+        if self.erase_in_copy(what) and is_in_both:
+            self.allow_what_the_origin_keeps(what)
+
+    def erase_in_copy(self, what):
+        if not (done := self.erase_in(self.site.copy, what)):
+            return False
+        for earlier in [each for each in self.erasures if each.what[:2] == what[:2]]:
+            earlier.accepted |= earlier.guessed
+            earlier.moved = dict.fromkeys(earlier.moved, True)
+        if "has been erased before" in done.stderr:
+            return True
         self.site.there("prune", *SMALL)
         self.erasures.append(erasure := Erasure(what, set(self.nights) - set(self.arrived)))
         for night, before in self.arrived.items():
             self.arrived[night] = self.site.paths(night)
             erasure.taken |= {self.nights[night][path] for path in before - self.arrived[night]}
-        erasure.lost = {entry.stored() for entry in erasure.taken if entry.contents} - self.stored()
+        erasure.kept = self.stored()
+        erasure.lost = {entry.stored() for entry in erasure.taken if entry.contents} - erasure.kept
         for night in erasure.late:
             self.may_take[night].append(erasure)
             erasure.lost -= {entry.stored() for path, entry in self.nights[night].items()
                              if erasure.keeps_elsewhere() and not erasure.covers(path, entry)}
-        if is_in_both:
-            self.allow_what_the_origin_keeps(what)
+        return True
 
     def allow_what_the_origin_keeps(self, what):
         for erasure in self.erasures:
             if erasure.keeps_elsewhere() and erasure.what[:2] == what[:2]:
                 erasure.lost.clear()
+                erasure.is_lifted = True
 
     def stored(self):
         return {self.nights[night][path].stored() for night, paths in self.arrived.items() for path in paths}
 
-    def explains(self, erasure, night, path):
+    def chosen_by_pull(self, erasure, nights):
+        """The names that the erasure would have taken from those nights, had they been in the copy."""
+        late = set() if erasure.is_lifted else nights & erasure.late
+        names = {(night, path): entry for night in late for path, entry in self.nights[night].items()}
+        chosen = {name for name, entry in names.items() if erasure.covers(name[1], entry)}
+        while "--everywhere" in erasure.what:
+            objects = {names[name].object for name in chosen}
+            by_path = erasure.what[0] == "--path"
+            more = {(night, path) for (night, path), entry in names.items()
+                    if entry.object in objects and (by_path or entry.object[0] != "d")
+                    or entry.contents and entry.stored() in {each.stored() for each in erasure.taken}
+                    or by_path and (night, os.path.dirname(path)) in chosen}
+            if more <= chosen:
+                break
+            chosen |= more
+        return chosen
+
+    def is_guess(self, night, path, chosen):
+        """Of a name that is left out. It fails if no erasure explains that."""
         tree = self.nights[night]
         entry = tree[path]
-        if night in erasure.late and (erasure.covers(path, entry) or "--everywhere" in erasure.what):
-            erasure.taken.add(entry)
-            return True
-        same = {each.stored() for each in erasure.taken if each.object == entry.object}
-        if erasure.keeps_elsewhere() and not erasure.covers(path, entry):
-            return False
-        return entry.stored() in same or bool(same) and any(
-            tree[other].object == entry.object for other in self.arrived[night])
+        names = {other: each for other, each in tree.items() if each.object == entry.object}
+        for with_guesses in (False, True):
+            for erasure in self.may_take[night]:
+                if (night, path) in chosen[id(erasure)]:
+                    erasure.guessed.add(entry)
+                    return True
+                same = {each.stored() for each in erasure.remembered(with_guesses)[0] if each.object == entry.object}
+                if night in erasure.late or not same:
+                    continue
+                is_outside = not all(erasure.covers(*name) for name in names.items())
+                if is_outside and entry.contents and entry.stored() in same - erasure.kept:
+                    return not erasure.moved.setdefault(entry.object, False) or with_guesses
+                if erasure.covers(path, entry) and (entry.stored() in same or is_outside):
+                    return with_guesses
+            whole = {each for erasure in self.may_take[night] for each in erasure.remembered(with_guesses)[1]}
+            if (entry.stored() in {each.stored() for each in whole} if entry.contents else
+                    {each.name for each in names.values()} & {each.name for each in whole}):
+                return with_guesses
+        raise AssertionError((night, path))
 
     def pull(self):
-        repeated = []
-        while (done := self.site.pull(code=None)).code != 0:
-            assert "has got other names" in done.stderr
-            receipts = [line["id"] for line in self.site.repo.json("-r", self.site.copy, "erase", "--list")]
-            refused, = (each for each, receipt in zip(self.erasures, receipts) if receipt in done.stderr)
-            assert refused.keeps_elsewhere() and refused.what not in repeated and self.erase_in_origin(refused.what)
-            self.allow_what_the_origin_keeps(refused.what)
-            repeated.append(refused.what)
-        for night in [each for each in self.nights if each not in self.arrived]:
+        done = self.site.pull(code=None)
+        new = [each for each in self.nights if each not in self.arrived]
+        chosen = {id(each): self.chosen_by_pull(each, set(new)) for each in self.erasures}
+        for erasure in self.erasures:
+            erasure.kept |= {entry.stored() for night in erasure.late & set(new)
+                             for path, entry in self.nights[night].items() if not erasure.covers(path, entry)}
+        guesses = []
+        for night in new:
             self.arrived[night] = self.site.paths(night)
-            for path in sorted(self.in_origin(night) - self.arrived[night]):
-                assert any([self.explains(each, night, path) for each in self.may_take[night]]), (night, path)
+            guesses += [(night, path) for path in sorted(self.in_origin(night) - self.arrived[night])
+                        if self.is_guess(night, path, chosen)]
+        assert done.code == (3 if guesses else 0), (guesses, done.stderr)
         lost = {each for erasure in self.erasures for each in erasure.lost}
         assert not [(night, path) for night, paths in self.arrived.items() for path in paths
                     if self.nights[night][path].stored() in lost]
         in_store = b"".join(path.read_bytes() for path in self.site.copy.rglob("*") if path.is_file())
         assert not any(contents[:30] in in_store for contents in dict(lost).keys() - dict(self.stored()).keys())
+        if guesses:
+            self.answer(done.stderr)
+
+    def answer(self, said):
+        """As an operator may: not at all, or with the same erasure in the copy or in the origin."""
+        receipts = [line["id"] for line in self.site.repo.json("-r", self.site.copy, "erase", "--list")]
+        named = [each for each, receipt in zip(self.erasures, receipts, strict=True) if receipt in said]
+        what, where = self.operator.choice(named).what, self.operator.choice(["nowhere", "copy", "origin"])
+        if where == "copy":
+            self.erase_in_copy(what)
+        elif where == "origin" and self.erase_in_origin(what):
+            self.allow_what_the_origin_keeps(what)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SHEAF_DRAWN_ERASURES", 3))))

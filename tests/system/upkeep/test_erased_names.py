@@ -7,9 +7,10 @@ import pytest
 
 from mounts import needs_root
 from programs import run
+from tapes import Hsm
 from trees import MIB, write
 from upkeep import test_erase
-from upkeep.test_erase import ERASE, LEAVER, SMALL, back_up, holders, text
+from upkeep.test_erase import ERASE, LEAVER, SMALL, back_up, holders, kinds, text
 
 plain, home = test_erase.plain, test_erase.home
 BY_PATH = ("--path", LEAVER)
@@ -154,19 +155,45 @@ def test_an_equal_file_stays_if_it_has_only_come_through_the_same_path(plain, tm
     assert plain("dump", "latest", "second/data").out == text(b"equal", 30000)
 
 
-@pytest.mark.parametrize("size", [MIB, pytest.param(9 * MIB, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: large files are compared by their digests"))])
-def test_a_successor_counts_that_differs_only_in_its_holes(plain, tmp_path, size):
-    home = tmp_path / "home"
-    file = write(home / "leaver/image", b"SECRET" + bytes(size))
-    back_up(plain, home)
+def hand_over_a_sparse_copy(repo, home, size, change=":"):
+    """Returns the bundles of the successor's night. Only their bytes lead from one file to the other."""
+    file = write(home / "leaver/image", b"SECRET" + bytes(size) + b"end")
+    back_up(repo, home)
     file.rename(home / "image")
-    back_up(plain, home)
-    run("sh", "-c", "cp --sparse=always image new && mv new image", cwd=home)
-    back_up(plain, home, "--full")
+    back_up(repo, home)
+    run("sh", "-c", f"cp --sparse=always image new && {change} && mv new image", cwd=home)
+    night = back_up(repo, home, "--full")["snapshot"]
+    return list(repo.path.glob(f"*/{night}/*.bundle"))
+
+
+@pytest.mark.parametrize("size", [MIB, 9 * MIB])
+def test_a_successor_counts_that_differs_only_in_its_holes(plain, tmp_path, size):
+    hand_over_a_sparse_copy(plain, tmp_path / "home", size)
     plain(*ERASE, "--path", "leaver", "--everywhere")
     plain("prune")
     assert holders(plain.path) == []
+
+
+@pytest.mark.parametrize("at", [7, 5 * MIB, 9 * MIB + 7])
+def test_a_successor_with_other_holes_stays_if_one_byte_differs(plain, tmp_path, at):
+    hand_over_a_sparse_copy(plain, tmp_path / "home", 9 * MIB, f"printf x | dd of=new bs=1 seek={at} conv=notrunc")
+    plain(*ERASE, "--path", "leaver", "--everywhere")
+    assert plain("dump", "latest", "image").out == (tmp_path / "home/image").read_bytes()
+
+
+@pytest.mark.parametrize("size, why", [(MIB, "damage"), (9 * MIB, "damage"), (9 * MIB, "tape")])
+def test_a_successor_that_cannot_be_compared_stays_and_is_named(plain, tmp_path, size, why):
+    if why == "tape":
+        plain("set", "cold", "on")
+    for bundle in hand_over_a_sparse_copy(plain, tmp_path / "home", size):
+        if why == "damage":
+            bundle.unlink()
+    if why == "tape":
+        Hsm(plain.path, tmp_path / "tapes").archive()
+    summary = plain(*ERASE, "--path", "leaver", "--everywhere", "--json", code=3).summary
+    assert {"kind": "uncompared", "name": "/image"} in summary["kept_by"] and plain.paths() == [b"image"]
+    plain(*ERASE, "--path", "image", code=3 if why == "tape" else 0)
+    assert "uncompared" not in kinds(plain.json("erase", "--list")[0])
 
 
 def test_an_equal_file_stays_if_only_its_directory_has_had_the_same_path(plain, tmp_path):

@@ -14,6 +14,7 @@ from upkeep.test_erase import holders, text
 from upkeep.test_last_copies import PLAIN_USER, SMALL
 
 plain = test_erase.plain
+GUESS = "a pull has chosen"
 
 
 class Site:
@@ -28,9 +29,9 @@ class Site:
     def pull(self, code=0):
         return self.repo("copy", "--to", self.copy, "--vault", "--alarm-over", 100, "--json", *SMALL, code=code)
 
-    def next_day(self, *options):
+    def next_day(self, *options, code=0):
         self.night(*options)
-        return self.pull()
+        return self.pull(code)
 
     def erase(self, *what, where=None):
         there = ("-r", where or self.copy)
@@ -101,8 +102,29 @@ def test_nights_that_had_not_yet_arrived_are_erased_too(site, leaver, what):
         site.next_day() if arrives else site.night()
     site.erase(*what)
     for _ in range(2):
-        site.next_day()
+        assert GUESS in site.next_day(code=3).stderr
     assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
+    site.erase(*what)
+    assert GUESS not in site.next_day().stderr
+    assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
+
+
+@pytest.mark.parametrize("choice", [(), ("--everywhere",), ("--keep-elsewhere",)])
+def test_pulls_are_partial_only_while_they_leave_out_what_no_erase_has_chosen(site, leaver, choice):
+    write(site.home / "second/file", b"public")
+    site.next_day()
+    write(leaver / "unseen", b"may be new work")
+    site.night()
+    site.erase("--path", "leaver", *choice)
+    receipt, = site.repo.json("-r", site.copy, "erase", "--list")
+    assert site.pull(code=3).summary["verdict"] == "partial"
+    site.erase("--path", "second")
+    site.erase("--path", "leaver", *choice, "--dry-run")
+    said = site.next_day(code=3).stderr
+    assert said.count(GUESS) == 1 and receipt["id"] in said
+    write(leaver / "unseen", b"is new work")
+    assert "without" in site.next_day().stderr
+    assert site.paths() == {"other", "other/notes", "leaver", "leaver/unseen"} and site.is_sound_and_clean()
 
 
 KEEPING = ("--path", "leaver", "--keep-elsewhere")
@@ -139,14 +161,35 @@ def test_a_rename_brings_back_no_bytes_of_a_file_that_once_lay_elsewhere(site):
 
     # It may as well have been handed over before the erasure.
     form.rename(site.home / "other/moved")
-    write(other_source := site.home.with_name("second") / "file", b"public")
-    site.repo.backup(other_source.parent, *SMALL)
-    site.night()
-    refused = site.pull(code=1)
-    assert "has got other names" in refused.stderr and refused.summary["snapshots"] == 1 and site.is_sound_and_clean()
+    for day in (b"monday", b"tuesday"):
+        write(site.home / "other/notes", day)
+        assert GUESS in site.next_day(code=3).stderr
+        assert site.there("dump", "latest", "other/notes").out == day and site.is_sound_and_clean()
+    site.erase(*KEEPING)
+    site.next_day()
+    assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
     site.erase(*KEEPING, where=site.repo.path)
-    site.pull()
-    assert site.there("dump", "latest", "other/moved", "--source", "home").out == text(b"SECRET", 900)
+    site.next_day()
+    assert site.there("dump", "latest", "other/moved").out == text(b"SECRET", 900)
+
+
+def test_what_an_earlier_erasure_has_taken_brings_back_no_directory(site, leaver):
+    site.next_day()
+    site.erase("--path", "leaver/in-SECRET/90-SECRET")
+    site.erase(*KEEPING)
+    site.next_day()
+    assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
+
+
+def test_to_accept_one_file_that_has_moved_out_accepts_no_other(site, leaver):
+    site.next_day()
+    site.erase(*KEEPING)
+    for size in (90, 9000):
+        (leaver / f"in-SECRET/{size}-SECRET").rename(site.home / f"{size}-SECRET")
+        site.next_day(code=3)
+        site.erase(*KEEPING)
+        site.next_day()
+    assert site.paths() == {"other", "other/notes"} and site.is_sound_and_clean()
 
 
 @needs_root
@@ -180,8 +223,8 @@ def test_an_old_extract_takes_no_file_out_of_later_nights_that_has_moved_on(site
     site.erase("--path", "leaver", *choice)
     site.repo(*classes, "backup", "--time", "2026-03-30", *SMALL)
     site.repo(*classes, "forget", *SMALL)
-    for _ in range(2):
-        site.next_day()
+    for code in (3, 0):
+        site.next_day(code=code)
         assert site.paths() == {"other", "other/notes", "other/handed"}
 
 
@@ -231,7 +274,7 @@ def test_an_erasure_does_not_keep_out_the_extract_of_a_pruned_night(site, leaver
     site.repo(*classes, "forget", *SMALL)
     if way == "in both":
         site.erase("--path", "leaver/in-SECRET", where=site.repo.path)
-    assert site.pull().summary["snapshots"] == 2
+    assert site.pull(code=3 if way == "remembered" else 0).summary["snapshots"] == 2
     assert site.is_sound_and_clean()
 
 
@@ -259,8 +302,35 @@ def test_a_damaged_last_copy_is_left_out_until_it_is_mended(site, size):
     assert site.there("dump", "latest", "file", code=None).out == contents
 
 
-def rotten_version(site, path, **more):
-    write(site.home / path, os.urandom(99_999), 0o600)
+@needs_root
+@pytest.mark.parametrize("kind", [(), ("--vault",)], ids=["copy", "vault"])
+def test_a_copy_of_a_copy_holds_the_last_sound_version_too(site, tmp_path, kind):
+    def pull_both(code):
+        site.pull(code=None)
+        return site.there("copy", "--to", second, *kind, *["--alarm-over", 100] * len(kind), *SMALL, code=code).stderr
+
+    site.repo.prefix = PLAIN_USER
+    site.repo("-r", second := tmp_path / "second", "init")
+    write(site.home / "file", b"sound", 0o600)
+    first = site.night()
+    pull_both(code=0)
+    write(site.home / "other/in the same pack", b"public")
+    bundle = rotten_version(site, "file", size=2 << 20)
+    os.chown(site.home / "file", NOBODY, 0)
+    for _ in range(2):
+        site.night(code=3)
+        assert f"the copy holds snapshot {first}" in pull_both(code=3)
+    site.repo("-r", second, "forget", first, code=1)
+    assert site.repo("-r", second, "dump", first, "file").out == b"sound"
+    assert len(site.repo.json("-r", second, "hold")) == 1
+    flip(bundle)
+    site.night(code=3)
+    pull_both(code=0)
+    assert site.repo("-r", second, "dump", "latest", "file", code=None).out == (site.home / "file").read_bytes()
+
+
+def rotten_version(site, path, size=99_999, **more):
+    write(site.home / path, os.urandom(size), 0o600)
     flip(bundle := max((site.repo.path / "packs" / site.night(**more)).iterdir(), key=os.path.getsize))
     return bundle
 
@@ -360,6 +430,28 @@ def test_the_tables_of_a_pull_keep_no_erased_name(site):
     assert site.is_sound_and_clean()
 
 
+@pytest.mark.parametrize("how", ["abort", "replaced"])
+def test_a_pull_that_is_given_up_keeps_no_erased_name(site, how):
+    for _ in range(300):
+        write(site.home / f"leaver/{os.urandom(20).hex()}-SECRET")
+    site.next_day()
+    site.erase("--path", "leaver")
+    write(site.home / "other/slow", os.urandom(20 << 20))
+    slow = site.night()
+    pull = site.repo.start("copy", "--to", site.copy, "--max-rate", "500K", *SMALL)
+    pull.wait_for("progress", lambda line: line["phase"] == "contents")
+    pull.kill()
+    assert holders(site.copy)
+    if how == "abort":
+        site.there("abort")
+    else:
+        (site.home / "other/slow").unlink()
+        site.night()
+        site.repo("forget", slow)
+        site.pull()
+    assert site.is_sound_and_clean()
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_no_pull_brings_the_pattern_that_excludes_what_was_erased(site, is_deleted):
     write(site.home / "the-SECRET/file")
@@ -403,7 +495,7 @@ def test_an_erasure_by_release_5_keeps_out_no_extract_of_a_later_night(site, lea
     pruned = site.repo(*classes, "backup", "--json", *SMALL).summary["snapshot"]
     (site.home / "other/gone").unlink()
     site.repo(*classes, "backup", *SMALL)
-    site.repo("forget", site.repo.json("snapshots")[0]["id"])
+    site.repo("forget", site.repo.json("snapshots")[0]["id"], "--force")
     site.pull()
     site.there("forget", pruned, "--prune", "--max-unused", 0, *SMALL)
     site.repo(*classes, "forget", *SMALL)
@@ -411,8 +503,7 @@ def test_an_erasure_by_release_5_keeps_out_no_extract_of_a_later_night(site, lea
 
 
 @pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="known issue: the two clocks are compared")
-def test_an_erasure_in_a_copy_whose_clock_is_ahead_takes_no_later_night(plain, tmp_path):
+def test_a_copy_whose_clock_is_ahead_says_that_it_lacks_later_work(plain, tmp_path):
     site = Site(plain, tmp_path)
     write(site.home / "guest/first", b"SECRET")
     site.next_day()
@@ -421,6 +512,8 @@ def test_an_erasure_in_a_copy_whose_clock_is_ahead_takes_no_later_night(plain, t
     plain.prefix = []
     shutil.rmtree(site.home / "guest")
     write(site.home / "guest/second", b"public")
+    for _ in range(2):
+        assert GUESS in site.next_day(code=3).stderr
+    write(site.home / "guest/second", b"edited")
     site.next_day()
-    site.there("restore", "latest", tmp_path / "out")
-    assert (tmp_path / "out/guest/second").read_bytes() == b"public"
+    assert site.there("dump", "latest", "guest/second").out == b"edited" and site.is_sound_and_clean()

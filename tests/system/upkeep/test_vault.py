@@ -7,7 +7,7 @@ import time
 import pytest
 
 from mounts import needs_root
-from programs import Sheaf
+from programs import Sheaf, run
 from servers import Minio
 from trees import write
 
@@ -57,6 +57,29 @@ def test_a_scrambled_night_holds_the_one_before_until_a_person_releases_it(origi
     vault("hold", "--release", good)
     origin.backup(fill(home, files=10, seed=2))
     assert pull(origin, vault, "--alarm-over", "50%").summary["alarms"] == 0
+
+
+EACH_FILE = "for f in $(find project ! -type d); do {}; done"
+
+
+@pytest.mark.parametrize("size", [0, 100, 30_000, (4 << 20) + 1])
+@pytest.mark.parametrize("change", [
+    EACH_FILE.format("cp -a $f $f.new; mv $f.new $f"),
+    EACH_FILE.format("cp -P $f $f.new; mv $f.new $f"),
+    "cp -a project new && mv project ../old && mv new project"], ids=["files", "new times", "directories"])
+def test_the_same_bytes_in_new_inodes_raise_no_alarm(origin, vault, tmp_path, size, change):
+    home = fill(tmp_path / "home/project/below", files=3, size=size).parent.parent
+    (home / "project/link").symlink_to("below")
+    origin.backup(home)
+    pull(origin, vault, "--vault")
+    run("sh", "-c", change, cwd=home)
+    origin.backup(home)
+    assert pull(origin, vault).summary["alarms"] == 0
+    run("sh", "-c", "cp -a 0 new; printf other | dd of=new conv=notrunc; mv new 0", cwd=home / "project/below")
+    if size == 0:
+        (home / "project/below/0").unlink()
+    origin.backup(home)
+    assert pull(origin, vault, code=3).summary["alarms"] == 1
 
 
 def test_tiny_files_that_are_stored_again_raise_the_alarm_only_if_their_bytes_differ(origin, vault, tmp_path):
@@ -132,7 +155,7 @@ def test_a_pull_undoes_no_erasure(origin, vault, tmp_path):
     origin.backup(home, "--name", "home")
     erase = ("erase", "--source", "home", "--path", "/leaver", "--reason", "gone", "--jobs", 1, "--walkers", 1)
     vault(*erase)
-    assert pull(origin, vault).summary["snapshots"] == 1
+    assert pull(origin, vault, code=3).summary["snapshots"] == 1
     assert len(vault.paths()) == 20
     vault("prune")
     vault("check", "--read-data")
