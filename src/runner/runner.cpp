@@ -304,8 +304,16 @@ bool Runner::couldResume(const Run& run) {
 }
 
 RunReport Runner::join(const Run& run) {
+  Run whole;
+  try {
+    whole = withParameters(workspace(), run);
+  } catch (const Error& error) {
+    // The next run of that name removes them.
+    if (error.fault() != Fault::kNotFound || findRun(workspace(), run.name).value_or(run).id == run.id) throw;
+    return {.run = run, .failure = kEndedWithoutTrace, .exit = Exit::kIncomplete};
+  }
   state_->scratch.use(run.id);
-  return state_->work(withParameters(workspace(), run), Role::kJoins);
+  return state_->work(whole, Role::kJoins);
 }
 
 std::string defaultScratch(Caller& caller) {
