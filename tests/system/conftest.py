@@ -1,5 +1,6 @@
 """Fixtures of the whole-system tests. Whatever they start is stopped, and removed, when the test ends."""
 
+import contextlib
 import ctypes
 import itertools
 import os
@@ -10,13 +11,16 @@ from pathlib import Path
 
 import pytest
 
+from event_clock import EventClock
 from programs import Background, Sheaf, Simfs, run, wait_until
 from servers import Etcd, Minio
 
 CLONE_NEWNS = 0x20000
 
 # A script's background job ignores SIGINT, and so would every program that the tests start and interrupt.
-signal.signal(signal.SIGINT, signal.default_int_handler)
+# Python's own call needs the main thread, and on a loaded machine a worker of pytest may be in another.
+if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
+    ctypes.CDLL(None).signal(signal.SIGINT, None)
 
 
 def require(program, how):
@@ -57,6 +61,29 @@ def own_filesystem(own_mounts, tmp_path_factory):
     yield
     if base.is_mount() and any(base.glob("*/*")):
         run("cp", "-a", "--one-file-system", base, kept, code=None)
+
+
+@pytest.fixture
+def clock():
+    """Every program that the test or its fixtures start goes by this clock. See docs/testing.md."""
+    with contextlib.closing(EventClock()) as clock, pytest.MonkeyPatch.context() as patch:
+        for name, value in clock.env.items():
+            patch.setenv(name, value)
+        patch.setattr("programs.now", clock.now)
+        patch.setattr("programs.skip", clock.skip)
+        yield clock
+
+
+@pytest.fixture
+def hurried_clock(clock):
+    clock.hurry()
+    return clock
+
+
+@pytest.fixture(autouse=True)
+def clock_comes_first(request):
+    if "clock" in request.fixturenames:
+        request.getfixturevalue("clock")
 
 
 @pytest.fixture(autouse=True)

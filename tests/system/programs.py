@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import Any, Callable, Mapping, Sequence, TypeVar
+from typing import Any, Callable, Iterator, Mapping, Sequence, TypeVar
 
 BIN = Path(os.environ.get("SHEAF_BIN", Path(__file__).resolve().parents[2] / "build" / "bin"))
 PASSWORD = "correct horse"
@@ -16,6 +16,10 @@ COMMAND_TIMEOUT_SECONDS = 300
 Line = dict[str, Any]
 Environment = Mapping[str, str | None]  # additions; None takes a variable out
 T = TypeVar("T")
+
+# What all limits in seconds go by, and what makes files older. The `clock` fixture puts its own here.
+now: Callable[[], float] = time.monotonic
+skip: Callable[[float], None] = time.sleep
 
 
 class Result:
@@ -45,19 +49,33 @@ def environment(extra: Environment | None = None) -> dict[str, str]:
         if not name.startswith(("SHEAF_", "AWS_")) and not name.lower().endswith("_proxy")
     }
     ours |= {"AWS_CONFIG_FILE": os.devnull, "AWS_SHARED_CREDENTIALS_FILE": os.devnull}
-    return {name: value for name, value in {**ours, **(extra or {})}.items() if value is not None}
+    merged = {name: value for name, value in {**ours, **(extra or {})}.items() if value is not None}
+    if "EVENT_CLOCK" in merged and (extra or {}).get("LD_PRELOAD"):
+        merged["LD_PRELOAD"] = f"{ours['LD_PRELOAD']} {merged['LD_PRELOAD']}"
+    return merged
 
 
 def words(command: Sequence[object]) -> list[str]:
     return [os.fsdecode(word) if isinstance(word, bytes) else str(word) for word in command]
 
 
+@contextlib.contextmanager
+def limited_to(seconds: float) -> Iterator[float]:
+    """Gives the timeout for a wait in true time. On a test's clock that only ends a hang, and the limit is checked."""
+    if now is time.monotonic:
+        yield seconds
+        return
+    began = now()
+    yield max(seconds, 2 * COMMAND_TIMEOUT_SECONDS)
+    assert (taken := now() - began) <= seconds, f"it took {taken:.0f} s, of {seconds}"
+
+
 def run(*command: object, code: int | None = 0, env: Environment | None = None, **options: Any) -> Result:
     """Runs a command to its end, and requires the exit code unless that is None."""
-    options.setdefault("timeout", COMMAND_TIMEOUT_SECONDS)
     if "input" not in options:
         options.setdefault("stdin", subprocess.DEVNULL)
-    done = subprocess.run(words(command), env=environment(env), capture_output=True, **options)
+    with limited_to(options.pop("timeout", COMMAND_TIMEOUT_SECONDS)) as timeout:
+        done = subprocess.run(words(command), env=environment(env), capture_output=True, timeout=timeout, **options)
     result = Result(done.returncode, done.stdout, done.stderr)
     if code not in (None, result.code):
         printed = f"{result.stdout[-3000:]}\n{result.stderr[-3000:]}"
@@ -67,11 +85,16 @@ def run(*command: object, code: int | None = 0, env: Environment | None = None, 
     return result
 
 
+def time_of_day() -> float:
+    """As the test's programs see it."""
+    return float(run("date", "+%s.%N").stdout)
+
+
 def wait_until(ready: Callable[[], T | None], what: str, seconds: float = 60) -> T:
     """Polls until `ready` returns something true, and returns that."""
-    deadline = time.monotonic() + seconds
+    deadline = now() + seconds
     while not (value := ready()):
-        if time.monotonic() > deadline:
+        if now() > deadline:
             raise TimeoutError(f"waited {seconds} s for {what}")
         time.sleep(0.02)
     return value
@@ -130,7 +153,8 @@ class Background:
         self.process.wait()
 
     def wait(self, code: int | None = 0, seconds: float = COMMAND_TIMEOUT_SECONDS) -> Result:
-        result = Result(self.process.wait(seconds), self.out.read_bytes(), self.err.read_bytes())
+        with limited_to(seconds) as timeout:
+            result = Result(self.process.wait(timeout), self.out.read_bytes(), self.err.read_bytes())
         assert code in (None, result.code), f"exit code {result.code}\n{result.stdout[-3000:]}\n{result.stderr[-3000:]}"
         return result
 

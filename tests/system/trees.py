@@ -3,10 +3,10 @@
 import os
 import random
 import stat
-import time
 from pathlib import Path
 
-from programs import run
+import programs
+from programs import run, time_of_day
 from sample_tree import assert_same
 
 MIB = 1 << 20
@@ -37,10 +37,11 @@ def rewrite_keeping_times(path: Path) -> None:
 
 
 def settle(root: Path) -> None:
-    """Waits until the files that a disk has now are clean and so old that one reading proves them."""
+    """Waits until the files that a disk has now are clean and so old that one reading proves them. On a test's
+    clock that takes no time."""
     run("sync", "--file-system", root)
     newest = max(map(float, run("find", root, "-printf", "%C@ ").stdout.split()))
-    time.sleep(max(0, newest + 10.1 - time.time()))
+    programs.skip(max(0, newest + 10.1 - time_of_day()))
 
 
 def make_plain_tree(root: Path, files: int = 300) -> None:
