@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from programs import simfs
 from simfs_tools import servers
 
@@ -12,6 +13,7 @@ FEW = ["--jobs", 2, "--walkers", 2]
 # Slow enough that a run spans many checkpoints.
 SLOW = ["--latency-us", 2000, "--slots", 16]
 OFTEN = ["--checkpoint-interval", 0.1]
+WITHOUT_A_LOG = [["--change-log", "off"], ["--log-limit", 300]]
 
 
 def judged(repo, fs, *options, code=0):
@@ -20,6 +22,7 @@ def judged(repo, fs, *options, code=0):
     return summary
 
 
+@hurried
 @pytest.mark.parametrize("switches", [[], ["--cookies", "opaque"], ["--hash-bits", 10], ["--change-log", "off"]])
 def test_a_big_directory_is_listed_once_and_renamed_for_free(repo, simfs_up, switches):
     fs = simfs_up("--files", 30000, "--big-directory", 20000, "--sizes", "tiny", *switches)
@@ -55,19 +58,34 @@ def test_errors_are_partial_and_never_deletions(repo, simfs_up, log):
     assert judged(repo, fs)["errors"] == 0
 
 
-@pytest.mark.timeout(1000)  # Each rescan rests for minutes, and has the usual limit of a command.
-@pytest.mark.parametrize("options", [["--change-log", "off"], ["--log-limit", 300]])
-def test_a_rescan_under_churn(repo, simfs_up, options):
+def rescan_under_churn(repo, fs):
+    result = repo("backup", fs, *FEW, "--rescan", "--json", code=None)
+    simfs("judge", fs, env=repo.env)
+    summary = result.summary
+    unproved = summary["proof"] == "relisting" and summary["unproved"]
+    assert (summary["verdict"], result.code) == (("partial", 3) if unproved else ("complete", 0))
+    assert summary["errors"] == 0
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("options", WITHOUT_A_LOG)
+def test_a_rescan_under_churn(repo, simfs_up, options, seed):
+    """It rests for minutes. A hurried clock would gain nothing, since the churn's own work takes as long."""
     fs = simfs_up("--files", 20000, "--sizes", "tiny", *options)
     judged(repo, fs)
+    fs.start_churn("--seconds", 1000, "--rate", 2000, "--seed", seed)
+    rescan_under_churn(repo, fs)
+
+
+@pytest.mark.parametrize("options", WITHOUT_A_LOG)
+def test_rescans_under_churn_build_on_each_other(repo, simfs_up, options):
+    """Stamps that lie far ahead are waited for only briefly."""
+    fs = simfs_up("--files", 20000, "--sizes", "tiny", *options)
+    judged(repo, fs)
+    simfs("set", fs, "--clock-skew", 600)
     fs.start_churn("--seconds", 1000, "--rate", 2000)
     for _ in range(3):
-        result = repo("backup", fs, *FEW, "--rescan", "--json", code=None)
-        simfs("judge", fs, env=repo.env)
-        summary = result.summary
-        unproved = summary["proof"] == "relisting" and summary["unproved"]
-        assert (summary["verdict"], result.code) == (("partial", 3) if unproved else ("complete", 0))
-        assert summary["errors"] == 0
+        rescan_under_churn(repo, fs)
 
 
 def test_a_killed_walker_disturbs_no_other_process(repo, simfs_up):
