@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from event_clock import on_clock
 from programs import run
 from sample_tree import MIB, assert_same, make_many, make_tree, paths_below
 from trees import settle
@@ -18,6 +19,7 @@ def source(tmp_path):
     return make_tree(tmp_path / "source")
 
 
+@on_clock
 def test_a_rescan_reads_and_stores_only_what_changed(repo, source, tmp_path):
     make_many(source / "many", 5, 40)
     settle(source)
@@ -114,6 +116,7 @@ def test_bad_input_is_named(repo, source, arguments, code, cause):
     assert result.code != 0 and cause in result.stderr
 
 
+@on_clock
 def test_damaged_files_are_stored_again(repo, tmp_path):
     source = tmp_path / "source"
     source.mkdir()

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from mounts import Bound, Local, SimfsMount, needs_root
 from odd_sources import BY_PATHS, FEW, Encrypted, Quirky, assert_restores_as, fill, held_at, listed, saved
 from programs import BIN, run
@@ -206,6 +207,7 @@ def test_a_name_that_the_kernel_remembers_and_the_server_has_lost_is_gone(repo, 
     assert (repo.paths(), listed(repo)) == ([b"f1"], set())
 
 
+@hurried
 def test_a_listing_that_sshfs_cached_before_the_run_is_not_believed(repo, owned):
     mock = owned(Quirky, "sshfs")
     write(mock.shown / "old")
@@ -214,9 +216,11 @@ def test_a_listing_that_sshfs_cached_before_the_run_is_not_believed(repo, owned)
     repo.backup(mock.path, *FEW)
     assert repo.paths() == [b"new", b"old"]
     repo("restore", "latest", repo.folder / "copy", *FEW)
-    assert (repo.folder / "copy").stat().st_mtime_ns == mock.shown.stat().st_mtime_ns
+    restored, original = run("stat", "--format=%.9Y", repo.folder / "copy", mock.shown).stdout.split()
+    assert restored == original
 
 
+@hurried
 @pytest.mark.parametrize("crossed", [False, True])
 def test_a_mount_that_hangs_costs_only_what_lies_on_it(repo, owned, tree, crossed):
     mock = owned(Quirky)

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from event_clock import hurried
 from mounts import Bound, Local, needs_root
 from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
 from programs import run, wait_until
@@ -57,6 +58,7 @@ def test_an_unreadable_file_whose_links_replace_two_files(repo, owned):
     assert_restores_as(repo, tree)
 
 
+@hurried
 @pytest.mark.parametrize("options", [[], ["--cross-mounts"]])
 def test_short_nights_on_a_new_filesystem_keep_what_was_saved(repo, owned, options):
     old, new = (owned(Local, "tmpfs").path / "tree" for _ in range(2))

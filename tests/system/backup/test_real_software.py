@@ -5,6 +5,7 @@ import random
 import shutil
 import sys
 
+from event_clock import on_clock
 from mounts import Local, needs_root
 from programs import run
 from trees import assert_identical, settle
@@ -39,6 +40,7 @@ def upgrade(tree):
     return len(files)
 
 
+@on_clock
 @needs_root
 def test_installed_software_through_an_upgrade(repo, owned, tmp_path):
     mount = tmp_path if LONG else owned(Local, "ext4").path

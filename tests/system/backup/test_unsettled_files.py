@@ -8,6 +8,7 @@ import time
 import pytest
 
 from conftest import require
+from event_clock import hurried, on_clock
 from mounts import AS_NOBODY, NOBODY, Local, Overlay, needs_root
 from odd_sources import FEW, Quirky, held_at, listed, saved
 from programs import BIN, Sheaf, run
@@ -17,14 +18,14 @@ pytestmark = needs_root
 PAGE = mmap.PAGESIZE
 
 
+@on_clock
 def test_a_local_file_is_read_until_it_is_clean_and_old(repo, owned):
     tree = owned(Local, "ext4").path / "tree"
     file = write(tree / "file", b"text")
     run("sync", file)
     first = repo.backup(tree, *FEW)
-    young = time.time() < file.stat().st_ctime + 10
     settle(tree)
-    assert first["files_read"] == 1 and (repo.backup(tree, *FEW)["files_read"] == 1 or not young)
+    assert first["files_read"] == 1 and repo.backup(tree, *FEW)["files_read"] == 1
     assert repo.backup(tree, *FEW)["files_read"] == 0
 
 
@@ -88,6 +89,7 @@ def test_a_file_in_a_writable_view_has_the_age_that_it_had_at_the_making(repo, o
     assert repo.backup(tree, *FEW)["files_read"] == 1
 
 
+@on_clock
 @pytest.mark.parametrize("flags, reads", [(0, 2), (0, 130), (os.O_NOATIME, 130), (os.O_NOATIME, 300)])
 def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned, flags, reads):
     file = write(owned(Local, "tmpfs").path / "file", b"o" * 32 * MIB)
@@ -137,13 +139,13 @@ def test_half_of_an_update_whose_writer_stalls_is_not_saved(repo, owned):
     assert len(set(saved(repo, "file", None))) == 1
 
 
-def test_a_second_reading_counts_against_the_cap(repo, owned):
+def test_a_second_reading_counts_against_the_cap(repo, owned, hurried_clock):
     tree = owned(Local, "tmpfs").path
     for number in range(12):
         write(tree / str(number), os.urandom(MIB))
-    began = time.monotonic()
+    began = hurried_clock.now()
     repo.backup(tree, *FEW, "--max-rate", "4M")
-    assert time.monotonic() - began > 5
+    assert hurried_clock.now() - began > 5
 
 
 @pytest.mark.parametrize("nights_before", [0, 1])
@@ -193,6 +195,7 @@ def test_hashing_what_is_saved_of_a_tmpfs_takes_nothing_of_the_cap(repo, owned):
     assert repo.start("backup", tree, *FEW, "--max-rate", "64K").wait(0, 200).summary["files_read"] == 0
 
 
+@hurried
 def test_a_file_on_tmpfs_that_is_too_large_to_hash_is_saved_over_short_nights(repo, owned):
     tree = owned(Local, "tmpfs").path
     contents = os.urandom(MIB) * 260

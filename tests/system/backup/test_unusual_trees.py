@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from event_clock import on_clock
 from mounts import LOCAL_KINDS, Bound, Local, SimfsMount, needs_root
 from programs import BIN, run, simfs
 from trees import MIB, ODD_NAMES, allocated, assert_identical, make_plain_tree, settle, write, write_sparse
@@ -109,6 +110,7 @@ def test_write_in_the_same_tick_as_the_read_is_found_by_the_next_run(repo, simfs
     assert repo("dump", "latest", "file").out == b"new"
 
 
+@on_clock
 @needs_root
 @pytest.mark.parametrize("kind", ["ext4", "xfs", "btrfs"])
 def test_other_device_numbers_change_nothing(repo, owned, kind, request):

@@ -6,6 +6,7 @@ import os
 import random
 import threading
 
+from event_clock import hurried
 from mounts import needs_root
 from odd_sources import Quirky, held_at
 from sample_tree import make_many
@@ -83,6 +84,7 @@ def test_a_name_that_moves_is_stored_once(repo, tmp_path):
         changer.join()
 
 
+@hurried
 @needs_root
 def test_a_rename_that_the_cache_of_sshfs_hides_is_found(repo, owned):
     mock = owned(Quirky, "sshfs")

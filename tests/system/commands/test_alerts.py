@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, SimfsMount, needs_root, unmount
-from programs import Sheaf, run, wait_until
+from programs import Sheaf, run, time_of_day, wait_until
 from trees import make_stub, write
 
 RULES = Path(__file__).resolve().parents[3] / "packaging/examples/alerts.yml"
@@ -26,12 +26,13 @@ def expect(tmp_path):
 
     def check(text, *alerts, earlier="", vanished=()):
         series = [{"series": name, "values": f"1+0x{STEPS // 2}"} for name in vanished]
+        now = time_of_day()
         for line in text.splitlines():
             name, _, value = line.rpartition(" ")
             if name.startswith("sheaf_"):
                 start, step = float(value), 0
                 if "_timestamp_seconds" in name:
-                    start, step = start - time.time(), 0 if line in earlier.splitlines() else STEP_SECONDS
+                    start, step = start - now, 0 if line in earlier.splitlines() else STEP_SECONDS
                 series.append({"series": name, "values": f"{start:.0f}+{step}x{STEPS}"})
         query = {"expr": 'group by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "9d",
                  "exp_samples": [{"labels": f'{{alertname="{alert}"}}', "value": 1} for alert in alerts]}
@@ -131,15 +132,13 @@ def test_a_site_with_files_on_tape_is_not_taken_for_one_that_has_stopped(repo, o
     expect(repo("metrics").stdout, "SheafOutOfReach")
 
 
-def test_a_rolling_rescan_that_is_late_fires_until_a_night_has_time_for_it(repo, simfs_up, expect):
+def test_a_rolling_rescan_that_is_late_fires_until_a_night_has_time_for_it(repo, simfs_up, expect, clock):
     source = simfs_up("--mds", 1, "--oss", 1, "--files", 10000, "--sizes", "tiny")
     repo.backup(source)
-    then = time.time()
     repo("check")
-    wait_until(lambda: time.time() > then + 2, "twice the period")
+    clock.skip(2)  # twice the period
     repo("backup", source, "--rescan-every", "1s", "--max-ops", 20, "--stop-at", "8s", code=None)
-    if len(repo.json("snapshots")) == 1:
-        repo("abort", "--keep", code=None)  # a loaded machine has missed the deadline
+    assert len(repo.json("snapshots")) == 2
     assert "rolling rescan" in repo("skipped", "latest", code=None).stdout
     metrics = [line for line in repo("metrics").stdout.splitlines() if not line.startswith("sheaf_log_")]
     expect("\n".join(metrics), "SheafRollingRescanLate")

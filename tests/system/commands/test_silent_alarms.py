@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from mounts import needs_root
 from programs import run, wait_until
 from trees import write
@@ -52,6 +53,7 @@ def test_a_report_of_latest_shows_how_the_source_stands_now(repo, home, tmp_path
     assert repo("report", made, "--output", "-").stdout == good
 
 
+@hurried
 def test_a_night_that_ends_before_its_run_begins_leaves_word(repo, home):
     repo.backup(home, *SMALL)
     repo("backup", home, "--make-view", "sleep 1000", "--stop-at", "0s", code=4)
@@ -88,6 +90,7 @@ def hung(tmp_path):
     run("umount", "--lazy", tmp_path / "hung")
 
 
+@hurried
 @needs_root
 def test_commands_end_if_a_repository_or_a_ledger_hangs(sheaf, hung, home, tmp_path):
     sheaf("init", "--ledger", tmp_path / "ledger")

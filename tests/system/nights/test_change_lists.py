@@ -19,7 +19,7 @@ def assert_restores(repo, source, target):
     assert_same(source, target)
 
 
-def test_a_list_is_followed_and_the_rolling_rescan_finds_what_it_left_out(repo, tmp_path):
+def test_a_list_is_followed_and_the_rolling_rescan_finds_what_it_left_out(repo, tmp_path, clock):
     source, changes = tmp_path / "source", tmp_path / "changes"
     make_many(source, 4, 50)
     for name in ("named", "left out"):
@@ -37,7 +37,7 @@ def test_a_list_is_followed_and_the_rolling_rescan_finds_what_it_left_out(repo, 
     assert repo("dump", "latest", "d1/left out").out == b"old"
 
     command = 'echo "from $SHEAF_CHANGES_FROM"; echo end third'
-    time.sleep(1)
+    clock.skip(1)
     rolled = repo.backup(source, "--changes-command", command, "--rescan-every", "1s")
     assert rolled["mode"] == "list" and rolled["oldest_look"] > night["oldest_look"]
     assert_restores(repo, source, tmp_path / "copy")

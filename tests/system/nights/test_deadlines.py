@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from mounts import Local, needs_root
 from programs import wait_until
 from runs.test_joiners import ONE, fill
@@ -15,6 +16,7 @@ def source(simfs_up):
     return simfs_up("--mds", 2, "--oss", 1, "--files", 20000, "--sizes", "tiny")
 
 
+@hurried
 def test_the_deadline_outlives_its_command_and_a_look_at_the_caps(repo, source):
     helper = repo.start("join", "--wait", *ONE)
     backup = repo.start("backup", source, *ONE, "--max-ops", 20, "--stop-at", "12s")
@@ -27,6 +29,7 @@ def test_the_deadline_outlives_its_command_and_a_look_at_the_caps(repo, source):
     assert helper.wait(code=None).code in (0, 4)
 
 
+@hurried
 def test_a_waiting_join_ends_at_its_time(repo):
     assert "before a run was open" in repo("join", "--wait", "--stop-at", "1s", code=4, timeout=60).stderr
 

@@ -7,10 +7,12 @@ import select
 
 import pytest
 
+from event_clock import hurried
 from mounts import Local, needs_root
 from odd_sources import FEW, Quirky, fill, saved
 from programs import wait_until
 
+pytestmark = hurried
 FAN_CLOEXEC_AND_CLASS_CONTENT, FAN_MARK_ADD, FAN_MARK_REMOVE, FAN_OPEN_PERM, AT_FDCWD = 5, 1, 2, 0x10000, -100
 
 

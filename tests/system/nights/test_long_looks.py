@@ -2,10 +2,12 @@
 
 import signal
 
+from event_clock import hurried
 from programs import wait_until
 from sample_tree import make_many
 from trees import write
 
+pytestmark = hurried
 # The last gives up the log, and opening by id, as a plain user must.
 OPTIONS = ("--jobs", 1, "--walkers", 2, "--cross-mounts")
 
@@ -17,8 +19,7 @@ def short_night(repo, source):
 
 def begin_long_look(repo, source):
     """Short nights, until one has published that goes on with an earlier one. At this cap the walk would take many, so
-    only a run that closes in it can. A loaded machine can miss any deadline: LongLook.EachNightPublishesAtItsDeadline
-    has a clock that does not."""
+    only a run that closes in it can. LongLook.EachNightPublishesAtItsDeadline demands that of each night."""
     def has_gone_on():
         summary = short_night(repo, source)
         return summary["snapshot"] and "goes on with the rescan" in summary.get("rescan_reason", "")

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried, on_clock
 from programs import wait_until
 from trees import write
 
@@ -123,6 +124,7 @@ def add_sources(tmp_path, count, settings=""):
     file.write_text(file.read_text().replace("[[source]]", tables + "[[source]]", 1))
 
 
+@hurried
 def test_sources_that_hang_cost_the_others_no_night(site, tmp_path):
     """They are more than are at work at once on one core."""
     add_sources(tmp_path, 9, 'changes-command = "exec sleep 600"\nstop-at = "40s"')
@@ -133,6 +135,7 @@ def test_sources_that_hang_cost_the_others_no_night(site, tmp_path):
     assert len(night.wait(4).lines("summary")) == 11
 
 
+@on_clock
 def test_few_are_at_work_at_once_and_the_earliest_to_stop_go_first(site, tmp_path):
     add_sources(tmp_path, 12, f'changes-command = "touch {tmp_path}/begun-$$; exec sleep 600"')
     stop_home_at(tmp_path, "1h")

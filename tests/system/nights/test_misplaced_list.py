@@ -1,8 +1,10 @@
 """A list of changes that its program has made from another directory."""
 
+from event_clock import on_clock
 from trees import settle, write
 
 
+@on_clock
 def test_a_list_whose_paths_start_elsewhere_is_made_up_for(repo, tmp_path):
     for night in (1, 2):
         write(tmp_path / "site/ann/thesis", b"draft" * night)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from event_clock import hurried
 from mounts import Local, needs_root
 from programs import wait_until
 from sample_tree import make_many
@@ -84,6 +85,7 @@ def test_a_night_stores_again_what_lay_in_a_lost_bundle(repo, tmp_path, lost):
     assert repo("dump", "latest", "a").out == KEPT
 
 
+@hurried
 def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
     tree = write(tmp_path / "tree/kept", KEPT).parent
     write(tree / "dropped", os.urandom(30_000))
@@ -97,6 +99,7 @@ def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
     assert s3_repo("dump", "latest", "kept").out == KEPT
 
 
+@hurried
 def test_on_s3_a_night_finds_its_bundles_among_those_of_many_sources(s3_repo, tmp_path):
     files = (write(tmp_path / "tree" / name, KEPT) for name in "abc")
     nights = [s3_repo.backup(file.parent, *JOBS)["snapshot"] for file in files]

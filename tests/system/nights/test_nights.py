@@ -6,10 +6,12 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from programs import simfs, wait_until
 from simfs_tools import judge, mounted
 from trees import settle
 
+pytestmark = hurried
 JOBS = ("--jobs", 1, "--walkers", 2)
 MIB = 1 << 20
 

@@ -7,6 +7,7 @@ import threading
 
 import pytest
 
+from event_clock import hurried
 from programs import wait_until
 from trees import write
 
@@ -132,6 +133,7 @@ def test_a_vanished_project_is_counted_after_its_last_snapshot_is_forgotten(repo
     assert "1 VANISHED before" in repo("projects", "--quiet").stdout
 
 
+@hurried
 def test_an_unfinished_project_with_files_in_lost_is_listed_and_restored_with_them(repo, site, tmp_path):
     options = (*SMALL, AS_ANY_USER, "--projects", "/p/*")
     repo.backup(site, *options)
@@ -177,8 +179,8 @@ def test_sizes_by_project_are_those_by_directory(repo, site):
 
 def test_mistaken_names_and_patterns_are_refused(repo, site, tmp_path):
     repo("projects", code=1)
-    for pattern in ("quiet", "/p/**", f"{site}/p/*"):
-        assert "root" in repo("backup", site, "--projects", pattern, code=2).stderr
+    for pattern, advice in (("quiet", "root"), ("/p/**", "root"), (f"{site}/p/*", "write /p/*")):
+        assert advice in repo("backup", site, "--projects", pattern, code=2).stderr
     write(site / "q/quiet/file", b"x")
     repo.backup(site, *SMALL, "--projects", "/*/*")
     assert "give its path" in repo("restore", "latest", tmp_path / "out", "--project", "quiet", code=2).stderr

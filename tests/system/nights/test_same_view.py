@@ -4,11 +4,13 @@ import os
 
 import pytest
 
+from event_clock import hurried
 from mounts import Local
 from programs import run
 from trees import write
 
 
+@hurried
 @pytest.mark.skipif(os.geteuid() != 0, reason="it mounts an image")
 @pytest.mark.parametrize("options", [(), ("--cross-mounts",)])
 def test_a_young_file_is_read_once_from_each_view(repo, owned, options):

@@ -4,11 +4,13 @@ import contextlib
 
 import pytest
 
+from event_clock import hurried
 from mounts import needs_root
 from programs import simfs
 from runs.test_joiners import ONE, stop_early
 from simfs_tools import judge, mounted
 
+pytestmark = hurried
 FEW = ("--jobs", 1, "--walkers", 2, "--rescan-every", 0)
 
 

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from event_clock import on_clock
 from mounts import unmount
 from programs import Sheaf, run
 from programs import simfs as run_simfs
@@ -108,6 +109,7 @@ def test_a_hold_outlasts_the_policy(repo, tree):
     assert ids(repo) == [newest]
 
 
+@on_clock
 @pytest.mark.parametrize("end", ["resume", "abort"])
 def test_a_snapshot_is_held_while_its_restore_is_open(repo, tree, tmp_path, end):
     write(tree / "large", os.urandom(16 << 20))

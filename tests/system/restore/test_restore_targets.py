@@ -3,7 +3,6 @@
 import os
 import re
 import shutil
-import time
 
 import pytest
 
@@ -104,8 +103,8 @@ def test_every_file_and_directory_is_synced_where_syncfs_does_nothing(repo, sour
 
 
 @pytest.mark.parametrize("cap", [("--max-rate", "2M"), ("--max-ops", 20)])
-def test_a_restore_keeps_to_its_caps(repo, source, tmp_path, cap):
-    started = time.monotonic()
+def test_a_restore_keeps_to_its_caps(repo, source, tmp_path, cap, hurried_clock):
+    started = hurried_clock.now()
     repo("restore", "latest", tmp_path / "out", *cap)
-    assert time.monotonic() - started > 1.5
+    assert hurried_clock.now() - started > 1.5
     assert_identical(source, tmp_path / "out")

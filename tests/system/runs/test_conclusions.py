@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from faulty_proxy import FaultyProxy
 from programs import BIN, Sheaf, wait_until
 from runs.test_joiners import ONE, fill, stop_early
@@ -60,6 +61,7 @@ def test_join_records_and_tells_a_drill_that_has_failed(repo, tree, place):
     assert metric.endswith(f" {failures}")
 
 
+@hurried
 @pytest.mark.parametrize("command, code", [("check", 1), ("verify", 1), ("restore", 3)])
 def test_join_beside_a_command_has_its_verdict(owned, minio, place, tmp_path, command, code):
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from mounts import needs_root
 from programs import run, wait_until
 from runs.test_joiners import ONE, fill, machine, stop_early
@@ -99,6 +100,7 @@ def test_a_damaged_record_of_another_run_spoils_no_verdict(repo, tree):
     assert repo.backup(tree, *ONE)["verdict"] == "complete"
 
 
+@hurried
 def test_a_job_that_falls_silent_is_replaced(repo, source):
     backup = repo.start("backup", source, *ONE, "--max-ops", 100)
     backup.wait_for("progress", lambda line: line["phase"] == "walk")

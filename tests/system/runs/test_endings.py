@@ -1,5 +1,6 @@
 """A backup is over once it is published, and all of its commands exit by its verdict."""
 
+from event_clock import hurried
 from faulty_proxy import FaultyProxy
 from programs import Sheaf, simfs
 from runs.test_joiners import ONE, fill
@@ -18,6 +19,7 @@ def test_join_exits_by_the_verdict_also_beside_the_command(repo, simfs_up):
     assert backup.wait(code=3).summary["snapshot"] == helper.wait(code=3).summary["snapshot"]
 
 
+@hurried
 def test_removals_that_hang_do_not_hold_up_a_published_backup(owned, minio, tmp_path):
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
     repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 
+from event_clock import hurried
 from programs import wait_until
 from runs.test_joiners import ONE, fill, stop_early
 
@@ -19,6 +20,7 @@ def test_a_run_whose_scratch_is_removed_under_it_is_incomplete(repo, tmp_path):
     assert repo(*words, "--max-ops", 0, "--json").summary["files"] == 200
 
 
+@hurried
 def test_abort_keep_outlasts_the_deadline_of_the_command_that_drives_the_run(repo, tmp_path):
     """Paused walkers hold the run up. On a slow machine either command may yet end it early, which does no harm."""
     fill(tmp_path / "tree/a", 200)

@@ -2,11 +2,11 @@
 
 import os
 import signal
-import time
 from pathlib import Path
 
 import pytest
 
+from event_clock import hurried, on_clock
 from mounts import needs_root
 from programs import wait_until
 from runs.test_joiners import ONE, fill, machine, stop_early
@@ -31,6 +31,7 @@ def test_a_resumed_run_that_is_aborted_reports_no_more_than_it_read(repo, source
     assert summary["files_read"] <= 20000 and summary["files"] >= saved
 
 
+@hurried
 def test_a_summary_keeps_what_was_acknowledged_when_the_ledger_is_down(sheaf, etcd, source):
     sheaf("init", "--ledger", etcd.location)
     backup = sheaf.start("backup", source, *ONE, "--max-ops", 500, "--checkpoint-interval", 0.2)
@@ -59,6 +60,7 @@ def test_a_repeated_command_undoes_no_limit(repo, source):
     assert repo.json("limit")[0]["greedy"] is False
 
 
+@hurried
 def test_a_dry_run_keeps_to_the_caps_and_the_deadline(repo, source):
     result = repo("backup", source, "--dry-run", "--max-ops", 10, "--stop-at", "3s", code=4)
     assert "--stop-at" in result.stderr
@@ -117,19 +119,16 @@ def test_a_waiting_join_outlasts_a_ledger_that_is_lost_and_rebuilt(sheaf, tmp_pa
     helper.wait_for("joined")
 
 
+@on_clock
 def test_under_a_cap_young_files_are_saved_one_after_another(repo, tmp_path):
     """Each is read twice. If the second readings waited for all first ones, a stop would lose all of them."""
     for number in range(60):
         write(tmp_path / "tree" / str(number), os.urandom(MIB))
     backup = repo.start("backup", tmp_path / "tree", *ONE, "--max-rate", "4M", "--checkpoint-interval", 0.2)
     backup.wait_for("checkpoint", lambda line: line["saved"] > 1)
-    paused = time.monotonic()
     backup.signal_all(signal.SIGSTOP)
     read = sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in backup.pids("walker"))
     backup.process.send_signal(signal.SIGINT)
-    stopped = time.monotonic()
     backup.signal_all(signal.SIGCONT)
     saved = backup.wait(code=None).summary["files"]
-    # On a machine that stalls, a job gives its last checkpoint up, or loses its walker's work.
-    stalled = time.monotonic() - stopped > 3 or stopped - paused > 2 or backup.lines("warning")
-    assert stalled or read <= 4 * (saved + 2) * MIB
+    assert read <= 4 * (saved + 2) * MIB

@@ -3,10 +3,10 @@
 import json
 import os
 import signal
-import time
 
 import pytest
 
+from event_clock import hurried
 from programs import simfs, wait_until
 
 FILES = 40000
@@ -64,6 +64,7 @@ def test_interrupted_run_resumes_without_reading_saved_files_again(repo, source)
     assert first["files_read"] + second["files_read"] <= FILES
 
 
+@hurried
 def test_stop_at_closes_the_run_on_joined_machines_too(repo, source):
     helper = repo.start("join", "--wait", *SMALL)
     assert repo.backup(source, *SMALL, "--max-ops", 500, "--stop-at", "4s", code=4)["verdict"] == "incomplete"
@@ -117,24 +118,25 @@ def test_paused_job_is_replaced(repo, source, paused):
     assert backup.wait().summary["files"] == FILES
 
 
-def test_cap_is_never_passed_and_can_be_lowered(repo, source):
+def test_cap_is_never_passed_and_can_be_lowered(repo, source, hurried_clock):
     def busiest_rate():
         def sample():
             servers = json.loads(simfs("stats", source, "--json").stdout)["servers"]
             return [server["operations"] for server in servers if server["kind"] == "mds"]
 
-        began, before = time.monotonic(), sample()
-        time.sleep(3)
+        began, before = hurried_clock.now(), sample()
+        hurried_clock.sleep(3)
         after = sample()
-        return max(b - a for a, b in zip(before, after)) / (time.monotonic() - began)
+        return max(b - a for a, b in zip(before, after)) / (hurried_clock.now() - began)
 
     start_slow(repo, source)
     assert 0 < busiest_rate() <= 1100
     repo("limit", "--max-ops", 200)
-    time.sleep(5)
+    hurried_clock.sleep(5)
     assert 0 < busiest_rate() <= 220
 
 
+@hurried
 def test_byte_cap_holds_from_the_first_read(repo, simfs_up):
     source = simfs_up("--mds", 2, "--oss", 2, "--files", FILES, "--sizes", "real")
     summary = repo.backup(source, *SMALL, "--max-rate", "8M", "--stop-at", "3s", code=4)

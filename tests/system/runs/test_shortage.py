@@ -9,6 +9,7 @@ import time
 import pytest
 
 from format_fixture import inventory
+from programs import wait_until
 from trees import write
 
 FILES = 600
@@ -66,6 +67,7 @@ def starve_walker(command):
     [walker] = command.pids("walker")
     limits = resource.prlimit(walker, resource.RLIMIT_NOFILE)
     resource.prlimit(walker, resource.RLIMIT_NOFILE, (3, limits[1]))
+    wait_until(lambda: "Too many open files" in command.err.read_text(), "its complaint")
     time.sleep(0.7)
     resource.prlimit(walker, resource.RLIMIT_NOFILE, limits)
 

@@ -8,6 +8,7 @@ from urllib.parse import unquote
 
 import pytest
 
+from event_clock import hurried
 from faulty_proxy import FaultyProxy
 from programs import Sheaf, simfs
 from trees import write
@@ -135,6 +136,7 @@ def test_a_command_that_names_its_source_lists_no_other(proxied, tmp_path):
     assert not repo.json("hold")
 
 
+@hurried
 def test_a_stage_keeps_the_seconds_of_its_earlier_leads(repo, simfs_up):
     source, width = simfs_up("--files", 200, "--sizes", "tiny"), ("--jobs", 1, "--walkers", 1)
     first = repo.start("backup", source, *width, "--max-ops", 1)

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from churning import Churn
+from event_clock import on_clock
 from mounts import AS_NOBODY, LOCAL_KINDS, NOBODY, Ceph, Local, Overlay, SimfsMount, needs_root
 from programs import BIN, PASSWORD, run, simfs
 from trees import MIB, allocated, assert_identical, describe, make_plain_tree, make_rich_tree, settle, write
@@ -36,6 +37,7 @@ def test_unit_tests_hold_on(owned, kind):
     run(BIN / "posix_test", env={"SHEAF_TEST_DIRECTORIES": str(owned(Local, kind).path), **captures})
 
 
+@on_clock
 @needs_root
 @pytest.mark.parametrize("kind", LOCAL_KINDS)
 def test_rescan_reads_only_what_changed(repo, owned, kind):
@@ -52,6 +54,7 @@ def test_rescan_reads_only_what_changed(repo, owned, kind):
     assert_identical(tree, tree.parent / "copy")
 
 
+@on_clock
 @needs_root
 @pytest.mark.parametrize("kind", LOCAL_KINDS)
 def test_rescan_sees_what_no_log_would_show(repo, owned, kind):
@@ -82,6 +85,7 @@ def test_btrfs_subvolumes_belong_to_the_tree(repo, owned):
     run("diff", "-r", tree, tree.parent / "copy")
 
 
+@on_clock
 @needs_root
 def test_overlay(repo, owned):
     layers = owned(Local, "ext4").path
@@ -95,9 +99,11 @@ def test_overlay(repo, owned):
     assert repo.backup(mount / "tree", *FEW)["files_read"] == 1
     repo("restore", "latest", mount / "copy", *FEW)
     assert_identical(mount / "tree", mount / "copy")
-    run(BIN / "posix_test", "--gtest_filter=*Writers*", env={"SHEAF_TEST_DIRECTORIES": str(mount)})
+    # These race with true writers.
+    run(BIN / "posix_test", "--gtest_filter=*Writers*", env={"SHEAF_TEST_DIRECTORIES": str(mount), "LD_PRELOAD": None})
 
 
+@on_clock
 @needs_root
 def test_plain_user(owned):
     """Its paths are all relative, since the user may not be able to reach the test's folder from the top."""

@@ -5,13 +5,14 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from mounts import needs_root
 from programs import simfs, wait_until
 from runs.test_joiners import ONE, fill, machine, stop_early
 from sources.test_odd_sources import Quirky
 from trees import write
 
-pytestmark = needs_root
+pytestmark = [needs_root, hurried]
 
 
 @pytest.fixture

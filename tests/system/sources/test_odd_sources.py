@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from event_clock import hurried
 from mounts import Local, needs_root, unmount
 from odd_sources import FEW, Encrypted, Quirky, assert_restores_as, listed, saved
 from programs import BIN, Background, run, wait_until
@@ -46,6 +47,7 @@ def test_another_directory_of_an_unknown_filesystem_is_another_source(repo, owne
     assert "not the same" in repo("backup", mock.path / "two", "--name", "source", code=1).stderr
 
 
+@hurried
 def test_dated_views_of_an_unknown_filesystem_are_one_source(repo, owned):
     mock = owned(Quirky)
     write(mock.shown / "live/file", b"live")
@@ -127,6 +129,7 @@ def test_a_lost_mount_is_waited_for(repo, owned):
     assert_restores_as(repo, mock.shown)
 
 
+@hurried
 def test_the_work_of_a_machine_that_loses_its_mount_moves(repo, owned):
     ours, theirs = owned(Quirky), owned(Quirky)
     for number in range(600):
@@ -198,23 +201,23 @@ def test_a_mapping_that_came_and_went_on_tmpfs(repo, owned, size):
     assert repo.backup(tree, *FEW)["files_read"] == 0
 
 
-def test_a_quiet_file_is_read_once_on_tmpfs_and_without_cachestat(repo, owned):
+def test_a_quiet_file_is_read_once_on_tmpfs_and_without_cachestat(repo, owned, clock):
     trees = {kind: owned(Local, kind).path for kind in ("tmpfs", "ext4")}
     for tree in trees.values():
         write(tree / "file", os.urandom(9 * MIB))
-    time.sleep(10.1)  # until no write can be under way
+    clock.skip(10.1)  # until no write can be under way
     repo.prefix = [BIN / "without_call", CACHESTAT]
     for kind, tree in trees.items():
         assert repo.backup(tree, "--name", kind, *FEW)["bytes_read"] == 9 * MIB
 
 
-def test_a_mapping_that_stays_is_followed_without_cachestat(repo, owned):
+def test_a_mapping_that_stays_is_followed_without_cachestat(repo, owned, clock):
     tree = owned(Local, "ext4").path
     file = write(tree / "file", b"o" * 4096)
     repo.prefix = [BIN / "without_call", CACHESTAT]
     with open(file, "r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
         mapping[0] = 1
-        time.sleep(10.1)
+        clock.skip(10.1)
         for value in (2, 3):
             repo.backup(tree, *FEW)
             assert saved(repo, "file") == mapping[:]

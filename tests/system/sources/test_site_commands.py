@@ -7,6 +7,7 @@ from datetime import datetime
 
 import pytest
 
+from event_clock import hurried
 from mounts import needs_root
 from programs import wait_until
 from runs.test_joiners import ONE, fill, machine, stop_early
@@ -46,6 +47,7 @@ def test_the_command_that_lists_changes_gets_the_view_and_no_secret(repo, tree, 
     assert seen["SHEAF_SOURCE"] == seen["SHEAF_VIEW"] == str(view.path)
 
 
+@hurried
 @pytest.mark.parametrize("option", ["--changes-command", "--make-view"])
 def test_a_command_that_hangs_is_killed_with_its_children_at_the_deadline(repo, tree, option):
     backup = repo.start("backup", tree, *ONE, option, "sleep 1h & sleep 1h", "--stop-at", "1s")
@@ -155,12 +157,13 @@ def test_what_a_killed_command_printed_last_is_not_taken_for_its_view(repo, tree
     assert set(released.read_text().split()) == {"/nonexistent/sheaf-view"}
 
 
-def test_a_slow_release_is_not_cut_off_soon_after_the_deadline(repo, tree, tmp_path):
+def test_a_slow_release_is_not_cut_off_soon_after_the_deadline(repo, tree, tmp_path, hurried_clock):
     """The run is over long before the deadline, and the release lasts until 17 s after that."""
     view = View(tmp_path)
-    release = f"until [ $(date +%s) -ge {int(time.time()) + 12 + 18} ]; do sleep 0.1; done; rm -r {view.path}"
-    summary = repo.backup(tree, *ONE, *view.options[:3], release, "--stop-at", "12s", code=None)
-    assert view.path.exists() == (summary["snapshot"] is None)
+    end = int(hurried_clock.now()) + 12 + 18
+    release = f"until [ $(date +%s) -ge {end} ]; do sleep 0.1; done; rm -r {view.path}"
+    summary = repo.backup(tree, *ONE, *view.options[:3], release, "--stop-at", "12s")
+    assert summary["snapshot"] and hurried_clock.now() >= end and not view.path.exists()
 
 
 def test_a_view_that_no_longer_shows_is_released_too(repo, tree, tmp_path):
@@ -195,6 +198,7 @@ def test_a_machine_that_lacks_the_view_of_a_running_run_leaves_it_alone(repo, tr
     assert not (tmp_path / "released").exists()
 
 
+@hurried
 def test_a_second_command_leaves_the_first_its_view(repo, tree, tmp_path):
     gate, view = tmp_path / "gate", View(tmp_path)
     options = (*view.options, "--changes-command", held(gate))

@@ -2,10 +2,10 @@
 
 import mmap
 import os
-import time
 
 import pytest
 
+from event_clock import hurried
 from mounts import AS_NOBODY, Local, needs_root
 from odd_sources import Quirky, saved
 from programs import Sheaf, run
@@ -24,6 +24,7 @@ def scatter(path, offsets, size):
     return path
 
 
+@hurried
 def test_a_survey_of_holes_may_take_longer_than_the_nights_patience(repo, owned):
     mock = owned(Quirky, "stable-ids", "old-files", "blocks=100", "seek-us=200000")
     scatter(mock.shown / "image", range(0, 15 * 8192, 8192), 1 << 40)
@@ -31,6 +32,7 @@ def test_a_survey_of_holes_may_take_longer_than_the_nights_patience(repo, owned)
     assert (night["verdict"], night["bytes"]) == ("complete", 1 << 40)
 
 
+@hurried
 def test_reads_that_queue_on_a_slow_link_are_waited_for(repo, owned):
     mock = owned(Quirky, "stable-ids", "old-files", "read-us=2000")
     data = b"x" * 16 * MIB
@@ -81,7 +83,7 @@ def test_a_plain_user_maps_little_of_anothers_large_file_before_reading_it(plain
     assert sum(size for size in later if size <= MIB) < 20 * MIB
 
 
-def test_a_plain_user_waits_for_a_writer_that_has_mapped_one_page_of_anothers_large_file(plain):
+def test_a_plain_user_waits_for_a_writer_that_has_mapped_one_page_of_anothers_large_file(plain, hurried_clock):
     """The update is half done at all times, and pauses for longer than a reading takes."""
     disk, user = plain
     path = write(disk / "tree/table", b"x" * 8 * MIB, 0o644)
@@ -93,7 +95,7 @@ def test_a_plain_user_waits_for_a_writer_that_has_mapped_one_page_of_anothers_la
             page[0] = 0
             backup = user.start("backup", disk / "tree", "--jobs", 1, "--walkers", 1)
             while backup.running():
-                time.sleep(0.5)
+                hurried_clock.sleep(0.5)
                 page[0] = (page[0] + 1) % 256
     backup.wait()
     assert [line["reason"] for line in user.json("skipped", "latest") if "reason" in line] == ["busy"]

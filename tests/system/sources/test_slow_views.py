@@ -1,17 +1,16 @@
 """btrfs tells only when the making of a snapshot ended, and that may have taken minutes."""
 
 import os
-import time
 
 from mounts import Local, needs_root, unmount
 from odd_sources import FEW
-from programs import run, wait_until
+from programs import run
 from trees import write
 
 pytestmark = needs_root
 
 
-def test_a_file_that_differs_from_its_unchanged_original_is_listed_and_no_other(repo, owned):
+def test_a_file_that_differs_from_its_unchanged_original_is_listed_and_no_other(repo, owned, clock):
     disk = owned(Local, "btrfs", size="128M")
     live, marker = disk.path / "live", os.urandom(4096)
     run("btrfs", "subvolume", "create", live)
@@ -21,8 +20,8 @@ def test_a_file_that_differs_from_its_unchanged_original_is_listed_and_no_other(
             os.pwrite(torn.fileno(), block, offset)
             os.fsync(torn.fileno())
     write(live / "sound", bytes(8192))
-    written = write(live / "changed since", bytes(8192)).stat().st_ctime
-    wait_until(lambda: time.time() > written + 10.5, "the files to be older than a quick snapshot takes")
+    write(live / "changed since", bytes(8192))
+    clock.skip(10.5)  # so that the files are older than a quick snapshot takes
     run("btrfs", "subvolume", "snapshot", "-r", live, disk.path / "view")
     write(live / "changed since", b"x")
     # This gives the original blocks of its own, and no new ctime. Then one of the two copies is changed on the disk.

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried, on_clock
 from kernel import needs_strace
 from mounts import NOBODY, Bound, Local, needs_root, unmount
 from odd_sources import BY_PATHS, FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
@@ -155,6 +156,7 @@ def test_a_mount_that_moves_after_the_view_is_made_is_not_passed_over(repo, owne
     assert_restores_as(repo, home)
 
 
+@hurried
 @pytest.mark.parametrize("kind, change", [
     ("mount", "mv a/b/p t && mkdir -p a/b/p/data"), ("subvolume", "mv a/b/p t && mkdir -p a/b/p/data"),
     ("mount", "cd a/b && mv p t && mv q p && mv t q"), ("subvolume", "cd a/b && mv p t && mv q p && mv t q"),
@@ -259,6 +261,7 @@ def test_a_dated_snapshot_leaves_out_the_repository_in_its_subvolume(sheaf, home
     assert not [path for path in sheaf.paths() if path.startswith(b"a/repo")]
 
 
+@on_clock
 def test_a_file_that_is_written_while_the_view_is_made_is_saved_and_listed(repo, home):
     settle(home)
     repo.backup(home, *made_by_command(home, before=f"echo text > {home}/busy"), *FEW)
@@ -365,6 +368,7 @@ def test_a_folder_that_holds_a_view_counts_only_if_it_has_a_file_too(repo, home)
     repo.backup(*command, "--exclude", "/.snapshots")
 
 
+@hurried
 def test_a_subvolume_that_the_view_lacks_counts_also_if_it_cannot_be_opened(repo, home):
     run("btrfs", "subvolume", "create", home / "private")
     os.chown(fill(home / "private"), NOBODY, NOBODY)

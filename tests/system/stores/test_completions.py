@@ -8,6 +8,7 @@ import threading
 
 import pytest
 
+from event_clock import hurried
 from programs import wait_until
 from stores import test_s3_servers
 from stores.test_s3_servers import SMALL
@@ -31,6 +32,7 @@ def show_upload(proxy, key, year=2020):
     proxy.rewrite_body = lambda body: body.replace(end, entry.encode() + end)
 
 
+@hurried
 @pytest.mark.parametrize("fault", ["lose", "cut", "page", (500, "InternalError"), (504, ""), (499, "Disconnected")])
 def test_no_completion_is_sent_twice(saved, proxy, tmp_path, fault):
     struck = set()
@@ -61,6 +63,7 @@ def test_a_completion_that_the_store_has_declined_costs_no_work(saved, proxy, tm
     assert len(sent) == 3 and len(set(sent)) == 1
 
 
+@hurried
 @pytest.mark.parametrize("is_denied", [False, True])
 def test_prune_aborts_no_upload_that_has_become_an_object(saved, proxy, is_denied):
     bundle = next(re.search(r"packs/[^?]*", path)[0] for _, path, _ in proxy.requests if ".bundle?" in path)
@@ -113,6 +116,7 @@ def test_an_erasure_aborts_no_young_upload_of_a_prune(saved, proxy, tmp_path):
     assert b"secret" not in saved.paths() and aborted(proxy) == []
 
 
+@hurried
 def test_a_backup_ends_though_every_bundle_comes_long_after_its_504(saved, proxy, tmp_path):
     """A bundle comes at the seventh look for it, or else once the job has turned to another."""
     looks, completions = collections.Counter(), []
@@ -134,6 +138,7 @@ def test_a_backup_ends_though_every_bundle_comes_long_after_its_504(saved, proxy
     assert len(completions) < 5 and saved("dump", "latest", "new").out == new.read_bytes()
 
 
+@hurried
 @pytest.mark.parametrize("command", ["restore", "small restore", "copy", "hold"])
 def test_a_late_completion_brings_no_hold_back(saved, proxy, tmp_path, command):
     answers = iter(["late"])

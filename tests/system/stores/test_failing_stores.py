@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from event_clock import hurried
 from upkeep import test_mending
 from stores import test_s3_servers
 from mounts import Bound, Local, needs_root, unmount
@@ -17,6 +18,7 @@ tree = test_mending.tree
 proxy = test_s3_servers.proxy
 
 
+@hurried
 def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree, tmp_path):
     repo = owned(Sheaf, minio.location(), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
     repo("init", "--ledger", tmp_path / "ledger")
@@ -33,6 +35,7 @@ def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree,
     assert_restores(repo, tree)
 
 
+@hurried
 def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, minio, proxy, tree, tmp_path):
     """All take two minutes, so they run side by side."""
     env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}

@@ -2,6 +2,7 @@
 
 import pytest
 
+from event_clock import hurried
 from stores import test_s3_servers
 from programs import Sheaf, wait_until
 from stores.test_s3_servers import SMALL, through
@@ -60,6 +61,7 @@ def test_a_small_run_that_loses_its_store(saved, proxy, command):
     small.wait(code=4)
 
 
+@hurried
 def test_a_slow_reader_of_the_output_is_not_taken_for_a_hung_mount(repo, tmp_path):
     """The command may be ended 15 s after its time, so this one needs the seconds."""
     for number in range(1500):

@@ -4,10 +4,10 @@ import collections
 import random
 import re
 import threading
-import time
 
 import pytest
 
+from event_clock import hurried
 from stores import test_s3_servers
 from programs import wait_until
 from stores.test_s3_servers import SMALL, through
@@ -67,14 +67,14 @@ def test_a_command_writes_again_what_the_store_has_refused_and_dropped(saved, pr
     assert refused
 
 
-def test_a_command_waits_for_a_store_that_holds_its_write(saved, proxy):
+def test_a_command_waits_for_a_store_that_holds_its_write(saved, proxy, hurried_clock):
     holding = threading.Event()
 
     def hold(path):
         # Until the client has given the request up as blocked, and sent it again.
         if "/findings/" in path and not holding.is_set():
             holding.set()
-            time.sleep(20)
+            hurried_clock.sleep(20)
     proxy.before_write = hold
     assert "cannot note" not in saved("check").stderr
     assert holding.is_set()
@@ -93,6 +93,7 @@ def test_keys_that_the_store_no_longer_knows_leave_a_resumable_run(saved, proxy,
     assert "Renew the credentials" in saved("backup", tmp_path / "tree", *SMALL, code=4).stderr
 
 
+@hurried
 def test_a_store_that_takes_only_small_writes_is_full(saved, proxy, tmp_path):
     write(tmp_path / "tree" / "large", random.Random(0).randbytes(1 << 20))
     proxy.spoil_path = lambda method, path: (503, "SlowDownWrite") if method == "PUT" and "/packs/" in path else None

@@ -10,6 +10,7 @@ import sys
 
 import pytest
 
+from event_clock import hurried
 from faulty_proxy import FaultyProxy, ScriptedServer
 from programs import Sheaf, run, wait_until
 from servers import Minio
@@ -131,6 +132,7 @@ def test_prune_removes_the_uploads_of_runs_that_have_ended(saved, proxy, tmp_pat
     assert open_uploads() == 0 and saved("dump", "latest", "large").out == (tmp_path / "tree/large").read_bytes()
 
 
+@hurried
 def test_an_upload_is_not_aborted_while_a_part_may_arrive(saved, proxy, tmp_path):
     proxy.held.append("partNumber=2")
     write(tmp_path / "tree/large", os.urandom(20 << 20))
@@ -141,6 +143,7 @@ def test_an_upload_is_not_aborted_while_a_part_may_arrive(saved, proxy, tmp_path
     assert not any(method == "DELETE" for method, _, _ in proxy.requests)
 
 
+@hurried
 def test_a_request_that_stands_still_is_blamed_on_the_member_that_answers_nothing(saved, proxy):
     with socket.create_server(("127.0.0.1", 0)) as frozen:
         member = f"127.0.0.1:{frozen.getsockname()[1]}"

@@ -2,10 +2,10 @@
 
 import os
 import threading
-import time
 
 import pytest
 
+from event_clock import hurried
 from faulty_proxy import FaultyProxy
 from programs import Sheaf
 from stores.test_backends import contract
@@ -20,8 +20,8 @@ MANY_WRITES = "ListsAndRemovesMoreThanAPage*"  # 1,100, a hundred at a time
 class Overload:
     """Stands before the server for some seconds from the first request, and records what arrives meanwhile."""
 
-    def __init__(self, seconds):
-        self.seconds = seconds
+    def __init__(self, clock, seconds):
+        self.clock, self.seconds = clock, seconds
         self.start = None
         self.lock = threading.Lock()
         self.waiting = 0
@@ -29,8 +29,8 @@ class Overload:
 
     def is_on(self, method):
         with self.lock:
-            self.start = self.start or time.monotonic()
-            on = time.monotonic() - self.start < self.seconds
+            self.start = self.start or self.clock.now()
+            on = self.clock.now() - self.start < self.seconds
             self.arrivals += [(method, self.waiting + 1)] * on
             return on
 
@@ -43,7 +43,7 @@ class Overload:
             with self.lock:
                 self.waiting += 1
                 delay = 0.2 * self.waiting
-            time.sleep(delay)
+            self.clock.sleep(delay)
             with self.lock:
                 self.waiting -= 1
 
@@ -56,14 +56,14 @@ def through(owned, minio):
     return make
 
 
-def test_refusals_are_repeated_only_within_the_budget(minio, through):
-    overload = Overload(3)
+def test_refusals_are_repeated_only_within_the_budget(minio, through, clock):
+    overload = Overload(clock, 3)
     contract("store", through(overload.refuse)[0], minio.env, MANY_WRITES)
     assert 0 < len(overload.arrivals) <= WINDOW + BUDGET + overload.seconds + 1
 
 
-def test_a_store_that_slows_down_under_load_gets_fewer_requests_at_once(minio, through):
-    overload = Overload(15)
+def test_a_store_that_slows_down_under_load_gets_fewer_requests_at_once(minio, through, clock):
+    overload = Overload(clock, 15)
     location, proxies = through(overload.slow_down)
     contract("store", location, minio.env, MANY_WRITES)
     writes = [path for proxy in proxies for method, path, _ in proxy.requests if method == "PUT"]
@@ -74,6 +74,7 @@ def test_a_store_that_slows_down_under_load_gets_fewer_requests_at_once(minio, t
     assert max(waiting) > WINDOW * 3 / 4 and waiting[-1] < WINDOW * 3 / 4
 
 
+@hurried
 @pytest.mark.parametrize("size, skipped", [(1 << 10, 0), (1 << 10, 1), (24 << 20, None)],
                          ids=["a stage's object", "a checkpoint", "contents"])
 def test_a_key_that_stays_locked_does_not_hold_a_run_up(owned, minio, tmp_path, size, skipped):

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from event_clock import hurried
 from mounts import NOBODY, Local, needs_root
 from odd_sources import Quirky, held_at
 from trees import write
@@ -96,6 +97,7 @@ def test_the_doubt_follows_to_the_next_blind_place(site, way):
     assert site.copies() == {b"text"}
 
 
+@hurried
 def test_a_cut_night_between_the_move_and_the_drop_hides_nothing(site):
     for number in range(400):
         (site.tree / f"slow/{number % 20}/{number}").mkdir(parents=True)

@@ -2,7 +2,6 @@
 
 import os
 import random
-import time
 
 import pytest
 
@@ -172,11 +171,11 @@ def test_a_later_night_undoes_no_erasure_either(origin, vault, tmp_path):
     assert len(vault.paths()) == 20
 
 
-def test_max_rate_holds_a_copy_back(origin, vault, tmp_path):
+def test_max_rate_holds_a_copy_back(origin, vault, tmp_path, hurried_clock):
     origin.backup(fill(tmp_path / "home", size=300_000))
-    started = time.monotonic()
+    started = hurried_clock.now()
     assert pull(origin, vault, "--max-rate", "2M").summary["bytes_stored"] > 6_000_000
-    assert time.monotonic() - started > 2.5
+    assert hurried_clock.now() - started > 2.5
 
 
 def test_each_side_has_s3_keys_of_its_own(owned, minio, tmp_path):
