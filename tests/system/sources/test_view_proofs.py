@@ -184,28 +184,29 @@ def test_nothing_takes_the_place_of_a_mount_that_moves_while_the_view_is_read(re
             unmount(home / "t/data")
 
 
-@pytest.mark.parametrize("change, closed", [("chmod 700 a", {b"a"}), ("setfacl -m u:4242:- a/b", {b"a/b"}),
-                                            ("chmod 777 a && touch a/b/new", set())])
-def test_a_directory_that_has_become_private_above_a_live_mount_is_closed(repo, owned, home, change, closed):
+@pytest.mark.parametrize("change", ["chmod 700 a", "setfacl -m u:4242:- a/b", "chmod 777 a && touch a/b/new"])
+def test_a_directory_above_a_live_mount_has_the_views_rights_until_the_next_night(repo, owned, home, change):
     data = owned(Local, "tmpfs", home / "a/b/data").path
     run("setfacl", "-m", "u:4243:-", home)
-    repo.backup(home, *made_by_command(home, after=f"cd {home} && {change} && echo secret >{data}/new"),
+    before = run("getfacl", "-n", ".", "a", "a/b", cwd=home).stdout
+    repo.backup(home, *made_by_command(home, after=f"cd {home} && {change} && echo later >{data}/new"),
                 "--cross-mounts", *FEW)
-    assert listed(repo) == closed and repo("dump", "latest", "a/b/data/new").out == b"secret\n"
-    repo("restore", "latest", out := home.parent / "out", code=3 if closed else 0)
-    assert all((out / os.fsdecode(path)).stat().st_mode & 0o77 == 0 for path in closed)
+    assert listed(repo) == set() and repo("dump", "latest", "a/b/data/new").out == b"later\n"
+    repo("restore", "latest", out := home.parent / "out")
+    assert run("getfacl", "-n", ".", "a", "a/b", cwd=out).stdout == before
     repo.backup(home, *made_by_command(home), "--cross-mounts", *FEW)
     assert listed(repo) == set()
     assert_restores_as(repo, home)
 
 
-def test_so_is_one_that_has_left_with_its_mount_after_that_was_read(repo, home):
+def test_so_has_one_that_has_left_with_its_mount_after_that_was_read(repo, home):
     run("btrfs", "subvolume", "create", home / "a/data")
-    secret = write(home / "a/data/secret", b"text")
-    with held_at(secret, repo, home, *made_by_command(home), "--cross-mounts") as backup:
+    file, mode = write(home / "a/data/file", b"text"), (home / "a").stat().st_mode
+    with held_at(file, repo, home, *made_by_command(home), "--cross-mounts") as backup:
         run("sh", "-c", "mkdir -m 700 private && mv a private && mkdir a", cwd=home)
     backup.wait(3)
-    assert "a" in {line["path"] for line in repo.json("skipped", "latest") if line["reason"] == "closed"}
+    repo("restore", "latest", out := home.parent / "out", code=3)
+    assert ((out / "a").stat().st_mode, (out / "a/data/file").read_bytes()) == (mode, b"text")
 
 
 def test_a_kept_backup_of_a_view_asks_nothing_of_the_live_source(repo, owned, home):
@@ -218,7 +219,7 @@ def test_a_kept_backup_of_a_view_asks_nothing_of_the_live_source(repo, owned, ho
     backup.wait(4)
     repo.prefix = ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs none {home} && exec "$@"', "sh"]
     repo("abort", "--keep")
-    assert "closed" not in {line["reason"] for line in repo.json("skipped", "latest")}
+    assert not any(line["error"] for line in repo.json("skipped", "latest"))
 
 
 @pytest.mark.parametrize("options", [[], ["--cross-mounts", "--exclude", "data"]])
