@@ -16,7 +16,7 @@ snapshot. sshfs lists nothing in a directory that has lost its search permission
 **A wrong guess.** A lookup alone was expected to do. On Linux 7.3, 266 of those 267 lookups say ENOENT. Only the one for the damaged entry itself fails, so the error now counts for
 the whole directory, and the ctime is asked as well.
 
-**Why the ctime counts only there.** A Lustre directory's comes from its clients' clocks, and an image's comes again in the next build. And it proves something only if the last snapshot's names
+**Why the ctime counted only there,** until [a server that is down](names-behind-a-dead-server.md) showed that it must count everywhere. A Lustre directory's comes from its clients' clocks, and an image's comes again in the next build. And it proves something only if the last snapshot's names
 came from a listing: a night from a log or a list, or one that was cut short, can hold a name that had gone.
 
 **Two slips, found by a tester of the fix.** A name that a run had made up (`name~id`) counted as one that its directory must keep, so one mount during a run left every later night `partial`

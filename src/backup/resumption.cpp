@@ -51,6 +51,7 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
   compareFlag("--exclude-caches", begun.exclude_caches, wanted.exclude_caches);
   if (begun.markers != wanted.markers) found.emplace_back("with other names for --exclude-if-present");
   compareFlag("--cross-mounts", begun.cross_mounts, wanted.cross_mounts);
+  compareFlag("--accept-missing", begun.accept_missing, wanted.accept_missing);
   compareFlag("--recall", begun.recall, wanted.recall);
   compareFlag("--make-view", !begun.view.path.empty(), !wanted.view.path.empty());
   compareFlag("--time", begun.date.has_value(), wanted.date.has_value());

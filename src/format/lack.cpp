@@ -49,8 +49,10 @@ Lack usualLack(Note::Reason reason) {
               .extent = Lack::kBelow,
               .leaves_name_open = true};
     case Note::kSlipped:
-      return {
-          .word = "slipped", .meaning = "left this name during the run", .explains_skip = true, .left_its_name = true};
+      return {.word = "slipped",
+              .meaning = "was the name of a file that moved, went or was replaced during the run",
+              .explains_skip = true,
+              .left_its_name = true};
     case Note::kHidden:
       return {.word = "hidden",
               .meaning = "was saved before, and is hidden now",
@@ -80,7 +82,7 @@ Lack usualLack(Note::Reason reason) {
               .flaw = "contents, perhaps: it was written while the view was made"};
     case Note::kUnproved:
       return {.word = "unproved",
-              .meaning = "did not hold still, so what moved during the run may be missing",
+              .meaning = "changed during the run, so what moved may be missing, except from a project that is proved",
               .why = Lack::kUnproved,
               .extent = Lack::kAnywhere};
     case Note::kClosed:
@@ -113,6 +115,11 @@ void applyTag(const Note& note, Lack& lack) {
   } else if (is(Note::kUnreadable, Note::kDamagedCopyErrno)) {
     lack.word = "damaged";
     lack.meaning = "was found damaged in the repository; the next backup stores it again";
+  } else if (is(Note::kUnlisted, ENOTNAM)) {
+    lack.meaning = "lacks saved names that nothing has removed, and keeps them; is a server down?";
+  } else if (is(Note::kUnlisted, ENAVAIL)) {
+    lack.meaning =
+        "may lack names, and keeps its saved ones; is a server or disk down? If for good, give --accept-missing once";
   } else if (is(Note::kHidden, ENODEV)) {
     outOfReach("could not be mounted by its automounter; exclude it if it is gone for good");
   } else if (is(Note::kLacksAttributes, ENOMEDIUM)) {

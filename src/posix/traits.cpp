@@ -64,16 +64,27 @@ const Traits& traitsOf(std::string_view type) {
        .layouts = &simfsLayouts()},
       // By default it keeps them for 20 whole seconds.
       {.type = "fuse.sshfs", .handles = Traits::kFuse, .known = false, .hides_holes = true, .stale_for = 21s},
-      {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true},
+      {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true, .pool = true},
       {.type = "autofs", .known = false, .hides_holes = true, .mounts_on_demand = true},
   };
   // Of these it is only known that their inode numbers and sizes can be believed.
   constexpr std::string_view kPlain[] = {"nfs",   "nfs4", "gpfs", "beegfs", "panfs",    "wekafs", "gfs2",
                                          "ocfs2", "ext2", "ext3", "f2fs",   "bcachefs", "jfs"};
+  // Unions, gateways to object stores, and views of the kernel.
+  constexpr std::string_view kUndated[] = {
+      "fuse.mergerfs", "fuse.mhddfs",  "fuse.unionfs", "fuse.unionfs-fuse", "fuse.fuse-overlayfs", "fuse.rclone",
+      "fuse.s3fs",     "fuse.gcsfuse", "fuse.goofys",  "fuse.geesefs",      "fuse.gvfsd-fuse",     "fuse.lxcfs"};
+  static const Traits undated{.type = "fuse",
+                              .handles = Traits::kFuse,
+                              .known = false,
+                              .hides_holes = true,
+                              .undated_names = true,
+                              .pool = true};
   static const Traits plain{.hides_holes = true};
   static const Traits fuse{.type = "fuse", .handles = Traits::kFuse, .known = false, .hides_holes = true};
   static const Traits unknown{.known = false, .hides_holes = true};
   if (std::ranges::find(kPlain, type) != std::end(kPlain)) return plain;
+  if (std::ranges::find(kUndated, type) != std::end(kUndated)) return undated;
   for (const Traits& traits : known) {
     if (traits.type == type) return traits;
   }

@@ -35,6 +35,8 @@ struct Traits {
   bool fresh_lookups = false;  // looking a name up always fetches its attributes
   Duration stale_for{};        // its listings come from a cache that may be this old, and that no call gets past
   const LayoutFormat* layouts = nullptr;
+  bool undated_names = false;     // a directory shows the times of one of its branches, or times that are made up
+  bool pool = false;              // it goes on without a server or disk, whose files and size it then leaves out
   bool mounts_on_demand = false;  // it need not list what is idle, and says ENOENT of what it cannot mount
 
   bool rebuildsHandles() const { return handles < kFuse; }

@@ -310,6 +310,9 @@ TEST(Projects, OneThatPausesIsProvedByAPinOfItsOwn) {
     EXPECT_EQ(stateOf(rowOf(site, info, "steady")), ProjectState::kProved);
     EXPECT_EQ(stateOf(rowOf(site, info, "quiet")), ProjectState::kProved);
     EXPECT_EQ(stateOf(rowOf(site, info, "frantic")), ProjectState::kSaved);
+    const Note restless{.reason = Note::kUnproved, .id = steady};
+    EXPECT_THAT(SnapshotRows(site.repository, info).notes, testing::Contains(testing::Field(&Note::id, steady)));
+    EXPECT_THAT(std::string(lackOf(restless).meaning), testing::HasSubstr("except from a project that is proved"));
     EXPECT_EQ(oracle.check(SnapshotRows(site.repository, info), readProjects(site.repository, info)), "");
   });
 }

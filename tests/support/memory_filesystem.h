@@ -65,7 +65,9 @@ class MemoryFilesystem {
     uint32_t owners = 1;             // the users who make its objects, by turns
     bool opening_is_a_call = false;  // of a directory, so that it can fail
     bool draws_rights = false;       // of what random changes make
-    const char* cookie_salt = "";    // another gives all listings a new order, as a repair may
+    bool dates_names = false;        // as a mounted server: its listings are doubted, and held against its ctimes
+    uint64_t capacity = 0;
+    const char* cookie_salt = "";  // another gives all listings a new order, as a repair may
   };
 
   struct Object {
@@ -151,6 +153,9 @@ class MemoryFilesystem {
   std::vector<ObjectId> tags_closed;  // their directories, for each open or close for writing below the root
   // What captures of each version have given, unless they differ.
   std::map<std::pair<ObjectId, uint64_t>, std::optional<Attributes>> captured;
+  // As on GlusterFS with a server down: neither listed nor found, with no error.
+  std::set<ObjectId> withheld;
+  std::map<ObjectId, Time> shown_times;  // of directories, in the place of their own
   std::set<ObjectId> on_tape;
   std::set<ObjectId> leased;  // by a holder who never gives way
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.

@@ -103,8 +103,9 @@ class MemorySource : public Source {
               .trust = {Trust::Ids::kOpenable,
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
-              .listings_may_be_short = filesystem.options.stale_for > 0s,
+              .listings_may_be_short = filesystem.options.stale_for > 0s || filesystem.options.dates_names,
               .width = filesystem.options.width,
+              .capacity = filesystem.options.capacity,
               .root_rights = filesystem.find(MemoryFilesystem::kRoot)->attributes},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
@@ -124,6 +125,9 @@ class MemorySource : public Source {
     if (const int64_t age = wallClock().seconds - attributes.ctime.seconds;
         age >= 0 && filesystem.options.clock_lag > 0)
       capture.clock_lag = shown_lag_ = std::min<Duration>(shown_lag_, std::chrono::seconds(age));
+    if (const auto shown = filesystem.shown_times.find(handle.id); shown != filesystem.shown_times.end())
+      capture.attributes.ctime = capture.attributes.mtime = shown->second;
+    capture.dates_names = filesystem.options.dates_names;
     capture.stale_for = filesystem.options.stale_for;
     capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;
     if (const int64_t young = filesystem.options.young_seconds; young > 0 && attributes.type == FileType::kDirectory) {
@@ -187,6 +191,7 @@ class MemorySource : public Source {
       ++filesystem.failures;
       fail(Fault::kUnavailable, "a server of object {} is down", first.low);
     }
+    if (filesystem.withheld.contains(first)) return {Outcome::kAbsent};
     object = filesystem.currentId(first) == id ? filesystem.find(first) : nullptr;
     if (object == nullptr) return {filesystem.open_other_log ? Outcome::kAbsent : Outcome::kDeleted};
     if (!filesystem.failing(first)) return {};
@@ -216,7 +221,7 @@ class MemoryDirectory : public Directory {
     std::map<uint64_t, DirectoryEntry> rest;
     for (const auto& [name, id] : directory->children) {
       const uint64_t own = cookieOf(id_, name + source_.filesystem.options.cookie_salt);
-      if (own >= cookie)
+      if (own >= cookie && !source_.filesystem.withheld.contains(id))
         rest[own] = {name, source_.filesystem.find(id)->attributes.type, source_.filesystem.currentId(id), kCookieEnd};
     }
     page = {};
@@ -240,7 +245,7 @@ class MemoryDirectory : public Directory {
     if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok())
       return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
     handle = {source_.filesystem.at({MemoryFilesystem::firstId(id_), Bytes(name)})};
-    if (!handle.id) return {Outcome::kAbsent};
+    if (!handle.id || source_.filesystem.withheld.contains(handle.id)) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;
     ctime = source_.filesystem.find(handle.id)->attributes.ctime;
     handle.id = source_.filesystem.currentId(handle.id);

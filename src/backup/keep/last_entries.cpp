@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "backup/keep/new_ids.h"
+#include "backup/walk/absences.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/scans.h"
 
@@ -19,6 +20,7 @@ struct Inheritance {
 };
 
 Partitioning finding(size_t width) { return {BackupTask::kFindHeirs, 512, 0, shareOf(width, 3)}; }
+Partitioning givingBack(size_t width) { return {BackupTask::kGiveBackNames, kNamesPerTask, 0, shareOf(width, 3)}; }
 
 // It is the same for all links of one file.
 ObjectId idOfCopy(Walk& walk, const Place& before, ObjectId former) {
@@ -32,28 +34,30 @@ void spawnInheritance(Walk& walk, const Inheritance& task, Step& step) {
   step.spawn(makeTask(BackupTask::kInherit, task, walk.weighRequests(kAtOnce)));
 }
 
-void inheritEntry(Walk& walk, const Inheritance& task, const Place& before, const NameRow& row, Step& step) {
+// False if it is not needed there, or has no copy.
+bool inheritEntry(Walk& walk, const Inheritance& task, const Place& before, const NameRow& row, Step& step) {
   const Node& heir = task.heir;
   const Place place{heir.handle.id, before.name};
-  if (row.excluded || walk.catalog.name(place) || walk.filter.match(heir, place.name, row.type, row.id)) return;
+  if (row.excluded || walk.catalog.name(place) || walk.filter.match(heir, place.name, row.type, row.id)) return false;
   Predecessors predecessors(walk);
   std::optional<ObjectRecord> copy = predecessors.copyOf(row.id);
-  if (!copy || predecessors.hasMoved(row.id, before)) return;
+  if (!copy || predecessors.hasMoved(row.id, before)) return false;
   const ObjectId id = idOfCopy(walk, before, row.id);
   putName(step, place, {id, row.type});
   step.put(kUnseenTable, idKey(place.parent), {});
-  if (id == row.id && walk.catalog.record(id)) return;  // another link has kept the stand-in
+  if (id == row.id && walk.catalog.record(id)) return true;  // another link has kept the stand-in
   // Other links show the file as it is tonight.
   copy->old |= task.error != 0 || (walk.state.base && id != row.id);
   if (copy->old)
     putNote(step, {.reason = task.error != 0 ? Note::kUnreadable : Note::kHidden, .id = id, .error = task.error});
   if (task.error != 0) step.erase(kNotesTable, noteKey({.reason = Note::kLookupFailed, .place = place}));
   predecessors.put(id, row.id, std::move(*copy), step);
-  if (row.type != FileType::kDirectory) return;
+  if (row.type != FileType::kDirectory) return true;
   step.put(kObjectsTable, listedKey(id, 0, UINT64_MAX), {});
   step.put(kUnseenTable, idKey(id), {});
   const Node below{{id}, kRescan, walk.filter.rules().descend(heir.rules, place.name)};
   spawnInheritance(walk, {below, prefixRange(idKey(row.id))}, step);
+  return true;
 }
 
 void inherit(Walk& walk, const Inheritance& task, Step& step) {
@@ -119,6 +123,45 @@ void findHeirs(Walk& walk, const KeyRange& range, Step& step) {
   parallelFor(notes.size(), kAtOnce, [&](size_t i) { findHeir(walk, predecessors, byId(walk, notes[i]), step); });
 }
 
+Table tonightsNames(const Tables& tables, const BackupState& state) {
+  return newerThan(tableOf(tables, kNamesTable), state.base_stamp);
+}
+
+// Any other reason why it is unlisted says more.
+void doubtNames(Walk& walk, ObjectId directory, Step& step) {
+  if (walk.catalog.fullyListed(directory)) putUnlisted(step, directory, kDoubtedNames);
+}
+
+// Each directory on a mount that denies names is its own heir, for those that the run has taken from it.
+void giveBackNames(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader names(walk.cache, tonightsNames(walk.tables, walk.state));
+  if (spawnPartitions(names, range, givingBack(walk.source.info().width), step)) return;
+  std::vector<Place> taken;
+  for (Cursor rows = names.scan(range, Deletions::kShow); rows.row(); rows.next()) {
+    if (rows.row()->deleted && isTonights(walk, *rows.row())) taken.push_back(parseNameKey(rows.row()->key));
+  }
+  parallelFor(taken.size(), kAtOnce, [&](size_t i) {
+    const ObjectId id = taken[i].parent;
+    if (!walk.table(kDenyingMountsTable).get(mountKey(id)) || !walk.catalog.record(id)) return;
+    const std::optional<NameRow> row = walk.base().name(taken[i]);
+    const std::optional<Bytes> path = row ? walk.catalog.path(id) : std::nullopt;
+    if (path && inheritEntry(walk, {{{id}, kRescan, walk.filter.stateAt(*path)}}, taken[i], *row, step))
+      doubtNames(walk, id, step);
+  });
+}
+
+// A server that is down also has files that were never saved, in any directory. So no project there is saved tonight.
+void doubtMounts(Walk& walk, const KeyRange& range, Step& step) {
+  for (Cursor rows = walk.table(kDenyingMountsTable).scan(range); rows.row(); rows.next()) {
+    if (rows.row()->value.empty()) continue;
+    ObjectId top = keyId(rows.row()->value);
+    for (const Place& place : walk.catalog.wayUp(top).value_or(std::vector<Place>{{walk.catalog.root}})) {
+      if (mountKey(place.parent) == rows.row()->key) top = place.parent;
+    }
+    doubtNames(walk, top, step);
+  }
+}
+
 // The directory that has the path which `former` had in the last snapshot, or zero.
 ObjectId heirOf(Walk& walk, ObjectId former) {
   ObjectId heir = walk.catalog.root;
@@ -149,11 +192,16 @@ bool passOnToHeir(Walk& walk, ObjectId directory, Step& step) {
 
 void planLastEntries(Planner& run) {
   planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), finding(run.width), run.stage.tasks);
+  if (!run.has(kDenyingMountsTable)) return;
+  planPartitions(run.cache, tonightsNames(run.stage.tables, run.state), givingBack(run.width), run.stage.tasks);
+  run.stage.tasks.push_back(makeTask(BackupTask::kDoubtMounts, KeyRange{}));
 }
 
 void addLastEntryTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kFindHeirs, walk, findHeirs);
   kinds.add(BackupTask::kInherit, walk, inherit);
+  kinds.add(BackupTask::kGiveBackNames, walk, giveBackNames);
+  kinds.add(BackupTask::kDoubtMounts, walk, doubtMounts);
 }
 
 }  // namespace sheaf

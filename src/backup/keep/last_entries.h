@@ -4,6 +4,7 @@
 // inherits those that its path had in the last snapshot, with all below them, and they are kept like any that a run has
 // not seen (backup/walk/unseen.h). The same goes for one name of such a directory that cannot be looked up.
 // Where all ids are new, as on another filesystem, so does a directory that a short night has not come to.
+// On a mount that denies names (backup/walk/absences.h), each directory gets back those that the run has dropped.
 
 #include "backup/run/planner.h"
 #include "backup/walk/walk.h"

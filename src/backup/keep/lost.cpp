@@ -5,6 +5,7 @@
 
 #include "backup/keep/new_ids.h"
 #include "backup/run/orphans.h"
+#include "backup/walk/absences.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/scans.h"
 #include "catalog/lineage.h"
@@ -152,7 +153,7 @@ class LostWriter {
 
   bool isDeleted(ObjectId id, FileType type) {
     if (!walk_.source.info().trust.opensById() || isStandIn(id) || walk_.source.isMountPoint(id)) return false;
-    if (!isLasting(walk_.baseSnapshot(), id)) return false;
+    if (!isLasting(walk_.baseSnapshot(), id) || walk_.table(kDenyingMountsTable).get(mountKey(id))) return false;
     Capture now;
     return walk_.source.capture({id}, type, {.status_only = true}, now).code == Outcome::kDeleted;
   }

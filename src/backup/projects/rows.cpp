@@ -152,7 +152,9 @@ class RowWriter {
       write(tops[i], below[i]);
       rest = {root, rest.sums - below[i].sums, rest.marks - below[i].marks};
     }
-    write({.id = root}, rest);
+    std::vector<ProjectTop> own{{.id = root}};
+    addOwnNotes(walk_, own);
+    write({.id = root, .is_unlisted = own[0].is_unlisted}, rest);
     step_.put(kProjectCountsTable, "totals", encode(totals_));
   }
 

@@ -33,6 +33,8 @@ struct tagged::Schema<Handover> {
     visit(optional(43), &Handover::view_since);
     // Release 0.6.0 wrote 47, for what lay beneath mounts.
     visit(optional(50), &Handover::opens);
+    visit(optional(55), &Handover::capacity);
+    visit(optional(56), &Handover::unlisted_above);
   }
 };
 

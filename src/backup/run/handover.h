@@ -44,7 +44,9 @@ struct Handover {
   uint64_t entries_in_a_night = 0;  // that the turns of a look get through; zero while all fit
   Rota rota;
   KnownOpens opens;
-  std::optional<OlderRota> older_rota;  // readHandover() makes `rota` of it
+  uint64_t capacity = 0;                   // the source's, when no part of it was last known to be missing
+  std::optional<uint64_t> unlisted_above;  // a directory's record with a higher stamp may be younger than its names
+  std::optional<OlderRota> older_rota;     // readHandover() makes `rota` of it
   // A file whose record has no higher stamp than one of these is to be read again (backup/night/reread.h).
   uint64_t reread_until = 0;
   uint64_t holes_until = 0;       // if it has holes

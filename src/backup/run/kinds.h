@@ -95,6 +95,8 @@ enum class BackupTask : uint8_t {
   kCopyChunks,
   kFindHeirs,
   kInherit,
+  kGiveBackNames,
+  kDoubtMounts,
 
   // rolling/
   kSweepShare = 160,

@@ -28,6 +28,7 @@ struct BackupParameters {
   Time started;
   std::optional<Time> date;    // the snapshot's time, if the user gave one
   bool accept_change = false;  // of identity
+  bool accept_missing = false;
   bool recall = false;
   View view;
   // For RunFacts.

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "backup/walk/absences.h"
 #include "backup/walk/shared_ids.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
@@ -150,6 +151,7 @@ void EntryTaker::settleDoubts(size_t most) {
   const auto names = std::views::keys(doubts_);
   const std::optional<Unfound> unfound = confirmUnfound(walk_, parent_.handle, directory_, {names.begin(), names.end()},
                                                         most, [&](Names& shown) { retry(shown); });
+  std::vector<Entry> gone;
   for (const auto& [name, doubt] : std::exchange(doubts_, {})) {
     if (!unfound) {
       deferDoubt(parent_, doubt, step_);
@@ -159,8 +161,10 @@ void EntryTaker::settleDoubts(size_t most) {
       Facts facts = listedFacts(walk_.source, walk_.filter, parent_, doubt.entry);
       learnFromCapture(walk_.filter, parent_, doubt.outcome, facts);
       carryOut(facts, decideOn(facts, {}));
+      if (doubt.entry.held && !doubt.entry.held->excluded) gone.push_back(doubt.entry);
     }
   }
+  checkUnfound(walk_, parent_, gone, step_);
 }
 
 void EntryTaker::takeAsCaptured(const Entry& entry, EntryCapture& capture) {

@@ -68,6 +68,8 @@ DirectoryVisit visitOf(Node node, const Capture& capture);
 
 // Whether the visit's stamp would show a change, by the source's word or since the run has waited for that.
 bool isSettled(Walk& walk, const DirectoryVisit& visit);
+// Whether a pass has found the directory as the walk had listed it, and none has found it otherwise.
+bool neverChanged(Walk& walk, ObjectId directory);
 
 void noteVisit(Walk& walk, DirectoryVisit visit, Step& step);
 void noteMount(const DirectoryVisit& visit, Step& step);

@@ -282,7 +282,9 @@ std::vector<Configuration> CommandLine::parts(const Configuration& configuration
   static const std::set<std::string_view> kForEach{"backup", "check",     "forget", "init",  "projects",
                                                    "prune",  "snapshots", "status", "verify"};
   const std::string snapshot = given(command == "forget" ? "snapshots" : "SNAPSHOT");
-  const bool is_for_one = !(source + given("--force") + given("--changes") + given("--accept-new-filesystem")).empty();
+  const bool is_for_one =
+      !(source + given("--force") + given("--changes") + given("--accept-new-filesystem") + given("--accept-missing"))
+           .empty();
   if (kForEach.contains(command) && !is_for_one && (snapshot.empty() || (command == "verify" && snapshot == "latest")))
     return all;
   fail(Fault::kUsage, "{} has several repositories: choose one with -r{}", session_.config_file,
@@ -303,7 +305,7 @@ std::vector<const ConfiguredSource*> CommandLine::slots(const Configuration& con
   const std::string wanted = name.empty() ? given("SOURCE") : name;
   if (wanted.empty() && command == "release") return {nullptr};
   std::vector<const ConfiguredSource*> chosen = sourcesMatching(sources, wanted, /*may_be_path=*/name.empty());
-  for (const char* of_one_source : {"--accept-new-filesystem", "--changes"}) {
+  for (const char* of_one_source : {"--accept-missing", "--accept-new-filesystem", "--changes"}) {
     if (chosen.size() > 1 && !given(of_one_source).empty()) {
       fail(Fault::kUsage, "{} is for one source, and {} has several: name it", of_one_source, session_.config_file);
     }

@@ -92,6 +92,7 @@ void refuseConfirmation(const Setting& setting) {
       {"erase", "owner"},
       {"erase", "everywhere"},
       {"lock", "forgotten"},
+      {"backup", "accept-missing"},
       {"backup", "accept-new-filesystem"}};
   if (!kConfirmations.contains({setting.command, setting.key})) return;
   if (setting.values.empty() || setting.values == std::vector<std::string>{"false"}) return;

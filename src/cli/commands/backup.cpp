@@ -263,6 +263,8 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
       ->needs(make_view);
   app.add_flag("--accept-new-filesystem", parameters.accept_change,
                "Go on, with a full backup, if the source is not the filesystem that it was");
+  app.add_flag("--accept-missing", parameters.accept_missing,
+               "Take files for deleted even if their directories show no removal, as after losing a server for good");
   app.add_option("--changelog-user", parameters.reader,
                  "Read Lustre's change logs as this user, or as one for each target")
       ->type_name("clN[,clN...]")

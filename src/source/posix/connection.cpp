@@ -50,11 +50,16 @@ std::shared_ptr<const Tree> Connection::tree() {
   return tree_;
 }
 
+bool Connection::isPinned(const Tree& tree) const {
+  return has_shown_landmarks_ && tree_.get() == &tree && !tree.parts().canTurnBare();
+}
+
 bool Connection::requireWell(const Tree& tree, Outcome outcome) {
   const Outcome probe = dispatcher().run([&] { outcome.gone() ? tree.probe() : tree.probeFully(); });
-  if (probe.ok()) return requireLandmarks(tree);
+  if (probe.ok()) return isPinned(tree) || requireLandmarks(tree);
   if (is_view_ && probe.error == ENOENT) failView("deleted");
   if (tree_.get() == &tree) tree_.reset();
+  has_shown_landmarks_ = false;
   failOutage(std::generic_category().message(probe.error));
 }
 
@@ -86,6 +91,7 @@ bool Connection::requireLandmarks(const Tree& tree) {
     });
     if (!outcome.ok()) failOutage(std::generic_category().message(outcome.error));
     last_landmark_ = found.value_or(0);
+    if (steady && tree_.get() == &tree) has_shown_landmarks_ = true;
     if (steady) return !waited;
     if (!renewed.empty()) {
       expect(renewed);

@@ -1,5 +1,7 @@
 #include "source/posix/parts.h"
 
+#include <sys/statfs.h>
+
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
 #include "posix/mount_identity.h"
@@ -118,11 +120,19 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   const bool nameless = name == parts.volume.mount().type + ":";
   // An overlay's top is known by the upper layer alone, and is there also when the lower one's disk is not.
   const bool overlay = traits.handles == Traits::kOverlay && isMountRoot(root, root.status());
-  info.identity_is_weak =
-      one_root || nameless || overlay || traits.image || parts.identity->trust() == Trust::Ids::kByPath;
+  // A top has the same number in every share, and only a disk's UUID or an NFS handle says whose it is.
+  const Mount& mount = parts.volume.mount();
+  const bool is_told =
+      traits.local || traits.image || mount.device.starts_with("/dev/") || mount.type.starts_with("nfs");
+  info.ids_tell_shares = traits.known && !is_told && !one_root && !parts.view && isMountRoot(root, root.status());
+  info.identity_is_weak = info.ids_tell_shares || one_root || nameless || overlay || traits.image ||
+                          parts.identity->trust() == Trust::Ids::kByPath;
   info.root_is_frozen = parts.versions->trust() == Trust::Versions::kFrozen;
   if (one_root) info.birth = birthOf(parts.volume, root);
-  const std::string& device = parts.volume.mount().device;
+  if (struct statfs about; (traits.handles == Traits::kFuse || !traits.known) && ::fstatfs(root.fd(), &about) == 0)
+    info.capacity = about.f_blocks * about.f_frsize;
+  info.is_pool = traits.pool;
+  const std::string& device = mount.device;
   if (const size_t colon = device.rfind(':'); colon != std::string::npos) info.server = device.substr(0, colon);
 }
 

@@ -27,6 +27,11 @@
 //   elusive         the same, but only for the first 24 lookups
 //   unopened        such a name has a status, but opening it finds nothing
 //   unread          such a directory opens, but listing it finds nothing
+//   outage          while FOLDER.down exists, such a name is neither listed nor found
+//   shrinks         the filesystem is then a third smaller
+//   union           it has the type of mergerfs, and directories' times never move
+//   listed-numbers  with stable-ids: listings show other inode numbers for files than their statuses do
+//   top-is-1        its top has the inode number 1
 //   twins           what has the xattr user.number shows that as its inode number
 //   behind=N        what has the xattr user.behind shows times that are so many seconds earlier
 //   seek-us=N       each seek takes so many microseconds
@@ -72,6 +77,8 @@ std::optional<off_t> numberOf(const std::string& name) {
 bool isOdd(const char* path, const char* quirk) {
   return quirks.contains(quirk) && std::filesystem::path(path).filename().native().starts_with("odd");
 }
+
+bool isDown() { return std::filesystem::exists(folder + ".down"); }
 
 std::vector<std::string> namesIn(const std::string& path) {
   std::vector<std::string> names;
@@ -123,6 +130,9 @@ void putCachedStatus(const char* path, struct stat& status) {
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
   if (::fstatat(AT_FDCWD, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
+  if (isOdd(path, "outage") && isDown()) return -ENOENT;
+  if (quirks.contains("union") && S_ISDIR(status->st_mode)) status->st_ctim = status->st_mtim = {1'000'000'000, 1};
+  if (quirks.contains("top-is-1") && path[1] == '\0') status->st_ino = 1;
   static std::atomic<int> evasions;
   if (isOdd(path, "unfound") || (isOdd(path, "elusive") && ++evasions <= 24)) return -ENOENT;
   if (char number[24]{}; quirks.contains("twins") && ::lgetxattr(below(path).c_str(), "user.number", number, 20) > 0)
@@ -170,9 +180,11 @@ int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fus
     until = Clock::now() + (quirks.contains("sshfs") ? kSshfsCache : std::chrono::seconds());
   }
   for (const std::string& name : names) {
+    if (isOdd(name.c_str(), "outage") && isDown()) continue;
     struct stat status{};
     if (quirks.contains("stable-ids") && name != "..")
       getStatus((std::filesystem::path(path) / name).c_str(), &status, nullptr);
+    if (quirks.contains("listed-numbers") && S_ISREG(status.st_mode)) status.st_ino += 1 << 30;
     add(out, name.c_str(), status.st_ino != 0 ? &status : nullptr, 0, static_cast<fuse_fill_dir_flags>(0));
   }
   return names.empty() ? -errno : 0;
@@ -243,9 +255,15 @@ int main(int count, char** words) {
     return quirks.contains("no-xattrs") && path[1] != '\0' ? -EACCES : 0;
   };
   if (quirks.contains("xattrs")) operations.getxattr = [](const char*, const char*, char*, size_t) { return -ENODATA; };
+  operations.statfs = [](const char*, struct statvfs* about) {
+    *about = {.f_bsize = 512, .f_frsize = 512, .f_namemax = 255};
+    if (quirks.contains("shrinks")) about->f_blocks = isDown() ? 2000 : 3000;
+    return 0;
+  };
   std::string foreground = "-f";
   std::string options = quirks.contains("sshfs") ? "-osubtype=sshfs" : "-osubtype=quirky_fs";
   if (quirks.contains("stable-ids")) options = "-osubtype=glusterfs";
+  if (quirks.contains("union")) options = "-osubtype=mergerfs";
   for (const std::string& quirk : quirks) options += quirk.starts_with("from=") ? ",fsname=" + quirk.substr(5) : "";
   char* arguments[] = {words[0], words[2], foreground.data(), options.data()};
   return fuse_main(4, arguments, &operations, nullptr);

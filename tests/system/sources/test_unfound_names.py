@@ -1,11 +1,13 @@
 """A name that is listed, and that no lookup or no open finds, has not been deleted."""
 
 import os
+import time
 
 import pytest
 
 from mounts import needs_root
 from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
+from programs import wait_until
 from trees import write
 
 pytestmark = needs_root
@@ -99,3 +101,13 @@ def test_a_large_directory_that_changes_keeps_such_names_and_loses_only_the_dele
     assert backup.wait(code=3).summary["errors"] == len(odd) > 0
     paths = set(repo.paths())
     assert odd <= paths & listed(repo) and len(paths - odd) < len(files) / 2
+
+
+def test_a_file_whose_listing_shows_another_number_has_not_left_its_name(repo, owned):
+    mock = owned(Quirky, "stable-ids", "listed-numbers")
+    newest = fill(mock.shown / "still").stat().st_ctime
+    wait_until(lambda: time.time() > newest + 0.1, "a tick of the clock")
+    mock.shown.touch()
+    wait_until(lambda: time.time() > newest + 5.1, "a server's directory to settle")
+    assert repo.backup(mock.path, *FEW)["files"] == 3
+    assert listed(repo) == set()
