@@ -61,14 +61,21 @@ std::string row(const char* cell, std::initializer_list<std::string> texts, std:
   return html + "</tr>\n";
 }
 
-std::string overview(const SnapshotInfo& info) {
+std::string proofText(const SnapshotInfo& info, const Trust& trust) {
+  std::string_view means =
+      std::array{"listing again", "the change log", "a frozen view"}.at(static_cast<size_t>(info.proof));
+  if (info.proof == Proof::kLog && trust.changes == Trust::Changes::kThisRun)
+    means = "the changes that the kernel reported meanwhile";
+  if (info.unproved + info.pending > 0) return fmt::format("not proved by {}", means);
+  return fmt::format("proved by {}{}", means, info.errors + info.out_of_reach > 0 ? ", but for what is skipped" : "");
+}
+
+std::string overview(const SnapshotInfo& info, const Trust& trust) {
   std::string html = fmt::format(
       "<title>Sheaf snapshot {0}</title>\n<h1>Snapshot {0}: <span class=\"{1}\">{1}</span></h1>\n"
-      "<p>{2}, {3} run, started {4}, {6} by {5}</p>\n<dl>",
+      "<p>{2}, {3} run, started {4}, {5}</p>\n<dl>",
       escapeMarkup(info.id), verdictName(info.verdict), escapeMarkup(sheaf::quoted(info.location)), modeName(info.mode),
-      formatLocalTime(info.started),
-      std::array{"listing again", "the change log", "a frozen view"}.at(static_cast<size_t>(info.proof)),
-      info.unproved > 0 ? "not proved" : "proved");
+      formatLocalTime(info.started), proofText(info, trust));
   const int64_t seconds = std::max<int64_t>(info.finished.seconds - info.started.seconds, 0);
   for (const auto& [name, value] : std::initializer_list<std::pair<const char*, std::string>>{
            {"Files", grouped(info.files)},
@@ -225,7 +232,8 @@ Exit writeReport(Session& session, const Options& options) {
   // The page of any other stays true, since a project is then late by the snapshot's own night.
   const bool is_latest = options.snapshot.name == "latest";
   const Time due = is_latest ? usualDueTime() : Time{info.nightTime().seconds - int64_t{kUsualMaxAgeHours} * 3600};
-  const std::string page = kHead + (is_latest ? standing(session, info) : "") + overview(info) +
+  const std::string page = kHead + (is_latest ? standing(session, info) : "") +
+                           overview(info, open.reader.snapshot().facts.trust) +
                            projects(session.repository(), open.reader, due) + pending(repository, info) +
                            charts(history.periods) + stages(history.costs) +
                            largestDirectories(open.origin(session), open.reader) + skipped(open.reader) + "</html>\n";

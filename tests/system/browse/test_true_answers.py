@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from mounts import Local, needs_root
 from trees import rewrite_keeping_times, write
 
 SMALL = ["--jobs", 1, "--walkers", 1]
@@ -113,3 +114,10 @@ def test_a_damaged_version_hides_no_other_answer(repo, home):
     assert "? ann/thesis" in shown and "+ new" in shown
     versions = repo("versions", home / "ann/thesis", "--json", code=3).lines("version")
     assert [line["change"] for line in versions] == ["added", "unreadable"]
+
+
+@needs_root
+def test_a_report_names_no_change_log_where_the_source_keeps_none(repo, owned):
+    source = write(owned(Local, "tmpfs").path / "file").parent
+    assert repo.backup(source, "--jobs", 1, "--walkers", 2)["proof"] == "log"
+    assert "proved by the changes that the kernel reported" in repo("report", "latest", "--output", "-").stdout
