@@ -16,7 +16,7 @@
 - `admit` ends a live run that has a fence, and a decided one whose parameters a successor has replaced. The same command then simply starts a new run.
 - An erasure without its last stage closes if the store has its finished receipt, and fails otherwise.
 
-**A full store** may refuse even an empty object, and must still be freed. It then takes no ballot either. So prune goes on without the fence of an aborted run. Before each deletion it tries the fence again, and stops if the run is live or listed. What remains takes all of these: a store that refuses empty objects, a prune that stops between a deletion and its next try, and a ledger that is put back then.
+**A full store** may refuse even an empty object, and must still be freed. There [a deletion is the fence](a-full-store-had-no-room-for-a-fence.md).
 
 **Other options.** A fence written by `abort` is missing when `abort` is killed, and `abort` also ends runs that have published. To let prune stop when a condemned run appears leaves a gap before each deletion.
 

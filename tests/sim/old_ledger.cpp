@@ -6,7 +6,9 @@
 #include "engine/local.h"
 #include "engine/survey.h"
 #include "repository/config.h"
+#include "repository/sealed_object.h"
 #include "sim/archive.h"
+#include "store/forwarding.h"
 #include "support/memory_source.h"
 #include "table/lists.h"
 #include "upkeep/forget/forget.h"
@@ -18,6 +20,26 @@ namespace {
 
 constexpr const char* kName = "site";
 constexpr const char* kRunName = "backup-site";
+
+// Its user is killed in the midst of a deletion, whose keys go in any order.
+class FullStore final : public ForwardingStore {
+ public:
+  FullStore(Store& inner, World& world) : ForwardingStore(inner), world_(world) {}
+
+  void put(const std::string& /*key*/, ByteView /*bytes*/) override { fail(Fault::kNoSpace, "the store is full"); }
+  void remove(const std::vector<std::string>& keys) override {
+    if (is_killed_) fail(Fault::kExpired, "killed");
+    is_killed_ = world_.chance(0.3);
+    for (const std::string& key : keys) {
+      if (!is_killed_ || world_.chance(0.3)) inner_.remove({key});
+    }
+    if (is_killed_) fail(Fault::kExpired, "killed");
+  }
+
+ private:
+  World& world_;
+  bool is_killed_ = false;
+};
 
 class Site {
  public:
@@ -163,7 +185,11 @@ class Site {
     Group mishap;
     Group pruning;
     mishap.spawn([&] {
-      world_.chance(0.5) ? pausePublisher() : wrote_.await([this] { return is_over_ || hasAcknowledged(); });
+      if (world_.chance(0.2)) {
+        awaitManifest();
+      } else {
+        world_.chance(0.5) ? pausePublisher() : wrote_.await([this] { return is_over_ || hasAcknowledged(); });
+      }
       giveUpAndRevive(pruning);
     });
     drive(parameters);
@@ -194,6 +220,7 @@ class Site {
     auto [record, version] = readRecord<Run>(cluster_.records, runKey(kRunName));
     world_.trace("FAULT the run is given up");
     cluster_.given_up.insert(run.id);
+    if (world_.chance(0.3)) return pruneFullStore(live);
     if (run.state == Run::kOpen && world_.chance(0.3)) {
       abortRun(cluster_.records, kRunName);
     } else {
@@ -203,13 +230,7 @@ class Site {
     pruning.spawn([this] {
       cluster_.command([this](Repository& repository, Workspace&) {
         admit(repository);
-        const std::unique_ptr<Store> scratch = makeMemoryStore();
-        SegmentCache cache(*scratch, repository.sealer());
-        Services services{randomName(), repository.sealer(), cache};
-        // It refuses a ledger that is older than the store.
-        tolerate(Fault::kFailed, [&] {
-          runLocally(*makePrune(repository, encode(PruneParameters{}), services), {}, services, *scratch);
-        });
+        prune(repository);
       });
     });
     sleepFor(world_.usual_latency * static_cast<int64_t>(world_.below(300)));
@@ -218,6 +239,29 @@ class Site {
     }
     world_.trace("FAULT the ledger goes back");
     cluster_.putLedgerBack(live);
+  }
+
+  static void prune(Repository& repository) {
+    const std::unique_ptr<Store> scratch = makeMemoryStore();
+    SegmentCache cache(*scratch, repository.sealer());
+    Services services{randomName(), repository.sealer(), cache};
+    // It refuses a ledger that is older than the store.
+    tolerate(Fault::kFailed,
+             [&] { runLocally(*makePrune(repository, encode(PruneParameters{}), services), {}, services, *scratch); });
+  }
+
+  // Only the prune sees the run given up. So the ledger comes back with its very versions, as etcd does.
+  void pruneFullStore(const SimLedger::Copy& live) {
+    FullStore store(cluster_.truth.store(), world_);
+    const std::unique_ptr<Ledger> ledger = makeMemoryLedger();
+    for (const auto& [key, value] : live) ledger->swap(key, Ledger::kAbsent, value.bytes);
+    Repository repository(store, *ledger, cluster_.key);
+    Workspace workspace{store, *ledger, repository.sealer()};
+    auto [record, version] = readRecord<Run>(workspace, runKey(kRunName));
+    record.state = Run::kAborted;
+    prepareSwap(workspace, runKey(kRunName), version, record)();
+    tolerate(Fault::kNoSpace, [&] { tolerate(Fault::kExpired, [&] { prune(repository); }); });
+    ++world_.seen["pruned without room"];
   }
 
   bool hasAcknowledged() {
@@ -239,6 +283,13 @@ class Site {
     for (SimProcess* process : std::vector(world_.processes)) {
       if (process->name == lead) process->pause(world_.spread(1s, kLongestFault));
     }
+  }
+
+  // The lead has found all packs, and begins to store what a snapshot needs.
+  void awaitManifest() {
+    wrote_.await([this] { return is_over_ || hasAcknowledged(); });
+    const std::string folder = stored::kPackTables.folder(findRun(cluster_.records, kRunName).value().id);
+    while (!is_over_ && listKeys(cluster_.truth.store(), folder).empty()) sleepFor(world_.usual_latency);
   }
 
   void awaitAnyMoment() {

@@ -75,7 +75,8 @@ TEST(Simulator, NoSnapshotChangesAfterItsLeadWasPaused) {
 }
 
 TEST(Simulator, ARunThatAPruneTookForDeadStaysSo) {
-  sweepUntilSeen(revivedRunWorkload, "revived-run", 30, {"revived while open", "revived while publishing"});
+  sweepUntilSeen(revivedRunWorkload, "revived-run", 30,
+                 {"revived while open", "revived while publishing", "pruned without room"});
 }
 
 TEST(Simulator, AHoldBesideAnErasureIsRefusedOrKept) {
