@@ -179,6 +179,31 @@ TEST(OpenWriters, AFileThatIsWrittenUnseenAndLeavesItsNameLateIsNotStale) {
   }
 }
 
+// Between the two cuts, it has no name in the catalog while all files are checked, and then gets its name back.
+TEST(OpenWriters, NorIsOneThatIsRemovedOrLeavesTheRootAtAnyCall) {
+  for (const bool dies : {false, true}) {
+    bool has_left = true;
+    for (int call = 0; has_left && !HasFailure(); ++call) {
+      onSite(call, {.misses_opens = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        site.parameters.rescan_seconds = 86400;
+        const ObjectId file = filesystem.make({kRoot, "log"}, FileType::kRegular);
+        filesystem.openForWriting(file);
+        sleepFor(100h);
+        backUp(site);
+        filesystem.write(file);
+        sleepFor(1h);
+        filesystem.before_call = [&, calls = 0](std::string_view) mutable {
+          if (calls++ != call) return;
+          dies ? filesystem.remove({kRoot, "log"})
+               : void(filesystem.rename({kRoot, "log"}, {MemoryFilesystem::kTop, "log"}));
+        };
+        backUp(site);
+        has_left = !filesystem.at({kRoot, "log"});
+      });
+    }
+  }
+}
+
 TEST(OpenWriters, TheLookForThemBlamesNoDirectoryForTheFileThatHasTakenItsName) {
   onSite(1, {.misses_opens = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     site.parameters.rescan_seconds = 86400;
