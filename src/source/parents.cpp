@@ -22,11 +22,19 @@ Attributes permissionsOf(const Attributes& all) {
   return kept;
 }
 
+Attributes rightsOf(const posix::Node& node) {
+  Attributes found;
+  posix::copyStatus(node.status(), found);
+  for (const char* name : kAcls) {
+    if (const std::optional<Bytes> value = node.xattr(name)) found.xattrs.push_back({name, *value});
+  }
+  return permissionsOf(found);
+}
+
 Attributes examine(const fs::path& path) {
   Attributes found;
   const Outcome outcome = posix::Dispatcher::runOnPool([&] {
-    found =
-        posix::rightsOf(posix::checked(posix::Node(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH)));
+    found = rightsOf(posix::checked(posix::Node(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH)));
   });
   return outcome.ok() ? found : Attributes{};
 }
@@ -38,15 +46,6 @@ Attributes examine(simfs::Client& client, const fs::path& path) {
 }
 
 }  // namespace
-
-Attributes posix::rightsOf(const Node& node) {
-  Attributes found;
-  copyStatus(node.status(), found);
-  for (const char* name : kAcls) {
-    if (const std::optional<Bytes> value = node.xattr(name)) found.xattrs.push_back({name, *value});
-  }
-  return permissionsOf(found);
-}
 
 std::vector<Attributes> parentsOf(const std::string& location) {
   std::optional<simfs::Client> client;

@@ -8,12 +8,4 @@ namespace sheaf {
 // source. It ends with one that is open to all, so it is never empty. One that cannot be examined counts as closed.
 std::vector<Attributes> parentsOf(const std::string& location);
 
-namespace posix {
-
-class Node;
-// Those of one directory. It blocks, and throws Refusal.
-Attributes rightsOf(const Node& node);
-
-}  // namespace posix
-
 }  // namespace sheaf

@@ -134,7 +134,7 @@ class OneFileSource final : public Source {
       page = {.entries = {{"file", FileType::kRegular, kFile, 1}}};
       return {};
     }
-    Outcome lookUpDated(ByteView /*name*/, Handle& handle, FileType& type, Time& /*ctime*/) override {
+    Outcome lookUp(ByteView /*name*/, Handle& handle, FileType& type) override {
       handle = {kFile};
       type = FileType::kRegular;
       return {};

@@ -105,8 +105,7 @@ class MemorySource : public Source {
               .lists_ids = filesystem.options.lists_ids,
               .listings_may_be_short = filesystem.options.stale_for > 0s || filesystem.options.dates_names,
               .width = filesystem.options.width,
-              .capacity = filesystem.options.capacity,
-              .root_rights = filesystem.find(MemoryFilesystem::kRoot)->attributes},
+              .capacity = filesystem.options.capacity},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
   const SourceInfo& info() const override { return info_; }
@@ -240,14 +239,13 @@ class MemoryDirectory : public Directory {
     return {};
   }
 
-  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
+  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
     const MemoryFilesystem::Object* directory = nullptr;
     if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok())
       return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
     handle = {source_.filesystem.at({MemoryFilesystem::firstId(id_), Bytes(name)})};
     if (!handle.id || source_.filesystem.withheld.contains(handle.id)) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;
-    ctime = source_.filesystem.find(handle.id)->attributes.ctime;
     handle.id = source_.filesystem.currentId(handle.id);
     return {};
   }

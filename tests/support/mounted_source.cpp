@@ -102,8 +102,8 @@ class MountedDirectory : public Directory {
     return outcome.gone() ? source_.missing() : outcome;
   }
 
-  Outcome lookUpDated(ByteView name, Handle& handle, FileType& type, Time& ctime) override {
-    const Outcome outcome = inner_->lookUpDated(name, handle, type, ctime);
+  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
+    const Outcome outcome = inner_->lookUp(name, handle, type);
     if (outcome.ok()) handle = source_.handleOf(handle.id, path_ + '/' + Bytes(name));
     return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
   }

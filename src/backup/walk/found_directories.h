@@ -15,7 +15,6 @@ class FoundDirectories {
   struct Found {
     Budget asking{1};  // tasks that come meanwhile wait for the one lookup
     std::optional<Handle> handle;
-    Time ctime;
   };
 
   // `bytes` is what its handle is likely to hold.
