@@ -1,5 +1,7 @@
 # A witness for open rights
 
+What stayed of this was **replaced** in 0.7.0 by [true rights and one guard](true-rights-and-one-guard.md).
+
 **This rule is not in the product.** It was tried twice, and both times closed entries that the judges found no cause for. [What stayed](#what-stayed) is at the end. The rest describes the rule as it was.
 
 **The problem.** A snapshot's names, rights and contents are read at different moments. Together they can let in somebody whom no moment did. The guard had one test for each such story, about a dozen, and each new story needed another.

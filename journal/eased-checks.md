@@ -32,7 +32,7 @@ its promise by someone who had written neither.
 | `simulate nights` accepts an error of anything that an outage has hidden since the last complete night | An error that is listed for too long, so a false `partial` |
 | The storms' checker knows the refusals of `restore`, `erase` and `forget` by their words alone. It does not ask whether the record has that `forget`, hold, open run or fall. | A refusal with no cause, even an `erase` that never works. A snapshot that leaves the list too early still shows. |
 | It accepts any error of a `join` that overlaps a loss of the ledger. Other commands must name the ledger. | Another failure of that `join`, however long after the loss. Death by a signal still shows. |
-| It lets a listed file be closed after any change since the last complete night. For one that was renamed in, [the rule](../docs/churn.md#private-bytes-stay-private) also needs a date after the first cut, and a backup that ended without its log. | A mode that is too closed, on a file that was only written |
+| It lets a listed file be closed after any change since the last complete night. For one that was renamed in, [the rule](../docs/churn.md#rights-and-private-bytes) also needs a date after the first cut, and a backup that ended without its log. | A mode that is too closed, on a file that was only written |
 | It lets what 0.4.0 copied leave a vault at any time. The promise is that the policy still keeps those. | The loss of such a snapshot while it is its source's newest. The check should require a newer one in the same listing. |
 
 One could hide a lost last copy, and has been narrowed: `simulate nights` excused any file on a night with new excludes. It now excuses one whose old paths they exclude.

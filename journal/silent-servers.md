@@ -91,5 +91,7 @@ Closing each copy that gets a new name would miss a directory that moves or is o
 
 The mirror of that needed two faults: only the silent log told of a move behind a closed directory, and the lookup that stands in for it failed. Such a name now counts as left.
 
+Both closings went in 0.7.0, which keeps [true rights](true-rights-and-one-guard.md).
+
 **The judges** had believed any `EHOSTDOWN`. A server of simfs now journals each start with its last stamp before it, and the judge accepts the error only of an object that needs a server which may have been down.
 The simulator asks the same of every error and blind place.

@@ -69,4 +69,4 @@ One planted fault passed in one record. It lay in an extract whose own snapshot 
 Two short storms on 2b1337c8, after the last mends, hold too.
 
 Two more records, of 70 faults, came from the earlier script, which also judges layouts, xattrs and hard links, and has four members of MinIO. Its checker does not know that files may be closed, and objected to three.
-Each had been written, had then left its name during a short night, and was listed as pending. That is [the rule](../docs/churn.md#private-bytes-stay-private).
+Each had been written, had then left its name during a short night, and was listed as pending. That is [the rule](../docs/churn.md#rights-and-private-bytes).

@@ -1,5 +1,7 @@
 # A file's stamp was held against another machine's clock
 
+The fix in the first row was **replaced** in 0.7.0 by [true rights and one guard](../true-rights-and-one-guard.md).
+
 **Found by** a reader of the project's own list of limits, who then showed each on the real programs, and by a tester of mounted filesystems.
 
 | How it showed | Cause | Fix |

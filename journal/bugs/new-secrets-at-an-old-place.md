@@ -1,5 +1,7 @@
 # A cut night kept new secrets at an old, public place
 
+**Replaced** in 0.7.0 by [true rights and one guard](../true-rights-and-one-guard.md). No entry is closed any more.
+
 **Found by** a tester of short nights. A user moved a public file and a public directory into a new 0700 tree, and then wrote into them. The night was cut before it had
 listed that tree. After a restore, others could read what she had written.
 

@@ -1,5 +1,7 @@
 # Private bytes showed at open paths, outside the catch-up
 
+**Replaced** in 0.7.0 by [true rights and one guard](../true-rights-and-one-guard.md). No entry is closed any more.
+
 **Found by** a reader of the list of limits, who showed each on the real programs. The rule that [keeps new bytes private](../new-bytes-under-a-name-that-was-left.md) held only in the catch-up, and only one way.
 
 | Any user could read | Cause | Fix |

@@ -136,6 +136,10 @@ void applyTag(const Note& note, Lack& lack) {
     lack.meaning = "is saved as an unfinished restore has it, without its own rights, and may lack entries";
     lack.flaw = kFlawOfUnfinished;
     lack.is_lasting = true;
+  } else if (is(Note::kClosed, Note::kOlderRightsErrno)) {
+    lack.word = "older_rights";
+    lack.meaning = "keeps its older, narrower rights while older entries below it are pending";
+    lack.flaw = "rights: it has its older, narrower ones, since older entries below it are pending";
   } else if (is(Note::kRenamed, ENOTUNIQ)) {
     lack = {.word = "shared_id", .meaning = "is saved, but another object has the same inode number"};
   } else if (note.error == ENOTUNIQ) {

@@ -104,6 +104,7 @@ TEST(Rolling, FindsAndCountsWhatTheLogLeftOutWithinThePeriod) {
     });
     uint64_t missed = 0;
     MemorySite::Night night;
+    const int64_t first_dusk = wallClock().seconds + 24 * kHour;
     for (int day = 0; day < 6; ++day) {
       sleepFor(24h);
       // A new name each day does not let a directory dodge its turn.
@@ -117,7 +118,7 @@ TEST(Rolling, FindsAndCountsWhatTheLogLeftOutWithinThePeriod) {
     }
     EXPECT_EQ(night.broken, "");
     EXPECT_EQ(missed, files.size());
-    EXPECT_EQ(wallClock().seconds - site.repository.load(night.info).facts.oldest_review->seconds, 5 * 24 * kHour);
+    EXPECT_EQ(site.repository.load(night.info).facts.oldest_review->seconds, first_dusk);
   });
 }
 

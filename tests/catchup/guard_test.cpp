@@ -1,4 +1,4 @@
-// What is written behind a closed directory during the catch-up must not show at the open path that it has left.
+// What is written behind a private directory during the catch-up must not show at the open path that it has left.
 
 #include "catchup/scene.h"
 #include "repository/damage.h"
@@ -26,12 +26,13 @@ struct Project {
     });
     return scene.rows(BackupMode::kLog);
   }
-  // Whether its present bytes are saved, for its owner alone, and listed so.
-  bool isClosedIn(const SnapshotRows& rows) const {
+  bool isHeldBackIn(const SnapshotRows& rows) const {
+    return rows.contents.at(file) == saved && rows.notes.size() == 1 && rows.notes[0].reason == Note::kBusy;
+  }
+  bool isSavedIn(const SnapshotRows& rows) const {
     const MemoryFilesystem::Object& live = *filesystem.find(file);
     return rows.contents.at(file) == MemoryFilesystem::contents(file, live.version, live.attributes.size) &&
-           (rows.records.at(file).attributes.mode & 077) == 0 && rows.notes.size() == 1 &&
-           rows.notes[0].reason == Note::kClosed;
+           rows.records.at(file).attributes == live.attributes && rows.notes.empty();
   }
   void moveTo(ObjectId directory) { filesystem.rename({open, "project"}, {directory, "project"}); }
 
@@ -61,10 +62,14 @@ void playEach(const Changes& changes, const std::function<void(Project&, const S
   }
 }
 
-TEST(Guard, AFileThatIsWrittenBehindAClosedDirectoryIsClosedToOthers) {
+TEST(Guard, AFileThatIsWrittenBehindAPrivateDirectoryKeepsItsLastVersion) {
   const Changes hiding{{"an ancestor moves", [](Project& p) { p.moveTo(p.closed); }},
                        {"into a newborn", [](Project& p) { p.moveTo(p.scene.mkdir(p.closed, "new")); }},
-                       {"out of the source", [](Project& p) { p.moveTo(kTop); }},
+                       {"out of the source",
+                        [](Project& p) {
+                          p.filesystem.chmod(kTop, 0700);
+                          p.moveTo(kTop);
+                        }},
                        {"in two steps",
                         [](Project& p) {
                           p.moveTo(p.other);
@@ -83,51 +88,11 @@ TEST(Guard, AFileThatIsWrittenBehindAClosedDirectoryIsClosedToOthers) {
                         }}};
   playEach(hiding, [](Project& project, const SnapshotRows& rows) {
     EXPECT_EQ(rows.at({"open", "project", "sub", "file"}), project.file);
-    EXPECT_TRUE(project.isClosedIn(rows));
+    EXPECT_TRUE(project.isHeldBackIn(rows));
   });
 }
 
-TEST(Guard, NoClockOpensASecretOrCostsAnUntouchedFile) {
-  for (const int64_t lag : {-1'000'000, -60, 0, 60, 1'000'000}) {
-    for (const bool is_written : {false, true}) {
-      play([&](Scene& scene, MemoryFilesystem& filesystem) {
-        filesystem.options.clock_lag = lag;
-        Project project(scene, false);
-        filesystem.openForWriting(project.file);
-        filesystem.write(project.file);
-        scene.during("refreshing", [&] {
-          project.moveTo(project.closed);
-          if (is_written) filesystem.write(project.file);
-        });
-        EXPECT_TRUE(project.isClosedIn(scene.rows(BackupMode::kLog))) << lag << " " << is_written;
-      });
-    }
-  }
-}
-
-TEST(Guard, AFileWhoseOwnerIsShutOutTooIsSavedAsRoots) {
-  const auto test = [](Scene& scene, MemoryFilesystem& filesystem) {
-    Project project(scene, false);
-    ASSERT_NE(filesystem.find(project.file)->attributes.uid, filesystem.find(project.closed)->attributes.uid);
-    filesystem.chmod(project.file, 04777);
-    scene.during("refreshing", [&] {
-      project.moveTo(project.closed);
-      filesystem.write(project.file);
-    });
-    const SnapshotRows rows = scene.rows(BackupMode::kLog);
-    EXPECT_TRUE(project.isClosedIn(rows));
-    const Attributes& saved = rows.records.at(project.file).attributes;
-    EXPECT_EQ(std::pair(saved.uid, saved.mode), std::pair(0U, 0700U));
-    scene.night(BackupMode::kLog);
-  };
-  play(test, {.owners = 100});
-}
-
-// A record of its own shows that the file has changed during the run.
-void hideAndChange(Project& project) {
-  project.moveTo(project.closed);
-  project.filesystem.setXattrs(project.file, {{"user.title", "secret"}});
-}
+void hide(Project& project) { project.moveTo(project.closed); }
 
 // Damage is reported by id. So a damaged copy may stay under its own id, as for any file that cannot be read.
 TEST(Guard, ALastVersionThatIsDamagedStaysReportedUntilItIsStoredAgain) {
@@ -140,7 +105,7 @@ TEST(Guard, ALastVersionThatIsDamagedStaysReportedUntilItIsStoredAgain) {
       };
       std::optional<ObjectId> left = project.file;
       reportDamage(scene.repository, scene.parameters.name, [&] { return std::exchange(left, std::nullopt); });
-      const SnapshotRows rows = project.night(hideAndChange);
+      const SnapshotRows rows = project.night(hide);
       EXPECT_TRUE(rows.records.at(project.file).old);
       EXPECT_THAT(rows.notes, testing::ElementsAre(testing::Field(&Note::reason, Note::kBusy)));
       EXPECT_TRUE(is_reported());
@@ -158,7 +123,7 @@ TEST(Guard, ALastVersionWhosePacksAreGoneIsGivenUp) {
       std::optional<ObjectId> left = project.file;
       reportDamage(scene.repository, scene.parameters.name, [&] { return std::exchange(left, std::nullopt); });
       scene.during("refreshing", [&] {
-        hideAndChange(project);
+        hide(project);
         scene.filesystem.write(project.file);
       });
       scene.may_fail_seal = true;
@@ -180,23 +145,7 @@ TEST(Guard, AMoveThatHidesNothingHoldsNothingBack) {
   playEach(harmless, [](Project&, const SnapshotRows& rows) { EXPECT_THAT(rows.notes, testing::IsEmpty()); });
 }
 
-TEST(Guard, NewRightsLeaveNoFileOutAndWiderOnesCloseNone) {
-  for (const uint32_t mode : {0700, 0770}) {
-    play([&](Scene& scene, MemoryFilesystem& filesystem) {
-      Project project(scene, false);
-      filesystem.chmod(project.project, mode == 0700 ? 0770 : 0700);
-      scene.night(BackupMode::kLog);
-      filesystem.write(project.file);
-      const SnapshotRows rows = project.night([&](Project& p) {
-        filesystem.chmod(p.project, mode);
-        filesystem.chmod(p.file, 0775);
-      });
-      EXPECT_TRUE(mode == 0700 ? project.isClosedIn(rows) : rows.notes.empty()) << mode;
-    });
-  }
-}
-
-TEST(Guard, NorDoesOneWithinAClosedHome) {
+TEST(Guard, NorDoesOneWithinAPrivateHome) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);
     filesystem.chmod(project.open, 0700);
@@ -205,101 +154,149 @@ TEST(Guard, NorDoesOneWithinAClosedHome) {
   });
 }
 
-TEST(Guard, AWriteThatNoRecordTellsOfShowsByItsTime) {
+TEST(Guard, NorDoesOneBetweenDirectoriesOfOneGroup) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
-    MemoryLustre lustre(filesystem);
-    for (int record = 0; record < 2; ++record) lustre.mark();
-    scene.parameters.reader = MemoryLustre::kUser;
     Project project(scene, false);
-    filesystem.openForWriting(project.file);
-    const SnapshotRows rows = project.night([](Project& p) {
-      p.moveTo(p.closed);
-      sleepFor(1s);
-    });
-    EXPECT_TRUE(project.isClosedIn(rows));
+    for (const ObjectId directory : {project.open, project.other}) filesystem.chmod(directory, 02770);
+    ASSERT_EQ(filesystem.find(project.open)->attributes.gid, filesystem.find(project.other)->attributes.gid);
+    EXPECT_TRUE(project.isSavedIn(project.night([](Project& p) { p.moveTo(p.other); })));
   });
 }
 
-TEST(Guard, AlsoIfItsWritersClockIsDaysBehind) {
-  play([](Scene& scene, MemoryFilesystem& filesystem) {
-    MemoryLustre lustre(filesystem);
-    for (int record = 0; record < 2; ++record) lustre.mark();
-    scene.parameters.reader = MemoryLustre::kUser;
-    filesystem.options.clock_lag = 1'000'000;
-    Project project(scene, false);
-    filesystem.openForWriting(project.file);
-    EXPECT_TRUE(project.isClosedIn(project.night([](Project& p) { p.moveTo(p.closed); })));
-  });
+TEST(Guard, NoClockCostsAnUntouchedFile) {
+  for (const bool persistent : {false, true}) {
+    for (const int64_t lag : {-1'000'000, -60, 0, 60, 1'000'000}) {
+      // A local disk has our own clock.
+      if (!persistent && lag < 0) continue;
+      const auto test = [&](Scene& scene, MemoryFilesystem& filesystem) {
+        Project project(scene, false);
+        filesystem.openForWriting(project.file);
+        filesystem.options.clock_lag = lag;
+        filesystem.write(project.file);
+        filesystem.options.clock_lag = 0;
+        sleepFor(persistent ? 0s : 1s);
+        scene.during(persistent ? "refreshing" : "walk", [&] { hide(project); });
+        EXPECT_TRUE(project.isSavedIn(scene.rows(persistent ? BackupMode::kLog : BackupMode::kRescan))) << lag;
+      };
+      play(test, {.persistent = persistent});
+    }
+  }
 }
 
-TEST(Guard, AlsoInARunThatReachesItsCutsAtOnce) {
-  for (const bool is_written : {false, true}) {
+TEST(Guard, AnOpenOrACloseWithoutAWriteHoldsNothingBack) {
+  for (const bool closes : {false, true}) {
     play([&](Scene& scene, MemoryFilesystem& filesystem) {
-      MemoryLustre lustre(filesystem);
-      for (int record = 0; record < 2; ++record) lustre.mark();
-      scene.parameters.reader = MemoryLustre::kUser;
       Project project(scene, false);
-      sleepFor(1100ms - Duration(wallClock().nanoseconds));
-      filesystem.write(project.file);
       filesystem.openForWriting(project.file);
-      sleepFor(100ms);
+      filesystem.write(project.file);
       scene.during("refreshing", [&] {
-        project.moveTo(project.closed);
-        if (is_written) filesystem.write(project.file);
+        hide(project);
+        closes ? filesystem.close(project.file) : filesystem.openForWriting(project.file);
       });
-      EXPECT_TRUE(project.isClosedIn(scene.rows(BackupMode::kLog)));
+      EXPECT_TRUE(project.isSavedIn(scene.rows(BackupMode::kLog))) << closes;
     });
   }
 }
 
-TEST(Guard, AHiddenDirectoryShowsNoNewXattrs) {
-  play([](Scene& scene, MemoryFilesystem& filesystem) {
-    Project project(scene, false);
-    const std::vector<Xattr> secret{{"user.title", "secret"}};
-    scene.create(project.sub, "new");
-    const SnapshotRows rows = project.night([&](Project& p) {
-      p.moveTo(p.closed);
-      filesystem.setXattrs(p.sub, secret);
-    });
-    EXPECT_THAT(rows.records.at(project.sub).attributes.xattrs, testing::IsEmpty());
-    EXPECT_THAT(rows.notes, testing::Contains(testing::Field(&Note::reason, Note::kLacksAttributes)));
-    EXPECT_EQ(scene.rows(BackupMode::kLog).records.at(project.sub).attributes.xattrs, secret);
-  });
+TEST(Guard, AWriteInTheRunsFirstSecondShowsWhateverTheServersClock) {
+  for (const int64_t lag : {-60, 0, 60}) {
+    const auto test = [&](Scene& scene, MemoryFilesystem& filesystem) {
+      Project project(scene, false);
+      filesystem.write(project.file);
+      EXPECT_TRUE(project.isHeldBackIn(project.night(hide))) << lag;
+    };
+    play(test, {.clock_lag = lag});
+  }
 }
 
-TEST(Guard, AFileThatIsOpenAtTheCutMayBeWritten) {
-  play([](Scene& scene, MemoryFilesystem& filesystem) {
+TEST(Guard, ANightAfterAnIdleDayDoesNotWaitAndStillGuards) {
+  const auto test = [](Scene& scene, MemoryFilesystem&) {
     Project project(scene, false);
-    filesystem.openForWriting(project.file);
-    EXPECT_TRUE(project.isClosedIn(project.night([](Project& p) { p.moveTo(p.closed); })));
-  });
+    project.saved = scene.rows(BackupMode::kLog).contents.at(project.file);
+    sleepFor(1h);
+    const Instant began = now();
+    EXPECT_TRUE(project.isHeldBackIn(project.night(hide)));
+    EXPECT_LT(now() - began, 500ms);
+  };
+  // So the file is read again, though no record tells of it.
+  play(test, {.all_recent = true});
 }
 
-TEST(Guard, ACloseThatAGapHasSwallowedHoldsNoUntouchedFileBack) {
+TEST(Guard, ABusyDaysRecordsAreReadWhileTheFirstSecondPasses) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);
-    filesystem.openForWriting(project.file);
+    const std::vector<ObjectId> files = scene.fill(project.other, 10);
+    for (int write = 0; write < 2500; ++write) filesystem.write(files[write % files.size()]);
+    filesystem.openForWriting(files[0]);
+    const Instant began = now();
+    scene.before_stage = [&](const Stage& stage) {
+      const std::string row = decode<BackupState>(stage.state).cursor.row;
+      if (row == "catch-up/read ahead") {
+        sleepFor(800ms);
+        filesystem.write(files[1]);
+      }
+      if (row != "catch-up/objects") return;
+      hide(project);
+      filesystem.write(project.file);
+    };
+    const SnapshotRows rows = scene.rows(BackupMode::kLog);
+    EXPECT_TRUE(project.isHeldBackIn(rows));
+    EXPECT_EQ(rows.records.at(files[1]).attributes, filesystem.find(files[1])->attributes);
+    EXPECT_LT(now() - began, 1500ms);
+    // Its open was counted.
+    scene.before_stage = [](const Stage&) {};
+    filesystem.write(files[0]);
     scene.night(BackupMode::kLog);
-    filesystem.dropReaders(0);
-    scene.night(BackupMode::kRescan);
-    filesystem.write(project.file);
-    sleepFor(2s);
-    scene.during("refreshing", [&] { project.moveTo(project.closed); });
-    EXPECT_TRUE(project.isClosedIn(scene.rows(BackupMode::kLog)));
   });
 }
 
-TEST(Guard, AFileThatIsOpenAndWasLastWrittenJustBeforeTheRunIsSaved) {
+TEST(Guard, AWriteThroughAnOlderHandleShowsByItsCloseAndItsTime) {
+  for (const bool is_lustre : {false, true}) {
+    play([&](Scene& scene, MemoryFilesystem& filesystem) {
+      std::optional<MemoryLustre> lustre;
+      if (is_lustre) {
+        lustre.emplace(filesystem);
+        for (int record = 0; record < 2; ++record) lustre->mark();
+        scene.parameters.reader = MemoryLustre::kUser;
+      }
+      Project project(scene, false);
+      filesystem.openForWriting(project.file);
+      scene.during("refreshing", [&] {
+        hide(project);
+        filesystem.chgrp(project.file);
+        sleepFor(1s);
+        filesystem.write(project.file);
+        filesystem.close(project.file);
+      });
+      EXPECT_TRUE(project.isHeldBackIn(scene.rows(BackupMode::kLog))) << is_lustre;
+    });
+  }
+}
+
+TEST(Guard, WhatIsBornInADirectoryAfterThatHasLeftHasNoContents) {
   play([](Scene& scene, MemoryFilesystem& filesystem) {
     Project project(scene, false);
-    filesystem.openForWriting(project.file);
-    filesystem.write(project.file);
-    sleepFor(2s);
-    scene.during("refreshing", [&] {
-      project.moveTo(project.closed);
-      filesystem.openForWriting(project.file);
+    const ObjectId drop = scene.mkdir(project.sub, "drop");
+    const ObjectId early = scene.create(drop, "early");
+    sleepFor(1h);
+    const SnapshotRows rows = project.night([&](Project& p) {
+      hide(p);
+      scene.create(drop, "born");
     });
-    EXPECT_TRUE(project.isClosedIn(scene.rows(BackupMode::kLog)));
+    EXPECT_TRUE(rows.contents.contains(early));
+    EXPECT_FALSE(rows.contents.contains(filesystem.at({drop, "born"})));
+    scene.night(BackupMode::kLog);
+  });
+}
+
+TEST(Guard, ItHasNoStageInANightWithoutLateWrites) {
+  play([](Scene& scene, MemoryFilesystem&) {
+    Project project(scene, false);
+    scene.before_stage = [&, moved = false](const Stage& stage) mutable {
+      if (stage.name == "refreshing" && !std::exchange(moved, true)) hide(project);
+      EXPECT_NE(decode<BackupState>(stage.state).cursor.row, "catch-up/guard");
+    };
+    EXPECT_TRUE(project.isSavedIn(scene.rows(BackupMode::kLog)));
   });
 }
 
@@ -315,53 +312,9 @@ TEST(Guard, AWriteThroughAHandleThatIsOlderThanTheLogShowsByItsTime) {
       sleepFor(1s);
       filesystem.write(project.file);
     };
-    EXPECT_TRUE(project.isClosedIn(scene.rows(BackupMode::kRescan)));
+    EXPECT_TRUE(project.isHeldBackIn(scene.rows(BackupMode::kRescan)));
   };
   play(test, {.persistent = false});
-}
-
-TEST(Guard, WhatComesIntoADirectoryAfterThatHasLeftIsAbsentOrClosed) {
-  play([](Scene& scene, MemoryFilesystem& filesystem) {
-    Project project(scene, false);
-    const ObjectId drop = scene.mkdir(project.sub, "drop");
-    const ObjectId early = scene.create(drop, "early");
-    scene.fill(scene.mkdir(kTop, "secrets"), 2);
-    sleepFor(1h);
-    const SnapshotRows rows = project.night([&](Project& p) {
-      p.moveTo(p.closed);
-      scene.create(drop, "born");
-      filesystem.rename({kTop, "secrets"}, {drop, "secrets"});
-    });
-    EXPECT_TRUE(rows.contents.contains(early));
-    EXPECT_FALSE(rows.names.contains({drop, "born"}));
-    EXPECT_EQ(rows.records.at(rows.names.at({drop, "secrets"}).id).attributes.mode, 0700);
-    scene.night(BackupMode::kLog);
-  });
-}
-
-TEST(Guard, AFileThatHasOnlyGainedALinkKeepsItsModeAtANameThatCannotBeLookedUp) {
-  play([](Scene& scene, MemoryFilesystem& filesystem) {
-    Project project(scene, false);
-    filesystem.link(project.file, {project.other, "link"});
-    filesystem.failing = [&](ObjectId id) { return id == project.sub; };
-    const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
-    EXPECT_EQ(rows.records.at(project.file).attributes.mode, filesystem.find(project.file)->attributes.mode);
-  });
-}
-
-TEST(Guard, ADirectoryWhoseOldNameCannotBeLookedUpIsClosedThereNightAfterNight) {
-  play([](Scene& scene, MemoryFilesystem& filesystem) {
-    Project project(scene, false);
-    project.moveTo(project.closed);
-    filesystem.write(project.file);
-    filesystem.failing = [&](ObjectId id) { return id == project.open || id == project.closed; };
-    for (int night = 0; night < 3; ++night) {
-      const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
-      EXPECT_EQ(rows.records.at(rows.at({"open", "project"})).attributes.mode, 0700) << night;
-    }
-    filesystem.failing = [](ObjectId) { return false; };
-    scene.night(BackupMode::kLog);
-  });
 }
 
 }  // namespace

@@ -283,12 +283,13 @@ std::string findInventedRights(const MemoryFilesystem& filesystem, const Snapsho
   return {};
 }
 
-bool letsAnybodyIn(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
-  return std::ranges::any_of(rows.contents, [&](const auto& entry) {
-    const auto& [id, contents] = entry;
-    if (isStandIn(id) || isInherited(id, rows.records.at(id))) return false;
-    return (readersIn(rows, id) & ~filesystem.readersOf(id, versionOf(contents))).any();
-  });
+std::vector<ObjectId> secretsShown(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
+  std::vector<ObjectId> shown;
+  for (const auto& [id, contents] : rows.contents) {
+    if (isStandIn(id) || isInherited(id, rows.records.at(id))) continue;
+    if ((readersIn(rows, id) & ~filesystem.readersOf(id, versionOf(contents))).any()) shown.push_back(id);
+  }
+  return shown;
 }
 
 std::string findShownSecret(const MemoryFilesystem& filesystem, const SnapshotRows& rows) {
@@ -526,6 +527,8 @@ std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
   for (const auto& [id, contents] : rows.contents) {
     const auto guards = guards_.find({id, versionOf(contents)});
     if (guards == guards_.end() || together_.contains(id) || isInherited(id, rows.records.at(id))) continue;
+    // The cuts may have been taken again since.
+    if (!filesystem_.isAfterCuts(id, versionOf(contents))) continue;
     // It may have come out again, and be stored under a later name.
     if ((readersIn(rows, id) & ~filesystem_.readersOf(id, versionOf(contents))).none()) continue;
     const std::set<ObjectId> way = rows.above(id);

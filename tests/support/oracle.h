@@ -47,8 +47,8 @@ struct SnapshotRows {
 std::string findInventedRights(const MemoryFilesystem& filesystem, const SnapshotRows& rows);
 // Describes a saved version that others can read, though the filesystem never let them. Empty if there is none.
 std::string findShownSecret(const MemoryFilesystem& filesystem, const SnapshotRows& rows);
-// Whether any of the users in support/readers.h may read a version that the source always kept from that user.
-bool letsAnybodyIn(const MemoryFilesystem& filesystem, const SnapshotRows& rows);
+// The files of which a user in support/readers.h may read a version that the source always kept from that user.
+std::vector<ObjectId> secretsShown(const MemoryFilesystem& filesystem, const SnapshotRows& rows);
 
 // Watches a filesystem through one run, and then checks the snapshot against the promises. Make it
 // before the run opens. A filesystem has one at a time.

@@ -37,6 +37,7 @@ struct CatchUpState {
   std::set<uint32_t> silent;
   Cut last_seen;             // the last snapshot's Handover::log_seen
   uint64_t rules_stamp = 0;  // at the end of the last of the rule_rounds
+  Cut ahead;                 // the logs' ends in the run's first second, if it has asked
 
   // Whether the log shows which files are open for writing. One that begins with the run knows no older handle.
   bool knowsHandles() const { return traits.logs_opens && persistent; }

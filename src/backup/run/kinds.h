@@ -72,7 +72,7 @@ enum class BackupTask : uint8_t {
   kCountLateMigrations,   // kLateMigrations
   kGiveFirstPlaces,       // kContestedDirectories
   kCountStranded,         // kLateMarks
-  kGuard,                 // kLateHistory
+  kGuard,                 // kSuspects
   kSumWriters,            // kKnownWriters
   kDoubtWays,             // kDirtyObjects
   kFindHanging = 100,     // a KeyRange
@@ -181,17 +181,14 @@ enum class BackupTask : uint8_t {
   kListRestless,
   kListRoot,
 
-  // relist/unchecked_ways
-  kCheckReadById = 250,
-
   // seal/twins
   kWriteTwins = 216,
 
   // night/unplaced_mounts
   kMarkUnplaced = 219,
 
-  // night/live_ways
-  kCheckLiveWays = 245,
+  // night/older_rights
+  kKeepOlderRights = 217,
 };
 
 }  // namespace sheaf

@@ -8,6 +8,9 @@
 
 namespace sheaf {
 
+// The directories that were read with wider rights than the catalog had.
+constexpr std::string_view kWidenedCounter = "widened";
+
 constexpr size_t kFileDigestBytes = 16;
 
 // Returns the bytes of rows and contents that it cost.

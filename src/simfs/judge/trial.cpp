@@ -14,6 +14,12 @@ bool wasOpened(const History& history, Id id, Window window) {
                              [&](const Attributes& older) { return isNarrowerThanAny(older, now); });
 }
 
+bool wasOpenedMeanwhile(const History& history, Id id, Window window) {
+  const States now = statesOf(history, id, window);
+  return std::ranges::any_of(
+      now, [&](const Attributes& state) { return state.uid != now[0].uid || isNarrowerThanAny(now[0], {state}); });
+}
+
 bool lackedAServer(const History& history, Id id, Window window) {
   if (id == 0) return false;
   const uint32_t metadata_servers = history.generator().shape().metadata_servers;
@@ -93,6 +99,7 @@ bool Trial::wasTrue(const Skip& skip) const {
   }
   if (skip.reason == "lacks_attributes" || skip.reason == "closed") return false;
   if (skip.reason == "older_rights") return above_unread_.contains(skip.id) && wasOpened(history, skip.id, window);
+  if (skip.reason == "still_changing" && skip.id != 0 && wasOpenedMeanwhile(history, skip.id, window)) return true;
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" && isNewFile(skip.id)) return true;
