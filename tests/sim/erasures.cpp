@@ -231,6 +231,9 @@ class ErasingSite {
   // The new night may lack only objects that have lost a name in the copy, or in a night that it had not yet pulled.
   void pullAfterErasure(const Marks& erased) {
     RowsById& copied = expected_[&cluster_.mirror];
+    Time copied_until;
+    for (const SnapshotInfo& info : cluster_.mirror.truth.snapshots())
+      copied_until = std::max(copied_until, info.started);
     // The clocks differ by up to ten minutes.
     sleepFor(11min);
     together({[this] { backUp(); }});
@@ -245,7 +248,7 @@ class ErasingSite {
       copied.emplace(info.id, rowsWithLost(cluster_.mirror.truth, cluster_.mirror.truth.findSnapshot(info.id)));
       const bool is_late = !receipts.empty() && info.started <= receipts.back().time;
       if (is_late) taken_.merge(lacking(expected_[&cluster_].at(info.id), copied.at(info.id)));
-      has_guessed |= lacksAGuess(info, erased, is_late);
+      has_guessed |= lacksAGuess(info, erased, is_late, copied_until);
     }
     const bool is_partial = std::ranges::any_of(siftedSnapshotsIn(run.result),
                                                 [](const SiftedSnapshot& each) { return !each.guesses_for.empty(); });
@@ -260,7 +263,7 @@ class ErasingSite {
   }
 
   // Whether it has arrived without a name that a pull has chosen, and not the erasure.
-  bool lacksAGuess(const SnapshotInfo& info, const Marks& erased, bool is_late) {
+  bool lacksAGuess(const SnapshotInfo& info, const Marks& erased, bool is_late, Time copied_until) {
     const SnapshotRows& whole = expected_[&cluster_].at(info.id);
     const bool leaves = last_selection_.elsewhere == Elsewhere::kLeave;
     const bool is_everywhere = last_selection_.elsewhere == Elsewhere::kChoose;
@@ -269,16 +272,20 @@ class ErasingSite {
     const SnapshotRows unselected = ModelledErasure({{"", whole}}, last_path_, alone).left.at("");
     Marks marks;
     addMarks(cluster_.truth, info, marks);
-    const auto isErased = [&](ObjectId id) {
-      const auto isKnown = [&](const Bytes& mark) { return erased.at(id).contains(mark); };
-      return erased.contains(id) &&
-             ((leaves && isBare(whole.records.at(id))) || std::ranges::any_of(marks[id], isKnown));
-    };
+    const SnapshotRows& arrived = expected_[&cluster_.mirror].at(info.id);
     return std::ranges::any_of(whole.names, [&](const auto& name) {
       const auto& [place, row] = name;
-      if (expected_[&cluster_.mirror].at(info.id).names.contains(place) || isInLost(row.id)) return false;
+      if (arrived.names.contains(place) || isInLost(row.id)) return false;
+      if (!erased.contains(row.id)) return true;
       const bool is_selected = !unselected.names.contains(place);
-      return !isErased(row.id) || (is_late && (is_selected || is_everywhere)) || (leaves && !is_selected);
+      const bool is_bare = isBare(whole.records.at(row.id));
+      // The trail leads to erased contents, and to erased ids in what is no later than the copy was.
+      const bool is_on_trail = is_everywhere && (!is_bare || info.started <= copied_until);
+      if (is_late && (is_selected || is_on_trail)) return true;
+      if (leaves && !is_selected) return true;
+      // An erased link stays out even after an edit, if the file arrives under another name.
+      if (leaves && (is_bare || arrived.backlinks.contains(row.id))) return false;
+      return std::ranges::none_of(marks[row.id], [&](const Bytes& mark) { return erased.at(row.id).contains(mark); });
     });
   }
 
