@@ -48,7 +48,10 @@ Seconds for one case. Both columns shared the machine with builds. Those with a 
 | Hung mounts (5 cases) | 17 to 27* | 2 to 5 |
 | Tests that `settle` (some 20 cases) | 11 to 16* | 1 to 4 |
 | A night without a data server, through the mount | 33 | 32 |
-| Rescans under churn, the longest test | 517* | 200, at a load of 300 |
+| Rescans under churn, the longest test | 517* | 230, at a load of 300 |
+
+**Under load.** With 16 to 20 workers on four cores, on a machine at a load of 200 to 390, the 149 cases on the clock passed ten times each. The eight of rescans under churn passed once, and four of them twice.
+That shows no gain by itself: 13 cases of deadlines in their old form also passed one run at such a load. The flakes that this is to prevent were not reproduced.
 
 ## What each test waits for
 

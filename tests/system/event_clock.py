@@ -1,5 +1,6 @@
 """A clock for all programs of a test, which goes as on an idle machine. tests/clock/keeper.cpp says how."""
 
+import math
 import os
 import subprocess
 import tempfile
@@ -36,6 +37,8 @@ class EventClock:
     def ask(self, skipped_seconds: float) -> float:
         assert self.keeper.stdin and self.keeper.stdout
         with self.asking:
+            if self.keeper.stdin.closed:  # a proxy's thread may outlast its test
+                return math.inf
             print(round(skipped_seconds * 1e9), self.pace, file=self.keeper.stdin)
             return int(self.keeper.stdout.readline()) / 1e9
 
@@ -60,5 +63,6 @@ class EventClock:
         self.now()
 
     def close(self) -> None:
-        self.keeper.communicate()
+        with self.asking:
+            self.keeper.communicate()
         self.file.close()
