@@ -30,7 +30,7 @@ A directory that came back on other metadata servers, or with a default on other
 Two things were lost with no remark. Lustre's source has a way to each through the object's directory (`posix/lustre_children.h`). Both were tried only on a mock.
 
 - **The project of a symlink or a special file** is read from `trusted.projid`, or with `LL_IOC_PROJECT`, which also sets it. `mdd_link` refuses a file in a directory that passes on another project, so there it keeps
-  the directory's and is `inexact`. A saved 0 is not compared, since all earlier snapshots and other filesystems have that. Test: `test_the_project_of_a_symlink_comes_back_or_is_remarked`.
+  the directory's and is `inexact`. A saved 0 is not compared if the snapshot is older than 0.7.0. Test: `test_the_project_of_a_symlink_comes_back_or_is_remarked`.
 - **A default layout that equals the root's**, as a plain user. A directory without one shows the root's, but `IOC_MDC_GETFILESTRIPE` on its parent answers ENODATA. That costs a plain user three more requests for most directories.
   Test: `test_a_plain_user_saves_a_default_layout_that_equals_the_roots`.
 

@@ -27,6 +27,7 @@ BackupResult backupResultOf(ByteView state) {
           .mode = own.mode,
           .rescan_reason = lacks_opens && !opens.since ? why : own.rescan_reason,
           .trust = own.closing.source.trust,
+          .caveats = own.closing.source.caveats,
           .oldest_review = rotaAfter(own).oldestReview(),
           .rescan_is_late = own.rolling.is_late,
           .log_lacks_opens = lacks_opens,

@@ -14,6 +14,7 @@ struct BackupResult {
   BackupMode mode = BackupMode::kFull;
   std::string rescan_reason;          // why it walks, or walks again
   Trust trust;                        // of its source
+  std::vector<std::string> caveats;   // likewise
   std::optional<Time> oldest_review;  // as in the snapshot's RunFacts
   bool rescan_is_late = false;        // likewise
   bool log_lacks_opens = false;       // so the rolling rescan owes all of the tree

@@ -15,7 +15,6 @@ struct Credentials {
 
 // `rights` are R_OK and X_OK. An NFSv4 ACL is not weighed: it leaves the object to its owner alone.
 bool permits(const Attributes& attributes, const Credentials& who, uint32_t rights);
-bool hasNfs4Acl(const Attributes& attributes);
 
 using Way = std::vector<Attributes>;  // directories that the user must be able to pass through
 

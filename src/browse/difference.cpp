@@ -19,16 +19,25 @@ bool sameLayout(const Attributes& saved, const Attributes& copy) {
   // The particulars of one kind of filesystem are no loss where the saved layout had none.
   return std::max(a.directory_stripes, 1U) == std::max(b.directory_stripes, 1U) &&
          a.default_directory_stripes == b.default_directory_stripes &&
-         std::ranges::equal(a.extents, b.extents, {}, shape, shape) && b.native.ends_with(withoutPlacement(a.native));
+         std::ranges::equal(a.extents, b.extents, {}, shape, shape) && b.native.ends_with(particularsOf(a.native));
 }
 
 bool sameXattrs(const Attributes& saved, const Attributes& copy) {
   if (saved.xattrs == copy.xattrs) return true;
   const auto counts = std::views::filter([&](const Xattr& xattr) {
     const bool was_saved = std::ranges::binary_search(saved.xattrs, xattr.name, {}, &Xattr::name);
-    return !onlyRestatesMode(xattr) && (was_saved || !isSecurityLabel(xattr.name));
+    return !onlyRestatesMode(xattr) && !isUnlisted(xattr) && (was_saved || !isSecurityLabel(xattr.name));
   });
   return std::ranges::equal(saved.xattrs | counts, copy.xattrs | counts);
+}
+
+std::vector<std::string> unlistedOnlyIn(const Attributes& one, const Attributes& other) {
+  std::vector<std::string> fields;
+  for (const UnlistedXattr& each : kCephXattrs) {
+    const auto xattr = std::ranges::find(one.xattrs, each.name, &Xattr::name);
+    if (xattr != one.xattrs.end() && std::ranges::count(other.xattrs, *xattr) == 0) fields.emplace_back(each.field);
+  }
+  return fields;
 }
 
 }  // namespace
@@ -60,7 +69,7 @@ std::vector<std::string> differingFields(const Attributes& saved, const Attribut
       {"mode", saved.mode != copy.mode && saved.type != FileType::kSymlink},
       {"owner", saved.uid != copy.uid},
       {"group", saved.gid != copy.gid},
-      {"project", saved.project != copy.project},
+      {"project", !hasSameProject(saved, copy)},
       {"xattrs", !sameXattrs(saved, copy)},
       {"layout", !sameLayout(saved, copy)},
   }};
@@ -68,7 +77,21 @@ std::vector<std::string> differingFields(const Attributes& saved, const Attribut
   for (const auto& [name, differs] : fields) {
     if (differs) names.emplace_back(name);
   }
-  return names;
+  return joinFields(std::move(names), unlistedOnlyIn(saved, copy));
+}
+
+std::vector<std::string> gainedFields(const Attributes& saved, const Attributes& copy) {
+  Attributes gained{.xattrs = copy.xattrs};
+  std::erase_if(gained.xattrs,
+                [&](const Xattr& each) { return std::ranges::count(saved.xattrs, each.name, &Xattr::name) > 0; });
+  return unlistedOnlyIn(gained, saved);
+}
+
+std::vector<std::string> joinFields(std::vector<std::string> fields, const std::vector<std::string>& more) {
+  for (const std::string& field : more) {
+    if (std::ranges::count(fields, field) == 0) fields.push_back(field);
+  }
+  return fields;
 }
 
 bool isPlacedAnew(const Layout& saved, const Layout& copy) {
@@ -83,7 +106,7 @@ bool isPlacedAnew(const Layout& saved, const Layout& copy) {
 
 std::optional<Difference> compareAttributes(const Attributes& before, const Attributes& after, bool same_contents) {
   Difference difference{same_contents ? Difference::kAttributes : Difference::kModified, after.type};
-  difference.detail = differingFields(before, after);
+  difference.detail = joinFields(differingFields(before, after), gainedFields(before, after));
   if (before.type == FileType::kDirectory) std::erase(difference.detail, "mtime");
   if (same_contents && difference.detail.empty()) return std::nullopt;
   return difference;
@@ -94,9 +117,7 @@ std::optional<Difference> compareVersions(const Attributes& before, const Attrib
   // NOLINTNEXTLINE(readability-suspicious-call-argument): the other way round
   std::optional<Difference> gained = compareAttributes(after, before, same_contents);
   if (!lost || !gained) return lost ? lost : gained;
-  for (const std::string& field : gained->detail) {
-    if (std::ranges::count(lost->detail, field) == 0) lost->detail.push_back(field);
-  }
+  lost->detail = joinFields(std::move(lost->detail), gained->detail);
   return lost;
 }
 

@@ -35,6 +35,10 @@ Likeness compareUnread(const ObjectRecord& before, const Attributes& after, uint
 // the link count, the servers that hold the stripes), and what a filesystem adds of its own accord: a security label,
 // an ACL that only restates the mode, and the layout of a file that had none.
 std::vector<std::string> differingFields(const Attributes& saved, const Attributes& copy);
+// Left out as well: a quota or a pin that only the copy has (model/unlisted_xattrs.h).
+std::vector<std::string> gainedFields(const Attributes& saved, const Attributes& copy);
+// Each name once.
+std::vector<std::string> joinFields(std::vector<std::string> fields, const std::vector<std::string>& more);
 // Whether a copy of the same shape lies on other servers.
 bool isPlacedAnew(const Layout& saved, const Layout& copy);
 

@@ -17,6 +17,7 @@
 #include "browse/tree_walk.h"
 #include "fuse/session.h"
 #include "table/loading_cache.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 namespace {
@@ -113,7 +114,7 @@ struct stat describe(const Node& node) {
   status.st_ino = XXH3_64bits(node.key.data(), node.key.size());
   status.st_mode = typeBits(attributes.type) | attributes.mode;
   // The kernel cannot weigh the denials of an NFSv4 ACL, so such a file is for its owner alone.
-  if (hasNfs4Acl(attributes)) status.st_mode &= ~(S_IRWXG | S_IRWXO);
+  if (hasTellingNfs4Acl(attributes)) status.st_mode &= ~(S_IRWXG | S_IRWXO);
   status.st_nlink = attributes.type == FileType::kDirectory ? 1 : std::max(attributes.links, 1U);
   status.st_uid = attributes.uid;
   status.st_gid = attributes.gid;

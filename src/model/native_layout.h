@@ -3,7 +3,7 @@
 // A directory's Layout::native may start with "@...;", which tells which metadata servers held it. Like the servers of
 // a file's stripes, that is asked for again by a restore, and is no difference of layout if it cannot be had.
 
-#include "base/bytes.h"
+#include "model/project_id.h"
 
 namespace sheaf {
 
@@ -12,5 +12,8 @@ inline ByteView placementOf(ByteView native) {
 }
 
 inline ByteView withoutPlacement(ByteView native) { return native.substr(placementOf(native).size()); }
+
+// What counts when two layouts are compared.
+inline ByteView particularsOf(ByteView native) { return native == kKeepsProject ? "" : withoutPlacement(native); }
 
 }  // namespace sheaf

@@ -14,12 +14,9 @@ namespace sheaf {
 namespace {
 
 constexpr ByteView kPosixAcl = "system.posix_acl_access";
-constexpr ByteView kNfs4Acl = "system.nfs4_acl";
 constexpr uint16_t kAllRights = 7;
 
-bool hasNfs4Acl(const Attributes& attributes) {
-  return std::ranges::count(attributes.xattrs, kNfs4Acl, &Xattr::name) > 0;
-}
+bool hasNfs4Acl(const Attributes& attributes) { return std::ranges::any_of(attributes.xattrs, isNfs4Acl); }
 
 // Empty if it has none.
 std::vector<AclEntry> entriesOf(const Attributes& attributes) {
@@ -83,7 +80,9 @@ bool gainsByGroups(const Grants& one, const Grants& other, uint32_t right) {
 
 }  // namespace
 
-bool isAccessAcl(const Xattr& xattr) { return xattr.name == kPosixAcl || xattr.name == kNfs4Acl; }
+bool isNfs4Acl(const Xattr& xattr) { return xattr.name == kNfs4Acl || xattr.name == kScaleAcl; }
+
+bool isAccessAcl(const Xattr& xattr) { return xattr.name == kPosixAcl || isNfs4Acl(xattr); }
 
 std::vector<Xattr> aclsOf(Attributes attributes) {
   std::erase_if(attributes.xattrs, std::not_fn(isAccessAcl));

@@ -7,10 +7,15 @@
 
 namespace sheaf {
 
+// In XDR (target/nfs4_acl.h), and in Storage Scale's own format, which is opaque.
+constexpr const char* kNfs4Acl = "system.nfs4_acl";
+constexpr const char* kScaleAcl = "system.gpfs_nfs4_acl";
+
 // As in a mode's last digit.
 constexpr uint32_t kRightToRead = 4;
 constexpr uint32_t kRightToSearch = 1;
 
+bool isNfs4Acl(const Xattr& xattr);
 bool isAccessAcl(const Xattr& xattr);
 std::vector<Xattr> aclsOf(Attributes attributes);
 bool isOpenToAll(const Attributes& directory);

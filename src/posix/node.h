@@ -86,7 +86,6 @@ class Node {
   int removeXattr(const char* name) const;
   int setMode(uint32_t mode) const;
 
-  uint32_t project() const;
   // False if the file ends too soon.
   bool readAt(uint64_t offset, char* out, size_t size) const;
   void writeAt(uint64_t offset, ByteView bytes) const;

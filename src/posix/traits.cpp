@@ -6,8 +6,9 @@
 #include "posix/lustre.h"
 
 namespace sheaf::posix {
+namespace {
 
-const Traits& traitsOf(std::string_view type) {
+std::span<const Traits> knownTraits() {
   // Kernels without fine-grained timestamps tick every 10 ms at worst.
   constexpr Duration kTick = 20ms;
   static const LustreLayouts lustre;
@@ -48,12 +49,26 @@ const Traits& traitsOf(std::string_view type) {
        .coherent = true,
        .projects = true,
        .layouts = &lustre},
-      {.type = "ceph", .listing = Traits::kCephHash, .hides_holes = true, .layouts = &cephLayouts()},
+      {.type = "ceph",
+       .listing = Traits::kCephHash,
+       .hides_holes = true,
+       .layouts = &cephLayouts(),
+       .unlisted_xattrs = kCephXattrs},
       {.type = "fuse.ceph-fuse",
        .handles = Traits::kFuse,
        .listing = Traits::kCephHash,
        .hides_holes = true,
-       .layouts = &cephLayouts()},
+       .layouts = &cephLayouts(),
+       .unlisted_xattrs = kCephXattrs},
+      {.type = "gpfs",
+       .hides_holes = true,
+       .unsaved = "Storage Scale's layouts (pools and replication) and filesets",
+       .has_bare_clones = true},
+      {.type = "beegfs",
+       .hides_holes = true,
+       .unsaved = "BeeGFS's layouts (stripe patterns and pools)",
+       .hides_xattrs = true},
+      {.type = "panfs", .hides_holes = true, .unsaved = "PanFS's layouts"},
       // Its cookies are computable only on a good day, and the mount does not tell.
       {.type = "fuse.simfs",
        .handles = Traits::kSimfs,
@@ -67,9 +82,15 @@ const Traits& traitsOf(std::string_view type) {
       {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true, .pool = true},
       {.type = "autofs", .known = false, .hides_holes = true, .mounts_on_demand = true},
   };
+  return known;
+}
+
+}  // namespace
+
+const Traits& traitsOf(std::string_view type) {
   // Of these it is only known that their inode numbers and sizes can be believed.
-  constexpr std::string_view kPlain[] = {"nfs",   "nfs4", "gpfs", "beegfs", "panfs",    "wekafs", "gfs2",
-                                         "ocfs2", "ext2", "ext3", "f2fs",   "bcachefs", "jfs"};
+  constexpr std::string_view kPlain[] = {"nfs",  "nfs4", "wekafs", "gfs2",     "ocfs2",
+                                         "ext2", "ext3", "f2fs",   "bcachefs", "jfs"};
   // Unions, gateways to object stores, and views of the kernel.
   constexpr std::string_view kUndated[] = {
       "fuse.mergerfs", "fuse.mhddfs",  "fuse.unionfs", "fuse.unionfs-fuse", "fuse.fuse-overlayfs", "fuse.rclone",
@@ -85,7 +106,7 @@ const Traits& traitsOf(std::string_view type) {
   static const Traits unknown{.known = false, .hides_holes = true};
   if (std::ranges::find(kPlain, type) != std::end(kPlain)) return plain;
   if (std::ranges::find(kUndated, type) != std::end(kUndated)) return undated;
-  for (const Traits& traits : known) {
+  for (const Traits& traits : knownTraits()) {
     if (traits.type == type) return traits;
   }
   return type.starts_with("fuse") ? fuse : unknown;

@@ -2,9 +2,11 @@
 
 // What is known of each kind of filesystem. The table in docs/filesystems.md says the same in words.
 
+#include <span>
 #include <string_view>
 
 #include "base/time.h"
+#include "model/unlisted_xattrs.h"
 
 namespace sheaf::posix {
 
@@ -38,6 +40,10 @@ struct Traits {
   bool undated_names = false;     // a directory shows the times of one of its branches, or times that are made up
   bool pool = false;              // it goes on without a server or disk, whose files and size it then leaves out
   bool mounts_on_demand = false;  // it need not list what is idle, and says ENOENT of what it cannot mount
+  std::span<const UnlistedXattr> unlisted_xattrs;
+  std::string_view unsaved;      // what it keeps of a file that no call for all filesystems shows
+  bool hides_xattrs = false;     // a client has settings for whether it shows xattrs and ACLs
+  bool has_bare_clones = false;  // a clone counts none of the blocks that it shares
 
   bool rebuildsHandles() const { return handles < kFuse; }
 };

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <cstring>
 
+#include "model/project_id.h"
 #include "posix/layouts.h"
 #include "posix/lustre_children.h"
 #include "posix/lustre_hints.h"
+#include "posix/project_ids.h"
 
 namespace sheaf::posix {
 namespace {
@@ -162,21 +164,25 @@ FileHandle Volume::handleOf(ObjectId id) const {
   }
 }
 
-int Volume::readXattrs(const Node& node, std::vector<Xattr>& xattrs) const {
+int Volume::readXattrs(const Node& node, FileType type, std::vector<Xattr>& xattrs) const {
   // If the list is refused, the ACLs can still be asked for by name.
   std::vector<Bytes> names;
   int lacks = errorOfXattrs([&] { names = node.xattrNames(); });
   if (lacks != 0) names = {kAccessAcl, kDefaultAcl};
+  if (traits_.layouts != nullptr) std::erase_if(names, [&](const Bytes& name) { return traits_.layouts->owns(name); });
+  const auto unlisted =
+      traits_.unlisted_xattrs.first(type == FileType::kDirectory ? traits_.unlisted_xattrs.size() : 0);
+  for (const UnlistedXattr& each : unlisted) names.emplace_back(each.name);
   // Those that a plain user makes come last, and so are the first to be left out.
   std::ranges::sort(names);
   size_t bytes = 0;
   for (Bytes& name : names) {
-    if (traits_.layouts != nullptr && traits_.layouts->owns(name)) continue;
     // XFS shows root its ACLs twice, also through an overlay.
     if (name.starts_with("trusted.SGI_ACL_")) continue;
     std::optional<Bytes> value;
     if (const int error = errorOfXattrs([&] { value = node.xattr(name.c_str()); })) lacks = error;
-    if (!value) continue;
+    const auto is_unset = [&](const UnlistedXattr& each) { return each.name == name && each.unset == value; };
+    if (!value || std::ranges::any_of(unlisted, is_unset)) continue;
     bytes += value->size();
     if (bytes > kMostXattrBytes) return E2BIG;
     xattrs.push_back({std::move(name), std::move(*value)});
@@ -187,27 +193,30 @@ int Volume::readXattrs(const Node& node, std::vector<Xattr>& xattrs) const {
 bool Volume::readExtras(const Node& node, Attributes& attributes, int* lacks) const {
   const bool lustre = traits_.handles == Traits::kLustre;
   const bool bare = lustre && attributes.type == FileType::kDirectory && isBareLustreDirectory(node);
-  if (const int error = bare ? 0 : readXattrs(node, attributes.xattrs)) {
+  if (const int error = bare ? 0 : readXattrs(node, attributes.type, attributes.xattrs)) {
     if (lacks == nullptr) refuseErrno(error);
     *lacks = error;
   }
-  if (attributes.type == FileType::kSymlink) attributes.link_target = node.linkTarget();
-  if (attributes.type != FileType::kRegular && attributes.type != FileType::kDirectory) {
-    if (lustre) attributes.project = lustre::projectOfSpecial(node);
-    return true;
-  }
-  if (traits_.projects) attributes.project = projectOf(node, attributes.type);
-  return readLayout(node, attributes.type, attributes.layout);
+  if (attributes.type == FileType::kSymlink && attributes.link_target.empty())
+    attributes.link_target = node.linkTarget();
+  if (traits_.projects) addProject(node, attributes);
+  return isSpecial(attributes.type) || readLayout(node, attributes.type, attributes.layout);
 }
 
-uint32_t Volume::projectOf(const Node& node, FileType type) const {
-  if (traits_.handles == Traits::kLustre) {
-    if (const std::optional<uint32_t> project = cachedLustreProject(node)) return *project;
+void Volume::addProject(const Node& node, Attributes& attributes) const {
+  const bool lustre = traits_.handles == Traits::kLustre;
+  if (isSpecial(attributes.type)) {
+    if (reachesProjectOfSpecial(traits_)) return readProject(node, traits_, attributes);
+    if (lustre) attributes.project = lustre::projectOfSpecial(node);
+    if (givesProjectToSpecial(traits_)) attributes.project = projectPassedOnTo(node);
+  } else if (const std::optional<uint32_t> cached = lustre ? cachedLustreProject(node) : std::nullopt) {
+    attributes.project = *cached;
+  } else if (!node.pathOnly()) {
+    readProject(node, traits_, attributes);
+  } else if (attributes.type == FileType::kDirectory) {
+    if (const Node opened = openQuietly(O_RDONLY, [&](int flags) { return node.reopen(flags); }))
+      readProject(opened, traits_, attributes);
   }
-  if (!node.pathOnly()) return node.project();
-  if (type != FileType::kDirectory) return 0;
-  const Node opened = openQuietly(O_RDONLY, [&](int flags) { return node.reopen(flags); });
-  return opened ? opened.project() : 0;
 }
 
 bool Volume::readLayout(const Node& node, FileType type, Layout& layout) const {

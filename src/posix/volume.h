@@ -57,15 +57,15 @@ class Volume {
   ObjectId idOf(int32_t type, ByteView handle) const;
   FileHandle handleOf(ObjectId id) const;
 
-  // Adds the link target, the xattrs, the project and the layout. False if the contents are on tape.
+  // Adds the xattrs, the project, the layout and a missing link target. False if the contents are on tape.
   // With `lacks`, xattrs that are refused or too large are left out, and it becomes the errno that says why.
   bool readExtras(const Node& node, Attributes& attributes, int* lacks = nullptr) const;
   bool readLayout(const Node& node, FileType type, Layout& layout) const;
 
  private:
   ObjectId identifyUnmixed(const Node& node, const Status& status, FileHandle& handle) const;
-  uint32_t projectOf(const Node& node, FileType type) const;
-  int readXattrs(const Node& node, std::vector<Xattr>& xattrs) const;
+  void addProject(const Node& node, Attributes& attributes) const;
+  int readXattrs(const Node& node, FileType type, std::vector<Xattr>& xattrs) const;
 
   const Traits& traits_;
   Mount mount_;

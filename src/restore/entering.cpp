@@ -196,8 +196,8 @@ std::optional<Origin> enter(TargetObject& directory, const Attributes& found, En
     case Entering::kAsForeign:
       return Origin::kForeign;
     case Entering::kReopen:
-      // Any change of mode would cost it its setgid bit for good.
-      if ((found.mode & S_ISGID) != 0 && !isInGroup(found.gid)) return Origin::kForeign;
+      // Any change of mode would cost it its setgid bit, or its ACL, for good.
+      if (((found.mode & S_ISGID) != 0 && !isInGroup(found.gid)) || hasTellingNfs4Acl(found)) return Origin::kForeign;
       return reopen() ? Origin::kReopened : Origin::kForeign;
     case Entering::kTakeOver:
       // What it holds is still its user's. The rule that lets it be taken also gives it the saved attributes.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "browse/difference.h"
+#include "model/project_id.h"
 #include "model/rights.h"
 #include "restore/approach.h"
 #include "restore/entering.h"
@@ -14,8 +15,8 @@ namespace sheaf::restoring {
 namespace {
 
 // No symlink can be moved into a directory that passes on another project than its own.
-bool passesProjectOn(const Context& context, const Attributes& saved) {
-  return saved.project != 0 && context.target.habits().has_borders;
+bool becomesBorder(const Context& context, const Attributes& saved) {
+  return passesProjectOn(saved) && context.target.habits().has_borders;
 }
 
 // Sets what `judged` says of the beginning, and leaves the notes that will say the same once the directory has changed.
@@ -38,7 +39,7 @@ class Entrance {
 
   Entered enterRoot() && {
     rule_ = context_.ruleFor(entered_, {}, directory_, found_);
-    if (context_.moment.wave > 0) entered_.stages_locally |= passesProjectOn(context_, saved_);
+    if (context_.moment.wave > 0) entered_.stages_locally |= becomesBorder(context_, saved_);
     if (context_.moment.wave > 0 || parameters_.selective) {
       const DirectoryFacts facts = learnFacts(Origin::kForeign, task_.whole);
       if (decideOnDirectory(rule_, saved_, found_, facts) == Entering::kReopen) getIn(Entering::kReopen, facts);
@@ -74,7 +75,7 @@ class Entrance {
     if (entered_.origin == Origin::kReopened && overwrites)
       context_.originals.notePlace(entered_, parent.object(), task_.place.name, directory_);
     const bool made_by_earlier_wave =
-        context_.scope.wasPassed(task_.id) && isOwn(parameters_.root.origin) && !passesProjectOn(context_, saved_);
+        context_.scope.wasPassed(task_.id) && isOwn(parameters_.root.origin) && !becomesBorder(context_, saved_);
     entered_.stages_locally |=
         entering != Entering::kAsUnfinished && !made_by_earlier_wave && context_.target.habits().has_borders;
     if (isOwn(entered_.origin)) return Entered{entered_};

@@ -1,12 +1,15 @@
 #include "restore/scope.h"
 
 #include <algorithm>
+#include <cstring>
 #include <span>
 
 #include "base/codec.h"
 #include "base/retry.h"
 #include "browse/projects.h"
 #include "format/lost.h"
+#include "model/project_id.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 
@@ -19,6 +22,7 @@ Bytes RestoreWishes::fingerprint() const {
 
 RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, const std::vector<Bytes>& spared) {
   RestorePlaces places{wishes.top.empty() ? snapshot.root() : snapshot.resolve(wishes.top).id};
+  places.saved_less = ::strverscmp(snapshot.snapshot().facts.release.c_str(), "0.7") < 0;
   for (const Bytes& path : wishes.order) {
     RestorePlaces::Ordered& ordered = places.order.emplace_back();
     ordered.place = snapshot.resolve(joinPath(wishes.top, path)).place;
@@ -52,7 +56,7 @@ bool liesInProvedProjects(SnapshotReader& snapshot, ByteView top,
 
 namespace restoring {
 Scope::Scope(const RestoreWishes& wishes, const RestorePlaces& places, bool layouts, size_t wave)
-    : wishes_(wishes), top_(places.top), layouts_(layouts), excludes_(wishes.excludes) {
+    : wishes_(wishes), top_(places.top), layouts_(layouts), saved_less_(places.saved_less), excludes_(wishes.excludes) {
   for (const auto& [place, above] : std::span(places.order).first(wave)) {
     handed_over_.insert(nameKey(place.parent, place.name));
     passed_.insert(above.begin(), above.end());
@@ -61,10 +65,8 @@ Scope::Scope(const RestoreWishes& wishes, const RestorePlaces& places, bool layo
 }
 
 Attributes Scope::wanted(Attributes saved) const {
-  if (!layouts_) {
-    saved.layout = {};
-    saved.project = 0;
-  }
+  if (saved_less_ && isSpecial(saved.type) && saved.project == 0) saved.project = kUnknownProject;
+  if (!layouts_) dropLayout(saved);
   applyIdMaps(wishes_.users, wishes_.groups, saved);
   return saved;
 }

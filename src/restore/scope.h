@@ -40,6 +40,8 @@ struct RestorePlaces {
   std::vector<Ordered> order;
   std::vector<Place> spared;
   bool is_proved = false;  // all that is restored lies in proved projects, so doubts about the tree do not concern it
+  // It is of a release that saved no unlisted xattr, and on local disks no project of a special file.
+  bool saved_less = false;
   std::map<Bytes, Time> begun;  // by nameKey(): where another restore was at work first; with a slash, below there
 };
 
@@ -81,6 +83,7 @@ class Scope {
   const RestoreWishes& wishes_;
   ObjectId top_;
   bool layouts_;
+  bool saved_less_;
   ExcludeRules excludes_;
   std::set<Bytes, std::less<>> handed_over_;
   std::set<Bytes, std::less<>> spared_;

@@ -39,7 +39,7 @@ std::vector<std::pair<uint16_t, uint32_t>> namedAtLeast(const Attributes& direct
   constexpr size_t kMostNamed = 32;
   std::vector<std::pair<uint16_t, uint32_t>> named;
   const std::vector<Xattr> acls = aclsOf(directory);
-  if (acls.size() != 1 || acls[0].name == kNfs4Acl || (directory.mode & S_IXGRP) == 0) return named;
+  if (acls.size() != 1 || isNfs4Acl(acls[0]) || (directory.mode & S_IXGRP) == 0) return named;
   const std::vector<AclEntry> entries = parseAcl(acls[0].value);
   const auto grants = [](const AclEntry& entry) { return (entry.rights & kRightToSearch) != 0; };
   const bool denies_a_user =
@@ -73,7 +73,7 @@ Attributes Way::fit(Attributes saved) const {
   };
   bool keeps_group = is_allowed(ACL_GROUP, saved.gid);
   for (Xattr& acl : closed.xattrs) {
-    if (!isAccessAcl(acl) || acl.name == kNfs4Acl) continue;
+    if (!isAccessAcl(acl) || isNfs4Acl(acl)) continue;
     std::vector<AclEntry> entries = parseAcl(acl.value);
     for (auto& [tag, rights, id] : entries) {
       const bool is_named = tag == ACL_USER || tag == ACL_GROUP;
@@ -83,7 +83,7 @@ Attributes Way::fit(Attributes saved) const {
     // Those bits are its mask.
     keeps_group |= std::ranges::count(entries, ACL_MASK, &AclEntry::tag) > 0;
   }
-  keeps_group &= std::erase_if(closed.xattrs, [](const Xattr& each) { return each.name == kNfs4Acl; }) == 0;
+  keeps_group &= std::erase_if(closed.xattrs, isNfs4Acl) == 0;
   closed = withMode(closed, saved.mode & ~(keeps_group ? S_IRWXO : S_IRWXG | S_IRWXO));
   return closed == withTellingAcls(saved) ? saved : closed;
 }

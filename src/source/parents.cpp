@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/location.h"
+#include "model/rights.h"
 #include "posix/dispatcher.h"
 #include "simfs/client/client.h"
 
@@ -12,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kAcls[] = {"system.nfs4_acl", posix::kAccessAcl};
+constexpr const char* kAcls[] = {kScaleAcl, kNfs4Acl, posix::kAccessAcl};
 
 Attributes permissionsOf(const Attributes& all) {
   Attributes kept{.type = FileType::kDirectory, .mode = all.mode, .uid = all.uid, .gid = all.gid};
@@ -26,7 +27,11 @@ Attributes rightsOf(const posix::Node& node) {
   Attributes found;
   posix::copyStatus(node.status(), found);
   for (const char* name : kAcls) {
-    if (const std::optional<Bytes> value = node.xattr(name)) found.xattrs.push_back({name, *value});
+    const Outcome outcome = posix::Dispatcher::guarded([&] {
+      if (const std::optional<Bytes> value = node.xattr(name)) found.xattrs.push_back({name, *value});
+    });
+    // So Storage Scale answers where the ACL is of another kind.
+    if (!outcome.ok() && outcome.error != EINVAL) throw posix::Refusal{outcome};
   }
   return permissionsOf(found);
 }

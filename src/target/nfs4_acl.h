@@ -4,11 +4,9 @@
 
 #include <optional>
 
-#include "model/attributes.h"
+#include "model/rights.h"
 
 namespace sheaf {
-
-constexpr const char* kNfs4Acl = "system.nfs4_acl";
 
 struct Nfs4Entry {
   uint32_t type = 0;

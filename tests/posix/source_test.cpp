@@ -159,6 +159,31 @@ POSIX_TEST(Reading, KnownDirectoryIsExaminedAgainOnceItChanges) {
   EXPECT_EQ(std::ranges::count(now, "user.only", &Xattr::name), 0);
 }
 
+POSIX_TEST(Reading, ADirectoryOfAnOlderReleaseGainsItsUnlistedXattrs) {
+  fs::create_directory(root_ / "a");
+  ASSERT_EQ(::setxattr((root_ / "a").c_str(), "user.quota", "1", 1, 0), 0);
+  posix::Traits traits = posix::traitsOf("ext4");
+  traits.handles = posix::Traits::kOpaque;
+  open(&traits);
+  const Capture older = settledCapture("a");
+  constexpr UnlistedXattr kUnlisted[] = {{"user.pin", "-1", "pin"}};
+  traits.unlisted_xattrs = kUnlisted;
+  open(&traits);
+  Attributes known = older.attributes;
+  known.xattrs.clear();
+  const auto capture_after = [&](const Capture& last) {
+    const CaptureRequest request{.last_version = last.revision, .known_directory = &known, .known_id = last.handle.id};
+    Capture again;
+    EXPECT_TRUE(top_->capture({"a", FileType::kDirectory}, request, again).ok());
+    return again;
+  };
+  const Capture read = capture_after(older);
+  EXPECT_EQ(read.attributes.xattrs, older.attributes.xattrs);
+  EXPECT_EQ(capture_after(read).attributes.xattrs, known.xattrs);
+  top_.reset();
+  source_.reset();
+}
+
 POSIX_TEST(Reading, KnownVersionIsNotReadUntilItChanges) {
   put("a", "one");
   open();

@@ -107,7 +107,7 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
   app.add_flag("-n,--dry-run", options->dry_run, "Only show what would be done");
   app.add_flag("--any-servers", options->any_servers, "Let the target choose the data servers of each file's stripes");
   app.add_flag("--no-layouts", options->no_layouts,
-               "Restore no layouts and project ids, as for a target that has none");
+               "Restore no layouts, project ids, quotas and pins, as for a target that has none");
   addRecallOptions(app, *options);
   addScratchOptions(app, options->runner);
   addLimitOptions(app, options->limits);

@@ -49,6 +49,10 @@ void printTrust(const Trust& trust) {
              words["changes"].get<std::string>());
 }
 
+void printLines(const std::vector<std::string>& lines) {
+  for (const std::string& line : lines) fmt::print("{}\n", line);
+}
+
 void printForPeople(const SnapshotInfo& info, const RunReport& report, const BackupResult& result) {
   fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info.verdict),
              modeName(info.mode), info.files, info.directories, formatBytes(info.bytes));
@@ -115,10 +119,14 @@ Exit printDryRun(const Session& session, Source& source, const BackupParameters&
   }
   Json more = trustJson(source.info().trust);
   more.update({{"dry_run", true},
+               {"caveats", source.info().caveats},
                {"errors", result.errors},
                {"predicted_bytes_stored", result.predicted_bytes},
                {"bytes_read", result.sampled_bytes}});
-  if (!session.json && !session.quiet) printTrust(source.info().trust);
+  if (!session.json && !session.quiet) {
+    printTrust(source.info().trust);
+    printLines(source.info().caveats);
+  }
   printRule(session, "summary", result.kept, more);
   if (!session.json) {
     fmt::print("would store about {}, estimated from a sample of {}\n", formatBytes(result.predicted_bytes),
@@ -168,6 +176,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     line["missed_changes"] = missed;
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
+    line["caveats"] = result.caveats;
     line["seconds"] = report.seconds;
     line["stages"] = stagesJson(report.costs);
     printJson(line);
@@ -183,6 +192,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
       fmt::print("every file has been compared with the source since {}\n", formatTime(*oldest_review));
     }
     printTrust(trust);
+    printLines(result.caveats);
   }
   if (!finished) return report.exit;
   if (info.verdict == Verdict::kIncomplete) return Exit::kIncomplete;

@@ -67,6 +67,7 @@ class Mount {
   // xattrs.cpp
   std::vector<Xattr> xattrsOf(Node node);
   void setAccessAcl(Id id, ByteView acl);
+  void moveAclToMode(Id id, uint32_t mode);
   void setLayout(Node node, ByteView text);
   void getXattr(fuse_req_t request, Node node, const char* name, size_t size);
   void listXattrs(fuse_req_t request, Node node, size_t size);

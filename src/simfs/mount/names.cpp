@@ -151,6 +151,7 @@ void Mount::setAttributes(fuse_req_t request, Node node, struct stat* wanted, in
   if (asked(FUSE_SET_ATTR_MTIME))
     change.mtime = asked(FUSE_SET_ATTR_MTIME_NOW) ? wallClock().seconds : wanted->st_mtime;
   if (change.mode || change.uid || change.gid || change.mtime) require(client_.setAttributes(id, change));
+  if (change.mode) moveAclToMode(id, *change.mode);
   getAttributes(request, node, info);
 }
 

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "model/layout_text.h"
+#include "model/rights.h"
 #include "simfs/mount/mount.h"
 
 namespace sheaf::simfs {
@@ -56,6 +57,14 @@ void Mount::setAccessAcl(Id id, ByteView acl) {
   const Errno error = client_.setXattr(id, kAccessAcl, extended ? std::optional(acl) : std::nullopt);
   require(error == ENODATA ? 0 : error);
   require(client_.setAttributes(id, {.mode = (inodeOf(id).attributes.mode & ~0777U) | bits}));
+}
+
+// As Linux's chmod does.
+void Mount::moveAclToMode(Id id, uint32_t mode) {
+  const Attributes before = inodeOf(id).attributes;
+  for (const Xattr& xattr : withMode(before, mode).xattrs) {
+    if (std::ranges::count(before.xattrs, xattr) == 0) require(client_.setXattr(id, xattr.name, xattr.value));
+  }
 }
 
 std::vector<Xattr> Mount::xattrsOf(Node node) {

@@ -87,6 +87,7 @@ uint64_t mostStretches(const Status& status, const Traits& traits) {
 }
 
 bool examine(const Node& file, const Status& status, const Traits& traits) {
+  if (traits.has_bare_clones && status.stx_blocks == 0) return false;
   const std::optional<HoleSurvey> survey = surveyOf(file, status, mostStretches(status, traits));
   if (!survey) return false;
   if (blocksAgree(*survey)) return true;

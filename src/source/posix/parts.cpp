@@ -9,6 +9,7 @@
 #include "source/changes/fanotify.h"
 #include "source/changes/lustre.h"
 #include "source/identity/filesystem.h"
+#include "source/posix/caveats.h"
 #include "source/simfs/change_log.h"
 
 namespace sheaf::posix {
@@ -127,6 +128,8 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   info.ids_tell_shares = traits.known && !is_told && !one_root && !parts.view && isMountRoot(root, root.status());
   info.identity_is_weak = info.ids_tell_shares || one_root || nameless || overlay || traits.image ||
                           parts.identity->trust() == Trust::Ids::kByPath;
+  info.caveats = caveatsOf(parts.volume, root);
+  info.trust.all_xattrs &= !hidesXattrs(parts.volume, root);
   info.root_is_frozen = parts.versions->trust() == Trust::Versions::kFrozen;
   if (one_root) info.birth = birthOf(parts.volume, root);
   if (struct statfs about; (traits.handles == Traits::kFuse || !traits.known) && ::fstatfs(root.fd(), &about) == 0)

@@ -1,16 +1,18 @@
 #include "target/posix/attributes.h"
 
-#include <linux/fs.h>
-#include <sys/ioctl.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "model/native_layout.h"
+#include "model/project_id.h"
 #include "model/rights.h"
 #include "posix/dispatcher.h"
 #include "posix/layouts.h"
 #include "posix/lustre_children.h"
+#include "posix/project_ids.h"
 #include "target/xattrs.h"
 
 namespace sheaf::posix {
@@ -26,7 +28,7 @@ const Xattr* findXattr(const Attributes& attributes, ByteView name) {
 // The servers of a directory's default count, and those that hold the directory itself cannot change.
 bool hasDefaults(const Layout& now, const Layout& wanted) {
   return now.extents == wanted.extents && now.default_directory_stripes == wanted.default_directory_stripes &&
-         withoutPlacement(now.native) == withoutPlacement(wanted.native);
+         particularsOf(now.native) == particularsOf(wanted.native);
 }
 
 bool lacksRoom(int error) { return error == ENOSPC || error == E2BIG || error == ERANGE; }
@@ -38,6 +40,7 @@ class Applier {
         status_(before.status),
         bare_(before.bare),
         has_only_acl_(before.has_only_acl),
+        inherited_project_(before.project),
         volume_(volume),
         wanted_(wanted) {}
 
@@ -58,20 +61,14 @@ class Applier {
 
   void setLayoutAndProject(const TargetOptions& options) {
     Attributes& now = result_.attributes;
-    if (wanted_.type != FileType::kRegular && wanted_.type != FileType::kDirectory) return setProjectOfSpecial();
+    now.type = wanted_.type;
+    if (isSpecial(wanted_.type)) return setProjectOfSpecial();
     volume_.readLayout(node_, wanted_.type, now.layout);
     if (wanted_.type == FileType::kDirectory && !hasDefaults(now.layout, wanted_.layout)) {
       note(requestLayout(node_, volume_, wanted_, options));
       volume_.readLayout(node_, wanted_.type, now.layout = {});
     }
-    if (!volume_.traits().projects || node_.pathOnly()) return;
-    now.project = bare_ ? 0 : node_.project();
-    if (now.project == 0 && wanted_.project == 0) return;
-    if (now.project == wanted_.project && wanted_.type == FileType::kRegular) return;
-    note(setProject(node_, wanted_.type, wanted_.project));
-    // A Lustre client shows the old one until it has asked its server.
-    node_.status(AT_STATX_FORCE_SYNC);
-    now.project = node_.project();
+    if (volume_.traits().projects && !node_.pathOnly()) setProjectIfOther();
   }
 
   // All but the ACLs that govern access.
@@ -83,8 +80,9 @@ class Applier {
         continue;
       }
       // An NFSv4 ACL cannot be removed, though setting the mode may.
-      if (name == kNfs4Acl) {
+      if (isNfs4Acl({name})) {
         shows_nfs4_acl_ = true;
+        unread_.insert(name);
         continue;
       }
       note(node_.removeXattr(name.c_str()));
@@ -107,20 +105,34 @@ class Applier {
     // The mark goes last, unless that would not be allowed any more.
     if ((wanted_.mode & S_IWUSR) == 0) removeMark();
     // A directory is in sight, so its mode may open it only if the ACL is sure to follow.
-    if (wanted_.type == FileType::kDirectory && hasTellingNfs4Acl() && !takesNfs4Acl())
+    if (wanted_.type == FileType::kDirectory && hasTellingNfs4Acl(rights()) && !takesNfs4Acl())
       narrowed_ = withoutAcls(rights());
     const uint32_t mode = rights().mode;
     const bool has_posix_acl = findXattr(wanted_, kAccessAcl) != nullptr;
     const bool has_mode = (status_.stx_mode & ALLPERMS) == mode && (mode & (S_ISUID | S_ISGID)) == 0;
-    if (has_only_acl_ && has_mode && !has_posix_acl && hasAclAlready(findXattr(rights(), kNfs4Acl))) return;
+    if (has_only_acl_ && has_mode && !has_posix_acl && findXattr(rights(), kScaleAcl) == nullptr &&
+        hasAclAlready(findXattr(rights(), kNfs4Acl)))
+      return void(unread_.erase(kNfs4Acl));
+    if (has_only_acl_) unread_.insert(kNfs4Acl);
     shows_nfs4_acl_ |= has_only_acl_;
     if (!has_mode || has_posix_acl || shows_nfs4_acl_) note(node_.setMode(mode));
     if (!takesNfs4Acl()) note(node_.setMode(withoutAcls(rights()).mode));
-    if (has_posix_acl) {
+    if (has_posix_acl) refreshAcl();
+  }
+
+  // A chmod may have changed or discarded any of them, or failed to move an ACL's mask.
+  void confirmSystemXattrs() {
+    std::vector<Xattr>& now = result_.attributes.xattrs;
+    for (const Bytes& name : unread_) {
+      const Xattr* given = findXattr(rights(), name);
+      const bool has_it = readBack(name.c_str());
+      // An NFSv4 ACL was set after the mode.
+      if (given == nullptr || isNfs4Acl(*given) || (has_it && now.back() == *given)) continue;
+      if (note(node_.setXattr(name.c_str(), given->value)) != 0) continue;
+      if (has_it) now.pop_back();
       refreshAcl();
-      readBack(kAccessAcl);
+      readBack(name.c_str());
     }
-    if (findXattr(wanted_, kNfs4Acl) != nullptr || shows_nfs4_acl_) readBack(kNfs4Acl);
   }
 
   void removeMark() {
@@ -150,12 +162,15 @@ class Applier {
     std::vector<std::reference_wrapper<const Xattr>> by_size(wanted_.xattrs.begin(), wanted_.xattrs.end());
     std::ranges::sort(by_size, std::greater(), [](const Xattr& each) { return each.name.size() + each.value.size(); });
     for (const Xattr& xattr : by_size) {
+      const bool is_system = xattr.name.starts_with("system.");
+      if (is_system) unread_.insert(xattr.name);
       if (isAccessAcl(xattr)) continue;
       // Another kind of filesystem has let a user set it, and here it would be an order.
-      const int error = isBookkeeping(xattr.name) ? EPERM : node_.setXattr(xattr.name.c_str(), xattr.value);
+      const bool is_refused = isBookkeeping(xattr.name) && !isUnlisted(xattr);
+      const int error = is_refused ? EPERM : node_.setXattr(xattr.name.c_str(), xattr.value);
       if (marked_ && lacksRoom(error)) return false;
       note(error);
-      readBack(xattr.name.c_str());
+      if (!is_system) readBack(xattr.name.c_str());
     }
     return !marked_ || findXattr(rights(), kAccessAcl) == nullptr || !lacksRoom(setPosixAcl());
   }
@@ -183,33 +198,45 @@ class Applier {
     return has_it;
   }
 
-  bool hasTellingNfs4Acl() const {
-    const Xattr* acl = findXattr(rights(), kNfs4Acl);
-    return acl != nullptr && !onlyRestatesMode(*acl);
-  }
-
-  // True also if there is none to lose.
+  // True also if there is none to lose. Storage Scale may show one under two names, and its own comes last.
   bool takesNfs4Acl() {
-    const Xattr* acl = findXattr(rights(), kNfs4Acl);
-    const int error = acl != nullptr ? node_.setXattr(kNfs4Acl, acl->value) : 0;
-    return !hasTellingNfs4Acl() || note(error) == 0;
+    int error = 0;
+    for (const Xattr& acl : rights().xattrs | std::views::reverse | std::views::filter(isNfs4Acl))
+      error = node_.setXattr(acl.name.c_str(), acl.value);
+    return !hasTellingNfs4Acl(rights()) || note(error) == 0;
   }
 
   // Most have, and to ask is one request, where to set it and read it back are four.
   bool hasAclAlready(const Xattr* wanted) {
     std::vector<Xattr>& now = result_.attributes.xattrs;
-    const size_t before = now.size();
-    readBack(kNfs4Acl);
-    if (now.size() == before) return wanted == nullptr;
+    if (!readBack(kNfs4Acl)) return wanted == nullptr;
     if (wanted != nullptr ? now.back() == *wanted : onlyRestatesMode(now.back())) return true;
     now.pop_back();
     return false;
   }
 
   void setProjectOfSpecial() {
-    if (volume_.traits().handles != Traits::kLustre) return;
-    uint32_t& now = result_.attributes.project = lustre::projectOfSpecial(node_);
-    if (now != wanted_.project && note(lustre::setProjectOfSpecial(node_, wanted_.project)) == 0) now = wanted_.project;
+    const Traits& traits = volume_.traits();
+    Attributes& now = result_.attributes;
+    if (reachesProjectOfSpecial(traits)) return setProjectIfOther();
+    if (givesProjectToSpecial(traits)) now.project = inherited_project_.value_or(kUnknownProject);
+    if (traits.handles != Traits::kLustre) return;
+    now.project = lustre::projectOfSpecial(node_);
+    if (!hasSameProject(now, wanted_) && note(lustre::setProjectOfSpecial(node_, wanted_.project)) == 0)
+      now.project = wanted_.project;
+  }
+
+  void setProjectIfOther() {
+    const Traits& traits = volume_.traits();
+    Attributes& now = result_.attributes;
+    if (!bare_) readProject(node_, traits, now);
+    // Only a local disk tells whether a directory passes it on.
+    const bool is_sure = traits.local || wanted_.type != FileType::kDirectory || now.project == 0;
+    if (is_sure && hasSameProject(now, wanted_)) return;
+    note(setProject(node_, traits, wanted_.project, passesProjectOn(wanted_)));
+    // A Lustre client shows the old one until it has asked its server.
+    node_.status(AT_STATX_FORCE_SYNC);
+    readProject(node_, traits, now);
   }
 
   bool isBookkeeping(ByteView name) const {
@@ -217,21 +244,27 @@ class Applier {
     return (layouts != nullptr && layouts->owns(name)) || name.starts_with("trusted.SGI_ACL_");
   }
 
-  void readBack(const char* name) {
+  // False if it has none.
+  bool readBack(const char* name) {
+    std::optional<Bytes> value;
     try {
-      if (std::optional<Bytes> value = node_.xattr(name)) result_.attributes.xattrs.push_back({name, *value});
+      value = node_.xattr(name);
     } catch (const Refusal& refusal) {
       note(refusal.outcome.error);
     }
+    if (value) result_.attributes.xattrs.push_back({name, *value});
+    return value.has_value();
   }
 
   const Node& node_;
   const Status& status_;
   bool bare_;
   bool has_only_acl_;
+  std::optional<uint32_t> inherited_project_;
   const Volume& volume_;
   const Attributes& wanted_;
   std::optional<Attributes> narrowed_;  // so that what the target has refused lets nobody in
+  std::set<Bytes> unread_;              // the `system.` xattrs, which are read back last
   bool shows_nfs4_acl_ = false;
   bool was_marked_ = false;
   bool marked_ = false;
@@ -263,17 +296,6 @@ void markUnfinished(const Node& directory, ByteView mark) {
   if ((directory.status().stx_mode & (S_ISVTX | S_IRWXG | S_IRWXO)) != S_ISVTX) directory.removeXattr(kUnfinishedMark);
 }
 
-// A directory passes its project on, as the quota tools set it up.
-int setProject(const Node& node, FileType type, uint32_t project) {
-  fsxattr extended{};
-  if (node.pathOnly()) return ENOTSUP;
-  if (::ioctl(node.fd(), FS_IOC_FSGETXATTR, &extended) != 0) return errno == ENOTTY ? ENOTSUP : errno;
-  extended.fsx_projid = project;
-  extended.fsx_xflags &= ~FS_XFLAG_PROJINHERIT;
-  if (type == FileType::kDirectory && project != 0) extended.fsx_xflags |= FS_XFLAG_PROJINHERIT;
-  return ::ioctl(node.fd(), FS_IOC_FSSETXATTR, &extended) == 0 ? 0 : errno;
-}
-
 int requestLayout(const Node& node, const Volume& volume, const Attributes& attributes, const TargetOptions& options) {
   const LayoutFormat* format = volume.traits().layouts;
   if (format == nullptr) return ENOTSUP;
@@ -291,6 +313,7 @@ ReadBack applyAttributes(const Node& node, const Before& before, const Volume& v
   applier.note(setTime(node, volume, wanted.mtime));
   applier.setXattrs();
   if (wanted.type != FileType::kSymlink) applier.setPermissions();
+  applier.confirmSystemXattrs();
   applier.removeMark();
   return std::move(applier).result();
 }

@@ -13,7 +13,6 @@ std::optional<uint64_t> roomBeside(const Node& node);
 int setTime(const Node& node, const Volume& volume, Time mtime);
 // Only while it has the sticky bit: a call that comes late finds the directory finished.
 void markUnfinished(const Node& directory, ByteView mark);
-int setProject(const Node& node, FileType type, uint32_t project);
 // Asks for the saved servers, and then for any.
 int requestLayout(const Node& node, const Volume& volume, const Attributes& attributes, const TargetOptions& options);
 
@@ -23,6 +22,8 @@ struct Before {
   bool bare = false;
   // A new file on NFSv4, which has no xattr but the ACL that the server has given it.
   bool has_only_acl = false;
+  // What a new special file has inherited, where no call tells.
+  std::optional<uint32_t> project;
 };
 
 // All but a file's layout, in the one order in which nothing undoes what came before.

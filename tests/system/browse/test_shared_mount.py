@@ -10,6 +10,7 @@ from odd_sources import Quirky
 from programs import run, wait_until
 from browse.test_dump_and_mount import needs_fuse, readable_by, reads
 from nights.test_long_looks import short_night
+from sources import test_parallel_mocks
 from trees import flip, write
 
 pytestmark = [needs_fuse, needs_root]
@@ -120,6 +121,15 @@ def test_the_directories_above_an_inner_source_count(repo, public, mount):
     repo.backup(inner)
     old = mount("--allow-other") / "ids" / first
     assert (readable_in(old), readable_in(old / "between/inner")) == (list(NAMES), [])
+
+
+def test_storage_scales_acl_on_a_directory_above_the_source_counts(public, repo, owned, mount):
+    scale = owned(test_parallel_mocks.Mock, repo, "gpfs", public / "scale")
+    inner = make_open(make_open(scale.source) / "inner")
+    before = repo.backup(inner)["snapshot"]
+    os.setxattr(scale.source, test_parallel_mocks.SCALE_ACL, b"deny 5001")
+    repo.backup(inner)
+    assert readable_in(mount("--allow-other") / "ids" / before) == []
 
 
 def test_a_source_that_turns_back_at_a_subvolume_closes_nothing_in_it(public, repo, owned, mount):

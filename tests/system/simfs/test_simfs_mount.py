@@ -180,3 +180,11 @@ def test_diff_matches_names_across_the_pages_of_a_big_directory(simfs_up, tmp_pa
     with mounted(second, tmp_path / "mnt") as mount:
         os.rename(mount / "big" / os.listdir(mount / "big")[1500], mount / "big" / "other")
     assert simfs("diff", first, second, code=1).summary["findings"] == {"attributes": 1, "extra": 1, "missing": 1}
+
+
+def test_a_chmod_moves_the_mask_of_an_acl(mount, tmp_path):
+    for folder in (mount / "folder", tmp_path / "folder"):
+        folder.mkdir()
+        run("setfacl", "-m", "u:1001:rw", folder)
+        folder.chmod(0o741)
+    assert len({os.getxattr(top / "folder", "system.posix_acl_access") for top in (mount, tmp_path)}) == 1

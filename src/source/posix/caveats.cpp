@@ -1,0 +1,44 @@
+#include "source/posix/caveats.h"
+
+#include <sys/xattr.h>
+
+#include "model/rights.h"
+#include "source/posix/tiers.h"
+
+namespace sheaf::posix {
+namespace {
+
+// Zero if it has that xattr.
+int errorOfAsking(const Node& node, const char* name) {
+  return ::getxattr(node.procPath().c_str(), name, nullptr, 0) < 0 ? errno : 0;
+}
+
+// BeeGFS's client registers a handler for each kind only if it is enabled. Its ACLs need its xattrs.
+bool hidesAcls(const Node& root) {
+  return errorOfAsking(root, kAccessAcl) == ENOTSUP && errorOfAsking(root, kNfs4Acl) == ENOTSUP;
+}
+
+}  // namespace
+
+bool hidesXattrs(const Volume& volume, const Node& root) { return volume.traits().hides_xattrs && hidesAcls(root); }
+
+std::vector<std::string> caveatsOf(const Volume& volume, const Node& root) {
+  const Traits& traits = volume.traits();
+  std::vector<std::string> caveats;
+  if (!traits.unsaved.empty()) caveats.push_back(fmt::format("{} are not saved", traits.unsaved));
+  if (hidesXattrs(volume, root)) {
+    caveats.push_back(fmt::format(
+        "{} are not saved, since this client hides them: enable sysXAttrsEnabled and sysACLsEnabled on every machine "
+        "of the backup",
+        errorOfAsking(root, "user.sheaf") == ENOTSUP ? "xattrs and ACLs" : "ACLs"));
+  }
+  // A client that can ask for one shows a value for every directory.
+  const int error = traits.unlisted_xattrs.empty() ? 0 : errorOfAsking(root, "ceph.dir.pin.random");
+  if (error == ENODATA || error == ENOTSUP)
+    caveats.emplace_back("ephemeral pins are not saved, since this client or its server is too old to show them");
+  if (cannotTellStubs(volume))
+    caveats.emplace_back("libgpfs.so cannot be loaded, so files on tape are not recognised, and reading recalls them");
+  return caveats;
+}
+
+}  // namespace sheaf::posix
