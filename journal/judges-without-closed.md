@@ -17,6 +17,8 @@ A backup no longer alters rights. This page lists what each check lost and gaine
 
 The seasons did not look at the rights in a snapshot that is not `complete`. Now each entry needs a mode and owner that something with its contents had. A directory that was never read is still root's and 0700, and must be listed.
 
+**Extracts in storms.** An extract must have each file that an earlier night had, unless that was saved over since. Storm 9104 objected to a file that had been saved over just before three short nights, which all kept the dead file's copy. Now the version of the copy decides for a short night. The check of last copies already left out every file that was ever replaced.
+
 ## Secrets in `Oracle`
 
 It used to fail any version that was written after the cuts, had never been public, and was public in a snapshot with a log. Now it holds the guard's promise. The version must show to somebody whom the source kept out, and:

@@ -66,7 +66,7 @@ Five storms ran side by side on one machine, on 56eb377d, each with 270 s of fau
 
 One planted fault passed in one record. It lay in an extract whose own snapshot had never been restored, and such extracts were compared with nothing. They are now compared with their own first restore.
 
-For 0.7.0, with no excuse for any mode, seeds 7, 4701, 9102 and 9103 hold. Seed 9101 found [a joiner's wrong exit code](bugs/a-late-joiner-blamed-the-store.md).
+For 0.7.0, with no excuse for any mode, seeds 7, 4701, 9102 and 9103 hold. Seed 9104 holds after [a mend of the checker](judges-without-closed.md#the-checkers). Seed 9101 found [a joiner's wrong exit code](bugs/a-late-joiner-blamed-the-store.md).
 
 Two short storms on 2b1337c8, after the last mends, hold too.
 

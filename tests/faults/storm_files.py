@@ -123,12 +123,18 @@ class Files:
         if differing := sorted(file for file in wanted ^ set(self.files) if file.serial not in erasable):
             yield f"altered: {len(differing)} files are not as in its first restore, such as {differing[0]}"
 
+    def is_of_a_replaced_file(self, copy: Found, night: "Files") -> bool:
+        """A short night may keep the copy of one that was saved over before it began."""
+        return self.history.was_replaced(copy.serial, night.start, self.end) or not night.complete and any(
+            change["change"] == "replace" and change["version"] > copy.version
+            for change in self.history.states(copy.serial, 0, self.end))
+
     def check_extract(self, nights: list["Files"]) -> Iterator[str]:
         """It has each file of its projects that a night up to its own had saved, and that has lived since."""
         present = {file.serial for file in self.files}
         for night in nights:
             for serial, _ in self.living(night.start):
-                if night.in_tree[serial] and not self.history.was_replaced(serial, night.start, self.end) and any(
+                if night.in_tree[serial] and not self.is_of_a_replaced_file(night.in_tree[serial][0], night) and any(
                         self.history.stayed_in(serial, project, night.start, self.end)
                         and lies_in(night.in_tree[serial][0].path, project) for project in CLASS):
                     self.counts["files owed to an extract"] += 1
