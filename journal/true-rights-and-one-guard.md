@@ -86,3 +86,5 @@ Looking up the ways of changed objects while a [log is silent](silent-servers.md
 
 Three checks changed with this. `Rolling.FindsAndCountsWhatTheLogLeftOutWithinThePeriod` assumed that nights take no time, and now demands the first night's exact second. `simfs judge` accepts `still_changing` for a directory that was opened or got a new owner during the run.
 The oracle held the guard to bytes from before cuts that were then taken again. In Lustre's seed 171 a file was born in a private directory, which came out just before the file died and the new cuts fell. That is no old name, so only writes after the last cuts count.
+Nor is a name that a file took after the write. In the census's seed 7100226 a newborn file left a private directory, and was saved at its later place, where one user more could read it than ever had. Both are leaks of the kind that no rule here stops.
+The census asks the whole oracle only where there is a log. Without one and without openable ids, 2 of 250 seeds listed a file as `vanished` that had lost a name during the run and lived on under another. The promise allows that of a changed file, and the oracle does not.

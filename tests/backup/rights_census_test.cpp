@@ -167,7 +167,7 @@ void play(Kind kind, Trouble trouble, bool is_live, MemorySite& site, MemoryFile
     expectUnwrittenFilesSaved(filesystem, past, oracle, info, rows);
     expectSecretsKept(filesystem, past, info, rows);
     // With the rest of the promises, that of the guard.
-    if (trouble == Trouble::kNone) EXPECT_EQ(oracle.check(site.repository, info), "");
+    if (trouble == Trouble::kNone && filesystem.options.logged) EXPECT_EQ(oracle.check(site.repository, info), "");
     if (changes == 0 && trouble == Trouble::kNone) EXPECT_THAT(rows.notes, testing::IsEmpty());
     sleepFor(1h);
     change(filesystem, mix, static_cast<int>(random() % 40));

@@ -353,6 +353,9 @@ void Oracle::noteIfGuarded(ObjectId id, const MemoryFilesystem::Object& file) {
   // time here has only whole seconds of that.
   if (filesystem_.log_elsewhere && filesystem_.options.clock_lag != 0) return;
   if (!filesystem_.options.persistent && file.attributes.mtime.seconds <= began_.seconds + 1) return;
+  for (const auto& [place, holder] : had_) {
+    if (holder == id) old_homes_[{id, file.version}].insert(place.parent);
+  }
   for (ObjectId at = file.places.begin()->parent; at > MemoryFilesystem::kRoot;
        at = filesystem_.find(at)->places.begin()->parent) {
     if (!isOpenToAll(filesystem_.find(at)->attributes)) guards_[{id, file.version}].insert(at);
@@ -530,6 +533,7 @@ std::string Oracle::checkSecrets(const SnapshotRows& rows) const {
     // The cuts may have been taken again since.
     if (!filesystem_.isAfterCuts(id, versionOf(contents))) continue;
     // It may have come out again, and be stored under a later name.
+    if (!old_homes_.at(guards->first).contains(rows.backlinks.at(id).begin()->parent)) continue;
     if ((readersIn(rows, id) & ~filesystem_.readersOf(id, versionOf(contents))).none()) continue;
     const std::set<ObjectId> way = rows.above(id);
     for (const ObjectId guard : guards->second) {

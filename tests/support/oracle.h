@@ -106,6 +106,7 @@ class Oracle {
   std::map<ObjectId, std::set<std::set<Place>>> together_;  // the names of each moment at which it had several
   // Of each version that was written after the cuts, by a new handle: the closed directories that were above it.
   std::map<std::pair<ObjectId, uint64_t>, std::set<ObjectId>> guards_;
+  std::map<std::pair<ObjectId, uint64_t>, std::set<ObjectId>> old_homes_;  // the directories that had held it by then
   std::map<ObjectId, Revisions> oldest_;
   std::map<ObjectId, Revisions> newest_;
 };
