@@ -77,8 +77,8 @@ TEST_P(WithoutRule, AKnownSeedFails) {
 TEST_P(WithoutRule, DISABLED_FailsInSomeSeeds) { EXPECT_GT(sweep(Hazards::kNone, GetParam().rule), 0); }
 
 INSTANTIATE_TEST_SUITE_P(Churn, WithoutRule,
-                         testing::Values(Omission{"TwoCuts", ChurnRule::kTwoCuts, 114},
-                                         Omission{"RecheckOldRows", ChurnRule::kRecheckOldRows, 14},
+                         testing::Values(Omission{"TwoCuts", ChurnRule::kTwoCuts, 1215},
+                                         Omission{"RecheckOldRows", ChurnRule::kRecheckOldRows, 1004},
                                          Omission{"CarryOver", ChurnRule::kCarryOver, 1061},
                                          Omission{"FollowDepartures", ChurnRule::kFollowDepartures, 3},
                                          Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 435},
