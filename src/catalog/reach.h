@@ -10,7 +10,8 @@
 namespace sheaf {
 
 // The kinds of task, and the tables, that a program leaves free if it audits a catalog.
-enum class AuditTask : uint8_t { kNames = 56, kObjects, kDropLeaves, kFollowParents };
+enum class AuditTask : uint8_t { kNames, kObjects, kDropLeaves, kFollowParents, kEnd };
+constexpr auto kFirstOwnTask = static_cast<uint8_t>(AuditTask::kEnd);
 constexpr TableId kParentsTable = 29;
 constexpr TableId kParentsInput = 30;
 

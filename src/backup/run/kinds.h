@@ -1,16 +1,15 @@
 #pragma once
 
-// Every kind of task of a backup, but for the audit's (catalog/reach.h), which start at 56, and the engine's from 240
-// on. Open runs store these numbers, so a new kind goes at the end of its group. A worker refuses to start with two
-// kinds of one number.
+// Every kind of task of a backup, but for the audit's and the engine's. Open runs store their numbers, so a change of
+// their order takes a new revision of backup runs (engine/run.cpp).
 
-#include <cstdint>
+#include "catalog/reach.h"
 
 namespace sheaf {
 
 enum class BackupTask : uint8_t {
   // walk/
-  kRoot = 0,
+  kRoot = kFirstOwnTask,
   kList,
   kBatch,
   kFile,
@@ -18,7 +17,6 @@ enum class BackupTask : uint8_t {
   kDeferred,
   kCompare,
   kRemoveNames,
-  kRevisit,
   kById,
   kRound,
   kFindUnlisted,
@@ -30,9 +28,49 @@ enum class BackupTask : uint8_t {
   kDoubts,
   kFindUnsure,
   kJudgeNames,
+  kCopyChunks,
 
-  // relist/passes
-  kPassRoot = 32,
+  // night/
+  kVerifyBase,
+  kFindRereads,
+  kOrderTurns,
+  kTakeTurns,
+  kMarkTree,
+  kFirst,
+  kPostponed,
+  kQueue,
+  kTurn,
+  kLookOn,
+  kFindOwed,
+  kCopyUnlooked,
+  kTakeDirectory,
+  kMarkLook,
+  kOweDamaged,
+  kFindSlipped,
+  kLoseOwed,
+  kRankUnconfirmed,
+  kConfirmLevel,
+  kConfirm,
+  kMarkUnplaced,
+  kKeepOlderRights,
+
+  // keep/
+  kTidy,
+  kDrop,
+  kMendBacklinks,
+  kSalvageNames,
+  kFindLastCopies,
+  kFindHeirs,
+  kInherit,
+  kGiveBackNames,
+  kDoubtMounts,
+  kKeepDropped,
+  kCarryLost,
+  kLostChunks,
+
+  // relist/
+  kRevisit,
+  kPassRoot,
   kPassById,
   kDescend,
   kOldNames,
@@ -43,18 +81,27 @@ enum class BackupTask : uint8_t {
   kTakeStrays,
   kArbitrate,
   kNameClaims,
+  kRest,
+  kOutlastCache,
+  kPin,
+  kSweepRoot,
+  kSweep,
+  kTakeIn,
+  kCheckPinned,
+  kCheckLosses,
+  kSurveyRoot,
+  kSurvey,
+  kFindWays,
+  kCheckLevel,
+  kCheckWays,
+  kGroupRestless,
+  kPinProjects,
+  kSweepProjects,
+  kListRestless,
+  kListRoot,
 
-  // keep/tidy and seal/damage
-  kTidy = 48,
-  kDrop,
-  kMendBacklinks,
-  kStoreAgain,
-  kSalvageNames,
-  kSuspects,
-  kFindSharers,
-
-  // catchup/. Where a table is named, the task's state is a Slice of it.
-  kReadLog = 64,          // a LogRead
+  // catchup/ Where a table is named, the task's state is a Slice of it.
+  kReadLog,               // a LogRead
   kJoinObjects,           // kDirtyObjects
   kJoinNames,             // kDirtyPlaces
   kCapture,               // some DirtyObjects
@@ -75,45 +122,12 @@ enum class BackupTask : uint8_t {
   kGuard,                 // kSuspects
   kSumWriters,            // kKnownWriters
   kDoubtWays,             // kDirtyObjects
-  kFindHanging = 100,     // a KeyRange
+  kFindHanging,           // a KeyRange
   kPlaceHanging,          // likewise
-  kFindNewlyRuled = 120,  // the base's kNamesTable, within one directory
-
-  // seal/
-  kSiftNotes = 128,
-  kCheckPacks,
-  kCheckObjects,
-  kFindLostFiles,
-  kWeighHidden = 134,
-  kListOlderPacks,
-  kCheckOlderPacks,
-  kDateView,
-  kFindLinkedDrops,
-
-  // keep/last_copies and keep/last_entries
-  kFindLastCopies = 152,
-  kCopyChunks,
-  kFindHeirs,
-  kInherit,
-  kGiveBackNames,
-  kDoubtMounts,
-
-  // rolling/
-  kSweepShare = 160,
-  kReview,
-  kJudgeShare,
-  kCheckShare,
-
-  // projects/
-  kPostMarks = 168,
-  kPostAll,
-  kClimb,
-  kWriteProjects,
-  kFindTops,
-  kFetchTops,
+  kFindNewlyRuled,        // the base's kNamesTable, within one directory
 
   // list/
-  kCarryHints = 176,
+  kCarryHints,
   kResolveHints,
   kHintedNames,
   kHintedDirectories,
@@ -121,74 +135,45 @@ enum class BackupTask : uint8_t {
   kAskForUnsaved,
   kFindPartlySaved,
   kFindLostLinks,
-  kFindNameless = 112,
+  kFindNameless,
   kStirProjects,
   kDoubtHints,
   kFindSpellings,
   kCheckRootOfList,
 
-  // seal/damage
-  kListDamaged = 118,
+  // rolling/
+  kSweepShare,
+  kReview,
+  kJudgeShare,
+  kCheckShare,
 
-  // keep/lost
-  kKeepDropped = 184,
-  kCarryLost,
-  kLostChunks,
+  // projects/
+  kPostMarks,
+  kPostAll,
+  kClimb,
+  kWriteProjects,
+  kFindTops,
+  kFetchTops,
 
-  // night/reread
-  kVerifyBase = 192,
-  kFindRereads,
+  // seal/
+  kStoreAgain,
+  kSuspects,
+  kFindSharers,
+  kSiftNotes,
+  kCheckPacks,
+  kCheckObjects,
+  kFindLostFiles,
+  kWeighHidden,
+  kListOlderPacks,
+  kCheckOlderPacks,
+  kDateView,
+  kFindLinkedDrops,
+  kListDamaged,
+  kWriteTwins,
 
-  // night/turns
-  kOrderTurns = 196,
-  kTakeTurns,
-
-  // The rest of night/
-  kMarkTree = 200,
-  kFirst,
-  kPostponed,
-  kQueue,
-  kTurn,
-  kLookOn,
-  kFindOwed,
-  kCopyUnlooked,
-  kTakeDirectory,
-  kMarkLook,
-  kOweDamaged,
-  kFindSlipped,
-  kLoseOwed,
-  kRankUnconfirmed,
-  kConfirmLevel,
-  kConfirm,
-
-  // relist/proof
-  kRest = 220,
-  kOutlastCache,
-  kPin,
-  kSweepRoot,
-  kSweep,
-  kTakeIn,
-  kCheckPinned,
-  kCheckLosses,
-  kSurveyRoot,
-  kSurvey,
-  kFindWays,
-  kCheckLevel,
-  kCheckWays,
-  kGroupRestless,
-  kPinProjects,
-  kSweepProjects,
-  kListRestless,
-  kListRoot,
-
-  // seal/twins
-  kWriteTwins = 216,
-
-  // night/unplaced_mounts
-  kMarkUnplaced = 219,
-
-  // night/older_rights
-  kKeepOlderRights = 217,
+  kEnd,
 };
+
+static_assert(static_cast<uint8_t>(BackupTask::kEnd) <= kFirstEngineKind);
 
 }  // namespace sheaf

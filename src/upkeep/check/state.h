@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "catalog/reach.h"
 #include "engine/partition.h"
 #include "upkeep/check/check.h"
 
@@ -20,9 +21,8 @@ enum : TableId {
   kPlaces,                      // rows for the layer of the packs that it has mended
 };
 
-// The kinds of catalog/reach.h are below these.
 enum TaskKind : uint8_t {
-  kVerifySegments = 128,
+  kVerifySegments = kFirstOwnTask,
   kFindSegments,
   kAuditObjects,
   kMarkLost,

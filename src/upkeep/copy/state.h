@@ -2,6 +2,7 @@
 
 // What copy's lead and its walkers share.
 
+#include "catalog/reach.h"
 #include "format/catalog.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/filter/state.h"
@@ -30,7 +31,7 @@ inline void dropTablesOfPlan(Stage& stage) {
 }
 
 enum TaskKind : uint8_t {
-  kMarkWanted,
+  kMarkWanted = kFirstOwnTask,
   kMarkPresent,
   kCopySegment,
   kKeepSegment,

@@ -75,7 +75,7 @@ enum : TableId {
 using check::kProblems;
 
 enum TaskKind : uint8_t {
-  kDescend,
+  kDescend = kFirstOwnTask,
   kFindOwned,
   kFindOthers,
   kChooseOwned,
@@ -117,8 +117,10 @@ enum TaskKind : uint8_t {
   kRememberTops,
   kFindStubs,
   kFindMentions,
-  kRewrite = 128,  // plus the table
+  kRewrite,  // plus the table, so it comes last
 };
+
+static_assert(kRewrite + kFirstInputTable <= kFirstEngineKind);
 
 struct TreeTable {
   TableId id;
