@@ -33,7 +33,7 @@ BackupResult backupResultOf(ByteView state) {
           .log_lacks_opens = lacks_opens,
           .logged = own.logged,
           .restarted = own.restarts > 0,
-          .sealing = own.in("seal"),
+          .sealing = own.during(kSealPhase),
           .projects = own.projects};
 }
 

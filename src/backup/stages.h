@@ -1,9 +1,10 @@
 #pragma once
 
-#include "backup/run/planner.h"
+#include "backup/run/part.h"
 
 namespace sheaf {
 
-std::span<const StageRow<Planner>> backupStages();
+std::span<const BackupRow> backupStages();
+void addBackupTasks(TaskKinds& kinds, const TaskContext& task);
 
 }  // namespace sheaf

@@ -24,6 +24,8 @@ struct StageCursor {
   std::string row;       // an id; empty before the first row
   bool planned = false;  // the row's own tasks have run
   Counters counted;      // the run's counters when the row began
+  uint32_t flags = 0;    // the row's
+  std::string chore;     // the id of the one whose tasks run, if they are not the row's own
 };
 
 // The members are in the order in which the driver uses them. Any but the id may be left out.
@@ -36,15 +38,32 @@ struct StageRow {
 
   std::string_view id;               // stored with the run, so rows may be added and moved
   std::string_view shown;            // the phase that users see; a chore keeps that of its row
+  uint32_t flags = 0;                // the program's own: all that its tasks know of the row; a chore likewise
   bool (*due)(Run&) = nullptr;       // if false, nothing is merged, drained or planned
   std::vector<TableId> reads;        // merged first
+  std::vector<TableId> consults;     // its tasks read these too, as they are
   std::vector<TableId> drains;       // merged too, then moved to inputOf(), and dropped after the stage
+  std::vector<TableId> writes;       // by its tasks
   void (*plan)(Run&) = nullptr;      // adds the stage's tasks, if there are any
   std::span<const StageRow> chores;  // work that those tasks leave: the first with anything to do, again and again
   bool repeats = false;              // the row is planned again until it has no tasks
   void (*finish)(Run&) = nullptr;    // draws its conclusions
   std::vector<Jump> jumps;           // the first that applies names the next row; otherwise it is the one below
 };
+
+// The lists one after another. They are of tables or of rows.
+template <typename Item = TableId>
+std::vector<Item> joined(std::initializer_list<std::vector<Item>> lists) {
+  std::vector<Item> all;
+  for (const std::vector<Item>& list : lists) all.insert(all.end(), list.begin(), list.end());
+  return all;
+}
+
+template <typename Run>
+std::vector<StageRow<Run>> withFlags(uint32_t flags, std::vector<StageRow<Run>> rows) {
+  for (StageRow<Run>& row : rows) row.flags |= flags;
+  return rows;
+}
 
 template <typename Run>
 class StageDriver {
@@ -56,27 +75,37 @@ class StageDriver {
   // One call of Program::advance(). The last row must end the run.
   void advance() {
     stage_.tables.erase(stage_.tables.lower_bound(kFirstInputTable), stage_.tables.end());
-    if (cursor_.row.empty()) cursor_.row = rows_.front().id;
-    const auto row = std::ranges::find(rows_, cursor_.row, &Row::id);
-    if (row == rows_.end()) fail(Fault::kFailed, "the run is at a stage that this release lacks: {}", cursor_.row);
+    if (cursor_.row.empty()) enter(rows_.front());
+    const auto row = find(cursor_.row);
     stage_.name = row->shown;
+    cursor_.chore.clear();
     if (!cursor_.planned) {
       cursor_.counted = stage_.counters;
       cursor_.planned = plan(*row) != Planned::kMerges;
       return;
     }
     for (const Row& chore : row->chores) {
-      if (plan(chore) != Planned::kNothing) return;
+      if (plan(chore) == Planned::kNothing) continue;
+      cursor_.chore = chore.id;
+      return;
     }
     if (row->repeats && plan(*row) != Planned::kNothing) return;
     if (row->finish) row->finish(run_);
     const auto jump = std::ranges::find_if(row->jumps, [&](const auto& each) { return !each.when || each.when(run_); });
     SHEAF_ASSERT(jump != row->jumps.end() || row + 1 != rows_.end());
-    cursor_ = {std::string(jump != row->jumps.end() ? jump->to : row[1].id)};
+    enter(jump != row->jumps.end() ? *find(jump->to) : row[1]);
   }
 
  private:
   enum class Planned : uint8_t { kNothing, kMerges, kTasks };
+
+  auto find(std::string_view id) const {
+    const auto row = std::ranges::find(rows_, id, &Row::id);
+    if (row == rows_.end()) fail(Fault::kFailed, "the run is at a stage that this release lacks: {}", id);
+    return row;
+  }
+
+  void enter(const Row& row) { cursor_ = {.row = std::string(row.id), .flags = row.flags}; }
 
   Planned plan(const Row& row) {
     if (row.due && !row.due(run_)) return Planned::kNothing;

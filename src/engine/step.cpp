@@ -2,6 +2,13 @@
 
 namespace sheaf {
 
+std::vector<TableId> Step::writtenTables() const {
+  std::vector<TableId> ids;
+  for (const auto& [id, rows] : rows_) ids.push_back(id);
+  for (const auto& [id, segments] : segments_) ids.push_back(id);
+  return ids;
+}
+
 void Step::count(std::string_view name, uint64_t amount) {
   for (auto& [counted, sum] : counts_) {
     if (counted.data() == name.data()) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "engine/partition.h"
 
@@ -34,6 +35,14 @@ class TaskKinds {
     });
   }
 
+  // Makes what some tasks share, which lives as long as this.
+  template <typename Tools, typename... Arguments>
+  Tools& own(Arguments&&... arguments) {
+    const auto tools = std::make_shared<Tools>(std::forward<Arguments>(arguments)...);
+    owned_.push_back(tools);
+    return *tools;
+  }
+
   void run(const Task& task, Step& step) const { find(task).first(task, step); }
 
   // False if the kind cannot be salvaged.
@@ -57,6 +66,7 @@ class TaskKinds {
     return found->second;
   }
 
+  std::vector<std::shared_ptr<void>> owned_;
   std::map<uint8_t, std::pair<Handler, Handler>> kinds_;
 };
 

@@ -147,9 +147,15 @@ void Cursor::next() { state_->advance(); }
 void Cursor::seek(ByteView key) { state_->seek(key); }
 
 struct TableReader::State {
+  Cursor scan(const KeyRange& range, Deletions deletions, bool whole) {
+    if (cache.watcher && !std::exchange(was_scanned, true)) std::ranges::for_each(table, cache.watcher);
+    return Cursor(std::make_unique<Cursor::State>(cache, chains, range, deletions, whole));
+  }
+
   SegmentCache::State& cache;
   Table table;
   std::vector<Chain> chains = splitIntoChains(table);
+  bool was_scanned = false;
 };
 
 TableReader::TableReader(SegmentCache& cache, Table table) : state_(new State{cache.state(), std::move(table)}) {}
@@ -161,12 +167,10 @@ std::optional<Bytes> TableReader::get(ByteView key) {
   return Bytes(cursor.row()->value);
 }
 
-Cursor TableReader::scan(const KeyRange& range, Deletions deletions) {
-  return Cursor(std::make_unique<Cursor::State>(state_->cache, state_->chains, range, deletions, false));
-}
+Cursor TableReader::scan(const KeyRange& range, Deletions deletions) { return state_->scan(range, deletions, false); }
 
 Cursor TableReader::scanWhole(const KeyRange& range, Deletions deletions) {
-  return Cursor(std::make_unique<Cursor::State>(state_->cache, state_->chains, range, deletions, true));
+  return state_->scan(range, deletions, true);
 }
 
 std::vector<KeyRange> TableReader::divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -19,6 +20,9 @@ class SegmentCache {
 
   // Waits until this thread has room for reading a piece of `table` (see pieceWork) with scanWhole().
   Budget::Lease holdPiece(const Table& table, uint64_t piece);
+
+  // For tests. From now on, each reader names its segments at its first scan.
+  void watchReads(std::function<void(const Segment&)> watcher);
 
   struct State;
   State& state() { return *state_; }

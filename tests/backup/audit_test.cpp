@@ -31,7 +31,7 @@ class TamperedProgram : public ForwardingProgram {
   // Once before each seal.
   void advance(Stage& stage) override {
     const BackupState state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
-    if (state.in("seal") && state.failed_seals == tampered_ && tampered_ < times_) {
+    if (state.cursor.row.starts_with("seal") && state.failed_seals == tampered_ && tampered_ < times_) {
       ++tampered_;
       late_stamp = ++stage.stamp;
       ++stage.stamp;

@@ -87,7 +87,7 @@ inline void describeAs(MemorySite& site, const std::function<void(SourceInfo&)>&
 // Calls `act` once, before the first stage of that row.
 inline void beforeRow(MemorySite& site, std::string_view row, std::function<void()> act) {
   site.before_stage = [row, act = std::move(act)](const Stage& stage) mutable {
-    if (decode<BackupState>(stage.state).in(row) && act) std::exchange(act, {})();
+    if (decode<BackupState>(stage.state).cursor.row.starts_with(row) && act) std::exchange(act, {})();
   };
 }
 

@@ -13,7 +13,7 @@ TEST_P(Mounts, OnlyADirectoryThatNoPassFoundStillIsListed) {
       const Place place{kRoot, std::to_string(state.relist.pass)};
       if (!filesystem.at(place)) makeFiles(filesystem, place, 1);
       // The restless directories never pause.
-      filesystem.before_call = [&, pins = state.in("relist/pin")](std::string_view) {
+      filesystem.before_call = [&, pins = state.cursor.row.starts_with("relist/pin")](std::string_view) {
         if (pins) filesystem.chgrp(kRoot);
       };
     };
@@ -84,7 +84,7 @@ TEST_P(Mounts, APassThatMetAChangeIsNeverQuiet) {
       mount(site, GetParam());
       site.before_stage = [&](const Stage& stage) {
         const auto state = decode<BackupState>(stage.state);
-        if (state.in("relist/pass") && !filesystem.at({kRoot, "new"}))
+        if (state.cursor.row.starts_with("relist/pass") && !filesystem.at({kRoot, "new"}))
           filesystem.make({kRoot, "new"}, FileType::kRegular);
         EXPECT_FALSE(state.relist.pass == 2 && state.relist.quiet) << still;
       };

@@ -15,7 +15,7 @@ class MergingProgram : public ForwardingProgram {
 
   void advance(Stage& stage) override {
     const bool has_begun = !stage.state.empty();
-    if (has_begun && !decode<BackupState>(stage.state).in("seal") && !stage.last) merge(stage);
+    if (has_begun && !decode<BackupState>(stage.state).cursor.row.starts_with("seal") && !stage.last) merge(stage);
     backup->advance(stage);
     if (!has_begun || !task) return;
     stage.tasks.push_back(*std::exchange(task, {}));

@@ -113,7 +113,7 @@ TEST(NewFilesystem, ARunThatStartsOverStillHasTheLastCopies) {
     site.before_stage = [&](const Stage& stage) {
       const auto state = decode<BackupState>(stage.state);
       if (state.restarts > 0) return;
-      state.in("catch-up/objects") ? filesystem.dropReaders(0) : filesystem.chgrp(kRoot);
+      state.cursor.row.starts_with("catch-up/objects") ? filesystem.dropReaders(0) : filesystem.chgrp(kRoot);
     };
     const SnapshotInfo info = site.backUp().info;
     EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("gap"));
@@ -128,7 +128,7 @@ class FailingAudits : public ForwardingProgram {
  private:
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
-    if (state.in("seal/audit") && state.failed_seals < count_) {
+    if (state.cursor.row.starts_with("seal/audit") && state.failed_seals < count_) {
       state.seal_failure = "its audit was made to fail";
       stage.state = encode(state);
     }

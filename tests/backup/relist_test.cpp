@@ -79,7 +79,7 @@ TEST(Settling, ShowsProgressWithEachObject) {
     Stage stage;
     site.before_stage = [&](const Stage& next) {
       stage = next;
-      if (!decode<BackupState>(stage.state).in("relist")) return;
+      if (!decode<BackupState>(stage.state).cursor.row.starts_with("relist")) return;
       for (const auto& [name, id] : std::map(filesystem.find(from)->children))
         filesystem.rename({from, name}, {kRoot, name});
     };

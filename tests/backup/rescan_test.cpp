@@ -115,10 +115,10 @@ TEST(Rescan, AfterAGapTheRowsOfTheWalkBeforeAreCheapToLookUp) {
     bool merged = false;
     site.before_stage = [&](const Stage& stage) {
       const auto state = decode<BackupState>(stage.state);
-      merged |= state.in("open/merge");
+      merged |= state.cursor.row.starts_with("open/merge");
       // After an earlier gap, the run would keep its catalog.
-      if (state.in("catch-up/objects")) filesystem.dropReaders(0);
-      if (!state.in("walk/tree")) return;
+      if (state.cursor.row.starts_with("catch-up/objects")) filesystem.dropReaders(0);
+      if (!state.cursor.row.starts_with("walk/tree")) return;
       EXPECT_LE(overlapDepth(tableOf(stage.tables, kReusableTable)), kCatalogDepth);
       for (const char* name : {"0", "2"}) filesystem.write(filesystem.at({directory, name}));
     };

@@ -113,7 +113,9 @@ TEST(HiddenVictims, ACountOfLinksThatWasRaisedIsReadAnewOnTheNextNight) {
       filesystem.random.seed(seed);
       scene.before_stage = [&](const Stage& stage) {
         if (stage.name == "walk") filesystem.chgrp(file);
-        if (!decode<BackupState>(stage.state).in("catch-up/objects") || !filesystem.at({kRoot, "new"})) return;
+        if (!decode<BackupState>(stage.state).cursor.row.starts_with("catch-up/objects") ||
+            !filesystem.at({kRoot, "new"}))
+          return;
         filesystem.write(file);
         filesystem.rename({kRoot, "new"}, {kRoot, "b"});
       };

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "backup/catchup/logs.h"
-#include "backup/run/planner.h"
+#include "backup/run/part.h"
 
 namespace sheaf {
 
@@ -19,9 +19,5 @@ class LogWatch {
   bool lost_ = false;
   Instant next_check_;
 };
-
-// Whether any task was dropped since the walk began.
-bool walkWasCutShort(Planner& run);
-constexpr const char* kDroppedTasksCounter = "walk_tasks_dropped";
 
 }  // namespace sheaf

@@ -47,7 +47,7 @@ void planNewRules(Planner& run) {
 }
 
 void addNewRuleTasks(TaskKinds& kinds, BackupContext& context, Walk& walk) {
-  if (!walk.state.in("catch-up/new rules")) return;
+  if (!walk.state.during(kNewRules)) return;
   kinds.add(BackupTask::kFindNewlyRuled,
             [&walk, changed = changedRules(context, walk.state)](const Task& task, Step& step) {
               findMatches(walk, changed, decode<NamesTask>(task.state), step);

@@ -312,7 +312,7 @@ void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
     }
     const bool parent_stays = row || catalog_.record(place.parent);
     // The passes have taken the loser for saved, with all that lies below it.
-    if (parent_stays && !state_.logged && state_.in("seal")) return markContested(id, 0, step);
+    if (parent_stays && !state_.logged && state_.during(kSealPhase)) return markContested(id, 0, step);
     // A name that is simply missing is no such loser, and the audit must refuse it at first.
     // But the winner's row may have been taken back, if the log has hidden the loser's end.
     if (!row && parent_stays && state_.catch_up.traits.names_victims) {

@@ -40,6 +40,6 @@ bool failedInLook(Planner& run);
 void planFailedHints(Planner& run);
 void endHints(Planner& run);
 
-void addListTasks(TaskKinds& kinds, Walk& walk);
+void addFollowingTasks(TaskKinds& kinds, Walk& walk);
 
 }  // namespace sheaf

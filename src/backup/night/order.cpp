@@ -118,7 +118,7 @@ Urgency urgencyOf(Walk& walk, ObjectId id) {
 
 bool isUrgent(Walk& walk, const Place& place) { return urgencyAt(walk, place).any(); }
 
-bool takesPostponedWork(const BackupState& state) { return state.cursor.row.ends_with("/later"); }
+bool takesPostponedWork(const BackupState& state) { return state.during(kPostponedWork); }
 
 void stopPostponingListings(Planner& run) {
   run.state.closing.postponing = std::min(run.state.closing.postponing, ClosingState::kLargeFiles);

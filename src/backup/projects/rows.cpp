@@ -312,7 +312,7 @@ void takeProjectRows(Planner& run, const Sums& totals) {
   tables.erase(kNewSumsTable);
 }
 
-void addProjectTasks(TaskKinds& kinds, BackupContext& context, Walk& walk) {
+void addProjectRowTasks(TaskKinds& kinds, BackupContext& context, Walk& walk) {
   addMarkTasks(kinds, walk);
   kinds.add(BackupTask::kPostAll, walk, postAll);
   kinds.add(BackupTask::kClimb, walk, climb);

@@ -23,6 +23,6 @@ void planProjectRows(Planner& run, Time time);
 // Gives the run's tables and state what that has written. `totals` are the snapshot's.
 void takeProjectRows(Planner& run, const Sums& totals);
 
-void addProjectTasks(TaskKinds& kinds, BackupContext& context, Walk& walk);
+void addProjectRowTasks(TaskKinds& kinds, BackupContext& context, Walk& walk);
 
 }  // namespace sheaf

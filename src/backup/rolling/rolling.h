@@ -22,6 +22,6 @@ bool missedAName(Planner& run);
 // For the new snapshot.
 Rota rotaAfter(const BackupState& state);
 
-void addRollingTasks(TaskKinds& kinds, Walk& walk);
+void addShareTasks(TaskKinds& kinds, Walk& walk);
 
 }  // namespace sheaf

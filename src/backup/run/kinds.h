@@ -100,7 +100,7 @@ enum class BackupTask : uint8_t {
   kListRestless,
   kListRoot,
 
-  // catchup/ Where a table is named, the task's state is a Slice of it.
+  // catchup/. Where a table is named, the task's state is a Slice of it.
   kReadLog,               // a LogRead
   kJoinObjects,           // kDirtyObjects
   kJoinNames,             // kDirtyPlaces

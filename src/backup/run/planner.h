@@ -4,7 +4,7 @@
 
 namespace sheaf {
 
-// Among the tables that a row reads, it stands for both names and objects.
+// Among the tables of a row, it stands for both names and objects.
 constexpr TableId kCatalog = kNamesTable;
 // How many segments a lookup in a snapshot may have to read. Each costs every night about a quarter more requests
 // (journal/folding-by-ranges.md).

@@ -9,6 +9,7 @@
 #include "backup/run/parameters.h"
 #include "backup/run/relist_state.h"
 #include "backup/run/rota.h"
+#include "backup/run/row_flags.h"
 #include "backup/run/walk_state.h"
 #include "base/codec.h"
 #include "catalog/byte_sum.h"
@@ -54,8 +55,7 @@ struct BackupState {
   SnapshotInfo result;          // in the last stage
   bool lacks_history = false;   // the source has snapshots, but damage hides what they hold
 
-  // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
-  bool in(std::string_view part) const { return cursor.row.starts_with(part); }
+  bool during(RowFlag flag) const { return (cursor.flags & flag) != 0; }
   // Whether a server has not given its part of the change log (backup/catchup/silent_logs.h).
   bool lacksALog() const { return logged && !catch_up.silent.empty(); }
   // Whether things may have moved that the run has no record of.
@@ -65,7 +65,7 @@ struct BackupState {
   // Whether the catalog may have rows that this walk has not written.
   bool walksOverRows() const { return base || restarts > 0; }
   // Whether the run is walking, with nothing to compare the tree with.
-  bool firstWalk() const { return in("walk") && !walksOverRows(); }
+  bool firstWalk() const { return during(kWalkPhase) && !walksOverRows(); }
 };
 
 // Compiled once, since it costs each source that has it two seconds.

@@ -22,7 +22,7 @@ bool hasListingError(Walk& walk, ObjectId directory) {
 // Whether the next night goes by the log. What a rescan's walk leaves is marked as unseen after that walk.
 bool leavesToLog(const Walk& walk, const Node& directory) {
   const BackupState& state = walk.state;
-  return directory.policy == kRescan && state.logged && !keepsPlace(state) && state.in("catch-up");
+  return directory.policy == kRescan && state.logged && !keepsPlace(state) && state.during(kCatchUpPhase);
 }
 
 void leaveUnlisted(Walk& walk, const Node& directory, Outcome outcome, Step& step) {

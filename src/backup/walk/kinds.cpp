@@ -29,7 +29,7 @@ void salvageRange(Walk& /*walk*/, const RangeTask& range, Step& step) {
 
 }  // namespace
 
-void addWalkTasks(TaskKinds& kinds, Walk& walk) {
+void addWalkingTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kRoot, walk, runRoot);
   kinds.add(BackupTask::kList, walk, runListing, salvageListing);
   kinds.add(BackupTask::kBatch, walk, runBatch, salvageBatch);

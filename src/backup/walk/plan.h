@@ -15,6 +15,6 @@ void mergeReusable(Planner& run);
 void planWalk(Planner& run);
 bool rescansById(const Planner& run);
 
-void addWalkTasks(TaskKinds& kinds, Walk& walk);
+void addWalkingTasks(TaskKinds& kinds, Walk& walk);
 
 }  // namespace sheaf

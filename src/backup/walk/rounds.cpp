@@ -61,7 +61,8 @@ RoundsState::Pace choosePace(Planner& run, const std::function<bool()>& source_i
 bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step) {
   const Policy& policy = task.directory.policy;
   // The catch-up compares a directory only for a reason of its own, which another task may not have had.
-  const bool may_repeat = policy == kRescan ? walk.state.in("walk") : policy != kRescanById && !policy.only_compare;
+  const bool may_repeat =
+      policy == kRescan ? walk.state.during(kWalkPhase) : policy != kRescanById && !policy.only_compare;
   if (!walk.state.logged || !may_repeat) return true;
   // Reading such a one twice costs less than a round would.
   const bool small_leaf = !first.resume && subdirectories(first) == 0;

@@ -95,7 +95,7 @@ void runTakePassed(Walk& walk, const KeyRange& range, Step& step) {
   for (Cursor rows = walk.table(kUnseenTable).scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
     const std::optional<Bytes> path = rows.row()->key == idKey(id) ? pathIfPassed(walk, id) : std::nullopt;
-    if (path && walk.state.in("seal")) {
+    if (path && walk.state.during(kSealPhase)) {
       putUnlisted(step, id, kPostponed.error);
     } else if (path) {
       spawnFile(walk, {{{id}, kAddUnknown, walk.filter.stateAt(*path)}, FileType::kDirectory}, step);

@@ -1,0 +1,20 @@
+#pragma once
+
+// With a log: the catch-up (docs/churn.md).
+
+#include "backup/run/part.h"
+
+namespace sheaf {
+
+// The opens and closes in the records that the run will not apply.
+BackupRows countingSkippedWriters();
+// Reads the logs up to the cuts, and takes what they name.
+BackupRows refreshing(const Chores& chores);
+BackupRows readingLateRecords();
+// Follows what has moved meanwhile, and gives each object its places.
+BackupRows settling(const Chores& chores);
+BackupRows countingCopiedWriters();
+
+void addCatchUpTasks(TaskKinds& kinds, const TaskContext& task);
+
+}  // namespace sheaf

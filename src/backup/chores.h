@@ -1,0 +1,9 @@
+#pragma once
+
+#include "backup/run/part.h"
+
+namespace sheaf {
+
+Chores backupChores();
+
+}  // namespace sheaf

@@ -1,0 +1,74 @@
+#include "backup/walk/part.h"
+
+#include "backup/walk/plan.h"
+
+namespace sheaf {
+
+std::vector<TableId> walkReads() {
+  return {kCatalog,
+          kArrivals,
+          kDamagedTable,
+          kEnteredTable,
+          kFailedListingsTable,
+          kFormerNamesTable,
+          kFormerObjectsTable,
+          kKeptPagesTable,
+          kLastPendingTable,
+          kLastUnlookedTable,
+          kLossesTable,
+          kNewDirectoriesTable,
+          kNotesTable,
+          kPackPlacesTable,
+          kRestedTable,
+          kReusableTable,
+          kSharedIdsTable,
+          kTurnOrderTable,
+          kUnlistedTable,
+          kUnseenTable,
+          kVisitsTable,
+          kWalkedTable};
+}
+
+std::vector<TableId> walkWrites() {
+  return {kCatalog,
+          kCarriedPlaces,
+          kContestedTable,
+          kDamagedTable,
+          kDeferredTable,
+          kDenyingMountsTable,
+          kDoubtedPlaces,
+          kEnteredTable,
+          kFailedListingsTable,
+          kKeptPagesTable,
+          kLargeFilesTable,
+          kLateHintsTable,
+          kLateHistory,
+          kLateMarks,
+          kLossesTable,
+          kMovedDirectories,
+          kNewDirectoriesTable,
+          kNextRoundTable,
+          kNotesTable,
+          kOrphanTable,
+          kOwedTable,
+          kRestedTable,
+          kRestlessTable,
+          kRevisitTable,
+          kSeenTable,
+          kSharedIdsTable,
+          kStirsTable,
+          kSummaryTable,
+          kSuspects,
+          kUnconfirmedTable,
+          kUnlistedTable,
+          kUnlookedTable,
+          kUnseenTable,
+          kUnsureRulesTable,
+          kVisitsTable,
+          kWaitingTable,
+          kWalkedTable};
+}
+
+void addWalkTasks(TaskKinds& kinds, const TaskContext& task) { addWalkingTasks(kinds, task.walk); }
+
+}  // namespace sheaf
