@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "engine/table_use.h"
+
 namespace sheaf {
 namespace {
 
@@ -15,6 +17,8 @@ TEST(Stages, EveryJumpNamesOneRow) {
     for (const auto& jump : row.jumps) EXPECT_TRUE(ids.contains(jump.to)) << jump.to;
   }
 }
+
+TEST(Stages, AreHeldToTheirTablesInTheseTests) { EXPECT_TRUE(TableUse::is_checked); }
 
 }  // namespace
 }  // namespace sheaf
