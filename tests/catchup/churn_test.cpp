@@ -70,6 +70,7 @@ TEST_P(WithoutRule, AKnownSeedFails) {
   while (runTrial(seed, Hazards::kNone, GetParam().rule, tally).empty()) {
     ASSERT_LT(++seed, GetParam().seed + kMostSeedsSought);
   }
+  if (seed != GetParam().seed) fmt::print("{} is now needed by seed {}\n", GetParam().name, seed);
   EXPECT_EQ(runTrial(seed, Hazards::kNone, ChurnRule::kNone, tally), "");
 }
 

@@ -22,7 +22,7 @@ enum RowFlag : uint32_t {
   kDamagedWalk = 1U << 9U,     // reads again what the store has lost
   kPostponedWork = 1U << 10U,  // takes up what a run with a deadline has set aside
   kNewRules = 1U << 11U,       // looks for what changed exclude rules match
-  kCutReading = 1U << 12U,     // reads the logs up to the cuts
+  kCutReading = 1U << 12U,     // reads the logs up to the cuts, or ahead of them
   kHintedNames = 1U << 13U,    // looks up the names of a list of changes
   kFailedHints = 1U << 14U,    // follows the paths of a list that led to errors
   kKeepingLost = 1U << 15U,    // writes `~lost`
