@@ -258,9 +258,10 @@ class EtcdLedger final : public Ledger {
       const HttpResponse response = post(kMembersMethod, Json::object(), "");
       if (response.status != 200 && !wantsLogin(response)) failRefused(response);
       if (now() - began > kVotePatience) {
-        fail(Fault::kUnavailable, "{}: has a member lost its disk?",
-             split_ ? "the ledger's endpoints belong to different etcd clusters"
-                    : "too few of the ledger's endpoints answer to tell which etcd cluster is meant");
+        fail(Fault::kUnavailable, "{}",
+             split_ ? "the ledger's endpoints belong to different etcd clusters: has a member lost its disk?"
+                    : "too few of the ledger's endpoints answer to tell which etcd cluster is meant: try again when "
+                      "more of them are up");
       }
       sleepFor(kVoteInterval);
     }

@@ -177,6 +177,13 @@ bool isForgotten(Store& store, const std::string& id) {
                      [&] { return std::ranges::any_of(parseListing(store), buries); });
 }
 
+bool isReleased(Store& store, const Listed& listed) {
+  const auto hasGone = [&](const std::string& hold) {
+    return !tolerate(Fault::kNotFound, [&] { readEither(store, hold, [](ByteView) {}); });
+  };
+  return !listed.tombstones.empty() && std::ranges::all_of(listed.holds, hasGone);
+}
+
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name) {
   if (name.empty()) fail(Fault::kUsage, "the snapshot's name is empty: give an id, a prefix of one, or \"latest\"");
   const bool is_whole = std::ranges::count(listing, name, &Listed::id) > 0;

@@ -52,6 +52,9 @@ std::vector<Listed> takeStrays(Store& store, Sealer& sealer, std::vector<Listed>
                                const std::vector<SnapshotInfo>& heads);
 // For a snapshot that has lost an object: whether a tombstone explains it.
 bool isForgotten(Store& store, const std::string& id);
+// Whether it has a tombstone, and its holds are only listed: a listing may lag behind their release. That is enough to
+// leave it out of an answer, but not to delete by.
+bool isReleased(Store& store, const Listed& listed);
 // The one that an id or a prefix names, of those that are not forgotten.
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name);
 // Nothing if it has been forgotten since. Throws Error(kDamaged).

@@ -1,6 +1,7 @@
 #include "repository/repository.h"
 
 #include "format/catalog.h"
+#include "format/upkeep.h"
 #include "repository/damage.h"
 #include "repository/listing.h"
 #include "repository/sealed_object.h"
@@ -124,6 +125,25 @@ TEST(Repository, AnEntryThatIsListedButGoneIsNotTakenAsForgotten) {
       if (call == "get") fail(Fault::kNotFound, "gone");
     };
     EXPECT_EQ(errorOf([&] { world.ids(); }).fault(), Fault::kDamaged);
+  });
+}
+
+TEST(Repository, AReleasedHoldThatIsStillListedFailsNoReader) {
+  simulate(1, [] {
+    World world;
+    const SnapshotInfo held = world.publish("aa", "home", 1, 1);
+    world.publish("bb", "home", 2, 2);
+    putSealed(world.store, world.repository.sealer(), holdKey(held, "restore"), Hold{held});
+    world.repository.forget(readListing(world.repository).front());
+    EXPECT_EQ(world.ids(), "aa bb ");
+    world.store.before = [](std::string_view call, const std::string& key) {
+      if (call == "get" && key.ends_with(".held")) fail(Fault::kNotFound, "gone");
+    };
+    EXPECT_EQ(world.ids(), "bb ");
+    EXPECT_THAT(errorOf([&] { world.repository.findSnapshot("aa"); }).what(), HasSubstr("forgotten"));
+    // Prune reads so.
+    const Listed listed = readListing(world.repository).front();
+    EXPECT_EQ(errorOf([&] { readListed(world.store, world.repository.sealer(), listed); }).fault(), Fault::kDamaged);
   });
 }
 

@@ -5,6 +5,7 @@ import pytest
 from event_clock import hurried
 from stores import test_s3_servers
 from programs import Sheaf, wait_until
+from servers import free_port
 from stores.test_s3_servers import SMALL, through
 from trees import write
 
@@ -20,15 +21,9 @@ def test_commands_that_start_without_their_store(saved, proxy, tmp_path):
     proxy.stop = lambda: None
     commands = [("backup", tmp_path / "tree"), ("restore", "latest", tmp_path / "out"), ("check",), ("prune",),
                 ("verify", "latest"), ("join",), ("copy", "--to", tmp_path / "copy"), ("hold", "latest"),
-                ("forget", "--keep-last", 1)]
+                ("forget", "--keep-last", 1), ("snapshots",), ("status",), ("projects",), ("ls", "latest"),
+                ("skipped", "latest"), ("abort",), ("key", "list")]
     assert wait_all({words[0]: saved.start(*words) for words in commands}) == {words[0]: 4 for words in commands}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it exits with 1")
-def test_a_command_that_only_reads_is_incomplete_without_its_store(saved, proxy):
-    proxy.stop()
-    proxy.stop = lambda: None
-    saved("snapshots", code=4)
 
 
 def test_a_failure_has_a_reason_though_the_store_sits_on_its_message(owned, minio, etcd, proxy, tmp_path):
@@ -47,7 +42,16 @@ def test_commands_that_start_without_their_ledger(sheaf, etcd, tmp_path):
     tree = write(tmp_path / "tree/file").parent
     sheaf.backup(tree, *SMALL)
     etcd.stop()
-    assert wait_all({"backup": sheaf.start("backup", tree), "prune": sheaf.start("prune")}) == {"backup": 4, "prune": 4}
+    commands = {words[0]: sheaf.start(*words) for words in (("backup", tree), ("prune",), ("status",))}
+    assert wait_all(commands) == dict.fromkeys(commands, 4)
+
+
+def test_status_blames_no_disk_while_most_members_of_etcd_are_down(sheaf, etcd):
+    """The one that answers might be a member that has come back empty, but nothing shows that."""
+    sheaf("init", "--ledger", etcd.location)
+    few = f"{etcd.location},127.0.0.1:{free_port()},127.0.0.1:{free_port()}"
+    message = sheaf("status", "--ledger", few, code=4).stderr
+    assert "too few of the ledger's endpoints answer" in message and "disk" not in message
 
 
 @pytest.mark.parametrize("command", [("check", "--read-data"), ("verify", "latest", "--no-compare")])

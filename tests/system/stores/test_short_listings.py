@@ -64,8 +64,10 @@ def test_one_endpoint_is_not_believed_that_it_has_removed_something(
     assert not [path for path in stored if "pack-tables" in path]
 
 
-def test_without_the_ledger_latest_is_not_the_night_before(site, tmp_path):
+@pytest.mark.parametrize("is_emptied", [False, True], ids=["away", "emptied"])
+def test_without_the_ledger_latest_is_not_the_night_before(site, tmp_path, request, is_emptied):
     repo, proxy, ids = site
+    ledger = request.getfixturevalue("etcd").location if is_emptied else tmp_path / "none"
     proxy.hidden = [f"-{ids[2]}-"]
     listed_from = time.monotonic() + LAG_SECONDS
 
@@ -73,7 +75,7 @@ def test_without_the_ledger_latest_is_not_the_night_before(site, tmp_path):
         if time.monotonic() >= listed_from:
             proxy.hidden = []
     proxy.spoil_path = list_late
-    assert repo("dump", "latest", "file", "--ledger", tmp_path / "none").out == b"night 2"
+    assert repo("dump", "latest", "file", "--ledger", ledger).out == b"night 2"
 
 
 def test_what_the_ledger_cannot_vouch_for_waits_for_the_listing(site, tmp_path):
