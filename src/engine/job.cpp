@@ -53,7 +53,14 @@ class Job::State {
     return ended_;
   }
 
-  bool endIfPublished() { return sheaf::endIfPublished(records_.workspace(), run_); }
+  // A run's objects go when it ends, and an old ledger may show it as open until some job or command finds that out.
+  bool hasRunEnded() {
+    Workspace& workspace = records_.workspace();
+    if (workspace.is_scratch) return false;
+    endIfPublished(workspace, run_);
+    const std::optional<Run> latest = findRun(workspace, run_.name);
+    return !latest || latest->id != run_.id || !latest->live();
+  }
 
   void stop(bool all) {
     status_.stopping = true;
@@ -234,7 +241,8 @@ std::optional<Run> Job::run() {
     } catch (const NewEpoch& news) {
       epoch = news.epoch;
     } catch (const Error& error) {
-      if (!isLoss(error) || !state_->endIfPublished()) throw;
+      // The next state learns how it has ended.
+      if (!isLoss(error) || !state_->hasRunEnded()) throw;
     }
     // Its end may wait, and stop() may be called meanwhile.
     const std::unique_ptr<State> outdated = std::exchange(state_, begin_(epoch));

@@ -86,6 +86,25 @@ class Counting : public Program {
   Services& services_;
 };
 
+class WatchedLedger : public Ledger {
+ public:
+  Value get(const std::string& key) override {
+    Value value = ledger_->get(key);
+    if (after_get) std::exchange(after_get, nullptr)();
+    return value;
+  }
+  std::map<std::string, Value> list(const std::string& folder) override { return ledger_->list(folder); }
+  std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) override {
+    return ledger_->swap(key, expected, bytes);
+  }
+  void remove(const std::string& key) override { ledger_->remove(key); }
+
+  std::function<void()> after_get;  // the next one
+
+ private:
+  std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
+};
+
 // Takes its time over segments, as a busy store does.
 class SlowStore : public Store {
  public:
@@ -198,7 +217,7 @@ class JobTest : public testing::Test, public Host {
   }
 
   std::unique_ptr<SlowStore> store_ = std::make_unique<SlowStore>();
-  std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
+  std::unique_ptr<WatchedLedger> ledger_ = std::make_unique<WatchedLedger>();
   Sealer sealer_{{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
   Numbers all_{0, kNumbers};
@@ -244,6 +263,17 @@ TEST_F(JobTest, AJobTellsALedgerThatHasForgottenItsRunFromALaterRun) {
       for (int runs = 0; runs < 20; ++runs) beginAnother();
     };
     EXPECT_TRUE(failureAfter(beginMany).starts_with("the run has ended"));
+  });
+}
+
+// As when another job finds that an old ledger shows a published run as open, just after this one's lead has asked.
+TEST_F(JobTest, AJobThatMissesAnObjectOfItsRunAsksWhetherTheRunHasEnded) {
+  runFibers([&] {
+    factory_ = [&](const std::string&, ByteView, Services&) -> std::unique_ptr<Program> {
+      ledger_->after_get = [&] { abortRun(workspace_, "count"); };
+      fail(Fault::kNotFound, "an object of runs/ is missing from the store");
+    };
+    EXPECT_EQ(makeJob(true)->run()->state, sheaf::Run::kAborted);
   });
 }
 
