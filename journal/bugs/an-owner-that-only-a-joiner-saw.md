@@ -1,5 +1,7 @@
 # A joining machine saved the wrong owner
 
+**Replaced** by [a sample and an assumption](../all-machines-map-ids-alike.md), which also mends what is called open here.
+
 **Found by** a reader of the list of limits, with a second mount that showed the user 1042 as 2077. The night was `complete`, the restore exited with 0, and a private file belonged to somebody else.
 
 **Cause.** Machines compared 16 entries near the top, and all other owners were believed.

@@ -1,6 +1,6 @@
 # A joiner saw other owners, or was squashed unnoticed
 
-**Found by** a tester of the cluster core.
+**Found by** a tester of the cluster core. The sample has [since been widened](../all-machines-map-ids-alike.md).
 
 A client whose NFSv4 domain is wrong shows all owners as nobody, and its share of a `complete` snapshot had them so. The
 probe for root squash asked for the right to write, which tells nothing on a read-only mount or a root of mode 1777. So the opener now picks up to 16 witnesses among 128 entries

@@ -17,6 +17,7 @@
 //   no-1042         what belongs to the user 1042 shows as 65534's
 //   other-1042      the same, as 2077's
 //   root-1042       the same, as root's
+//   other-group-1042  the group 1042 shows as 2077
 //   squash          access(2) grants only what the mode grants to others
 //   stable-ids      it has the type of GlusterFS, whose inode numbers and sizes are believed
 //   old-files       regular files show times that are 30 days earlier
@@ -142,6 +143,7 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (quirks.contains("nobody")) status->st_uid = status->st_gid = 65534;
   if (quirks.contains("no-1042") && status->st_uid == 1042) status->st_uid = 65534;
   if (quirks.contains("other-1042") && status->st_uid == 1042) status->st_uid = 2077;
+  if (quirks.contains("other-group-1042") && status->st_gid == 1042) status->st_gid = 2077;
   if (quirks.contains("root-1042") && status->st_uid == 1042) status->st_uid = 0;
   if (quirks.contains("whole-seconds")) status->st_ctim.tv_nsec = status->st_mtim.tv_nsec = 0;
   if (quirks.contains("slow-clock")) status->st_ctim = status->st_mtim = {status->st_mtim.tv_sec - 3600, 0};

@@ -330,18 +330,19 @@ def test_a_mount_that_shows_several_owners_as_one_resumes_nothing(repo, owned):
 
 @pytest.fixture
 def saved_without_one_user(repo, owned, request):
-    """A joiner whose mount knows all users but one has done a whole run. That one's file lies beyond the sample."""
+    """A joiner whose mount knows all users but one has done a whole run. The sample has not told."""
     rich, poor = owned(Quirky), owned(Quirky, "no-1042")
     poor.stop()
     poor.shown = rich.shown
     poor.mount()
-    for directory in range(16):
-        fill(rich.shown / str(directory), 16)
     fill(rich.shown / "0/a/b", 1)
     os.chown(rich.shown / "0/a/b/0", 1042, 0)
     for _ in range(getattr(request, "param", 0)):
         repo.backup(rich.path, *ONE)
+    # Under this name the sample meets it, and the joiner does not.
+    (rich.shown / "0/a").rename(rich.shown / "0/away")
     stop_early(repo, "backup", rich.path)
+    (rich.shown / "0/away").rename(rich.shown / "0/a")
     repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {rich.path}")).wait()
     return rich.path
 
