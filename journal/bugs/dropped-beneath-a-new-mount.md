@@ -19,6 +19,6 @@ After a damaged catalog every mount counts as new, and anything as dropped. All 
 
 **Cost.** A plain user's new mount, on a day with any deletion, costs one `partial` night. Lustre was tried only on the mock.
 
-[Other mounts](moves-beneath-a-mount-that-is-not-new.md) got their rule later.
+What moves beneath an older mount [has left the source](../what-moves-beneath-a-mount-has-left.md).
 
 **Tests.** `test_new_mounts.py`, `test_what_is_logged_as_moved_and_is_then_covered_keeps_a_copy`, `test_a_plain_user_knows_a_covered_directory_by_its_folded_fid`.

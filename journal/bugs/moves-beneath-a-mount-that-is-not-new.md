@@ -1,5 +1,7 @@
 # What moved beneath a mount that was not new lost its last copy
 
+**Replaced** by [a rule that needs no look](../what-moves-beneath-a-mount-has-left.md). What is called open here went with the look.
+
 **Found by** a tester of the rule for new mounts. A disk is unmounted, a folder is moved into its bare mount point, and the disk is mounted again, all between two nights. Or a file is renamed, and another is bound over it.
 A second reader added a move by way of another mount, which on a server is any other client. The backup took each for a deletion, and `forget` removed the last copy of a file that still existed.
 

@@ -2,6 +2,7 @@
 
 #include "backup/night.h"
 #include "backup/open.h"
+#include "format/lost.h"
 
 namespace sheaf {
 namespace {
@@ -37,6 +38,29 @@ TEST(OlderRelease, TheFirstNightFindsTheEditsThatRelease050HasMissed) {
     filesystem.log_elsewhere = nullptr;
     EXPECT_EQ(counter(backUp(site).counters, "files_read"), 1);
     EXPECT_EQ(backUp(site).info.mode, BackupMode::kLog);
+  });
+}
+
+// It looked beneath mounts, and awaited the files that it found there, or the going of a mount that it could not see
+// beneath.
+TEST(OlderRelease, TheDoubtsOfRelease060AboutAMountEnd) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 1);
+    const std::string held = backUp(site).info.id;
+    Snapshot snapshot = site.repository.load(backUp(site).info);
+    const ObjectId back = filesystem.at({directory, "0"});
+    const Doubt still_hidden{.snapshot = held, .is_unproved = true, .awaited = {kLostId}};
+    snapshot.facts.doubts = {{.snapshot = held, .is_unproved = true, .awaited = {back}},
+                             {.snapshot = held, .places = {directory}},
+                             still_hidden};
+    // Its field for the mounts, with one of them.
+    snapshot.handover.insert(snapshot.handover.size() - 1, Bytes("\x5e\x03\x01\x01\x07"));
+    snapshot.info.id = randomName();
+    ++snapshot.info.sequence;
+    site.repository.publish(site.repository.stageManifest(snapshot));
+    const SnapshotInfo next = backUp(site).info;
+    EXPECT_EQ(next.verdict, Verdict::kComplete);
+    EXPECT_EQ(site.repository.load(next).facts.doubts, std::vector{still_hidden});
   });
 }
 
