@@ -32,8 +32,8 @@ def test_it_stays_as_that_release_needs_it(old, backup, release):
     before, config = needed(), (old.path / "config").read_bytes()
     for command in (backup, ("join",), ("abort", "--keep")):
         refusal = old(*command, code=1).stderr
-        assert f"Sheaf {release} " in refusal and "`sheaf abort backup-open`" in refusal
-        assert "with that release" in refusal and (release == "0.5.0" or "`sheaf abort --keep`" in refusal)
+        assert f"Sheaf {release} began" in refusal and "`sheaf abort backup-open`" in refusal
+        assert "Finish the run with that release" in refusal and "`sheaf abort --keep`" in refusal
     old("prune")
     assert before and needed() == before and (old.path / "config").read_bytes() == config
 
