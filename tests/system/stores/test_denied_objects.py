@@ -59,4 +59,4 @@ def test_no_key_is_called_removed_while_the_store_has_it(bucket, tmp_path):
     bucket(*sealed, "key", "add", "--new-password-file", write(tmp_path / "guest", b"guest", 0o600))
     [guest] = [line["id"] for line in bucket.json(*sealed, "key", "list") if line["id"] != own["id"]]
     bucket.proxy.spoil_path = lambda method, path: "removed" if "delete=" in path else None
-    assert "still has it" in bucket(*sealed, "key", "remove", guest, code=1).stderr
+    assert "still has it" in bucket(*sealed, "key", "remove", guest, code=4).stderr

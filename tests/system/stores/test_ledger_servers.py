@@ -38,7 +38,7 @@ def test_an_empty_member_is_ignored_where_the_others_want_a_login(owned, needs_e
 
 def test_an_empty_member_is_not_believed_while_the_others_are_silent(owned, etcd, sheaf):
     silent = [owned(SilentServer).address for _ in range(2)]
-    assert "too few" in sheaf("init", "--ledger", ",".join([etcd.location, *silent]), code=1).stderr
+    assert "too few" in sheaf("init", "--ledger", ",".join([etcd.location, *silent]), code=4).stderr
     assert not etcdctl(etcd, "get", "--prefix", "sheaf/")
 
 
