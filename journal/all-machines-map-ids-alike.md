@@ -16,9 +16,19 @@ It also sent every joiner's files through one process, against the second rule o
 
 | The sample | Before | Now |
 |---|---|---|
-| Entries looked at | 128, 16 of a directory | 2,048, level by level. Each directory gets an equal share of what is left, and at least 16, so that a huge one hides no other. |
+| Entries | 128, 16 of a directory | 2,048 names in 32 directories, level by level. Each gets an equal share of what is left, so that a huge one hides no other. Its files are left after two in a row with no new id. |
 | Witnesses | 16 | One for each group, and for each user one that is open to others and one that is not; 64 KiB of paths at most |
 | Time | 1 s | 2 s, also for the joiner, which used to compare nothing if its server was slow |
+
+The bounds come from a plain small backup: 1,000 files on the simfs mount, with an owner for each directory.
+
+| The sample | Requests for each file |
+|---|---|
+| None | 11.9 |
+| Each of 2,048 entries, by its path | 14.6 |
+| The same, from its directory's descriptor | 14.3 |
+| Files only while they show new ids | 12.8 |
+| And only 32 listings | 12.2 |
 
 A local disk has no sample. The mounts below the root share another 2,048 looks.
 

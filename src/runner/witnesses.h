@@ -15,13 +15,13 @@ struct Witness {
   uint32_t user = 0;
   uint32_t group = 0;
   uint32_t mode = 0;
-  bool readable = false;
+  bool readable = false;       // though it is closed to others
   bool has_own_ctime = false;  // it differs from the mtime
 };
 using Witnesses = std::map<Bytes, Witness>;  // by their paths from the top
 
-// One for each user and each group among the first `most_looks` entries, level by level, and one that each user closes
-// to others. It crosses no mount.
+// One for each user and each group that it meets in the first few directories, level by level, among `most_looks`
+// names. A user may have two: one that is open to others, and one that is not. It crosses no mount.
 Witnesses pickWitnesses(const std::string& top, size_t most_looks);
 // The same entries, as far as this process finds them in good time.
 Witnesses lookAgain(const std::string& top, const Witnesses& picked);
