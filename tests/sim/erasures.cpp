@@ -99,6 +99,12 @@ class ErasingSite {
  private:
   using Work = std::function<void()>;
 
+  // What earlier erasures of one path or owner have left to the next.
+  struct Subject {
+    ModelledTrails trails;
+    std::map<Time, bool> has_left_held{{}};  // by the time of each receipt
+  };
+
   Work maybe(const Work& work) { return world_.chance(0.35) ? work : Work(); }
 
   void harass(const std::vector<Work>& all) {
@@ -351,19 +357,34 @@ class ErasingSite {
     holding.wait();
     const EraseResult result = run.state == Run::kClosed ? decode<EraseResult>(run.result)
                                                          : EraseResult{EraseResult::kRefused, "it is open no more"};
+    Subject& subject = subjects_[{&servers, encode(std::pair(parameters.selection.path, parameters.selection.owner))}];
+    const bool has_trail = parameters.selection.elsewhere != Elsewhere::kLeave;
+    const RowsById snapshots = searched(servers, result);
+    // Only an owner's directories lose stubs and stay.
+    std::set<Place>& tops = top_stubs_[{&servers, parameters.selection.owner}];
+    ModelledErasure model(snapshots, path, parameters.selection, tops,
+                          has_trail ? subject.trails.follow(snapshots) : TrailLeads());
     // A prune that is just being opened has a name, and no record yet.
     if (result.refusal.starts_with("the ledger cannot show") ||
         (rival && result.refusal.find(" is open") != std::string::npos)) {
       ++world_.seen[run.state == Run::kClosed ? "erasure refused for a run" : "erasure given up for a run"];
+      if (has_trail) {
+        subject.trails.add(snapshots, model);
+        subject.trails.keepStoredParts(truth, run.id);
+      }
     } else {
-      // Only an owner's directories lose stubs and stay.
-      std::set<Place>& tops = top_stubs_[{&servers, parameters.selection.owner}];
-      ModelledErasure model(searched(servers, result), path, parameters.selection, tops);
+      // It takes up the last one, if that has left a held snapshot.
+      if (model.outcome == EraseResult::kAbsent && subject.has_left_held.rbegin()->second)
+        model.outcome = EraseResult::kErased;
       // A later night has recorded the pattern again, which the model does not know.
       if (model.outcome == EraseResult::kAbsent && !tops.empty() && result.outcome == EraseResult::kErased)
         model.outcome = EraseResult::kErased;
       judge(servers, result, model, held.id, held_before, parameters.selection);
-      if (result.outcome == EraseResult::kErased) tops.merge(model.top_stubs);
+      if (result.outcome == EraseResult::kErased) {
+        tops.merge(model.top_stubs);
+        subject.has_left_held[result.erasure.time] = !held.id.empty();
+        if (has_trail) held.id.empty() ? subject.trails.end() : subject.trails.add(snapshots, model);
+      }
     }
     checkSnapshots();
     for (const Listed& listed : truth.listing()) releaseHolds(truth, listed);
@@ -412,8 +433,6 @@ class ErasingSite {
 
   void judge(Servers& servers, const EraseResult& result, const ModelledErasure& model, const std::string& held,
              const std::string& held_before, const filter::Selection& selection) {
-    // It takes up one that has left a held snapshot.
-    if (model.outcome == EraseResult::kAbsent && world_.seen.contains("erasure beside a hold")) return;
     const bool is_hindered = selection.elsewhere == Elsewhere::kChoose && model.with_other_names.contains(held_before);
     if (result.outcome != (is_hindered ? EraseResult::kRefused : model.outcome))
       fail(Fault::kFailed, "the erasure has the outcome {}, not {}: {}", int{result.outcome}, int{model.outcome},
@@ -464,6 +483,7 @@ class ErasingSite {
   const RetentionClass class_{"long", {"/a"}, {{kUnlimited}}};
   std::map<Servers*, RowsById> expected_;
   std::map<std::pair<Servers*, std::optional<uint32_t>>, std::set<Place>> top_stubs_;
+  std::map<std::pair<Servers*, Bytes>, Subject> subjects_;
   std::vector<Bytes> last_path_;  // of the last erasure
   filter::Selection last_selection_;
   std::set<ObjectId> taken_;  // what has lost a name in the copy, or would have but for a hold

@@ -8,11 +8,15 @@
 #include "repository/pack_tables.h"
 #include "repository/sealed_object.h"
 #include "table/lists.h"
+#include "upkeep/filter/trail.h"
 
 namespace sheaf {
 namespace {
 
 using Places = std::set<Place>;
+
+// How a stored trail's keys for it begin.
+Bytes keyOf(const ContentRef& piece) { return packRowKey(piece.pack) + encode(std::pair(piece.block, piece.offset)); }
 
 std::vector<Place> entriesOf(const SnapshotRows& rows, ObjectId directory) {
   std::vector<Place> entries;
@@ -75,6 +79,7 @@ SnapshotRows without(SnapshotRows rows, const Places& places) {
     rows.backlinks.erase(id);
     rows.records.erase(id);
     rows.contents.erase(id);
+    rows.pieces.erase(id);
     rows.originals.erase(id);
   }
   std::erase_if(rows.stubs, [&](const Place& stub) { return !rows.records.contains(stub.parent); });
@@ -194,11 +199,11 @@ class Inventory {
 }  // namespace
 
 ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<Bytes>& path,
-                                 const filter::Selection& selection, const Places& former_tops) {
+                                 const filter::Selection& selection, const Places& former_tops, const TrailLeads& leads)
+    : objects(leads.objects) {
   using Elsewhere = filter::Selection::Elsewhere;
   std::map<std::string, Places> chosen;
   for (const auto& [id, rows] : snapshots) chosen[id] = chosenIn(rows, path, selection.owner);
-  std::set<ObjectId> objects;
   for (std::map<std::string, Places> before; before != chosen;) {
     before = chosen;
     for (const auto& [id, rows] : snapshots) {
@@ -215,9 +220,16 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
       }
     }
   }
+  for (const auto& [id, files] : leads.versions) {
+    for (const auto& [place, name] : snapshots.at(id).names) {
+      if (!files.contains(name.id) || objects.contains(snapshots.at(id).originalOf(name.id))) continue;
+      with_other_names.insert(id);
+      if (selection.elsewhere == Elsewhere::kChoose) chosen[id].insert(place);
+    }
+  }
   Places stubs;
   for (const auto& [id, rows] : snapshots) {
-    addEmptiedOfLost(rows, chosen[id]);
+    if (!objects.empty() || !with_other_names.empty()) addEmptiedOfLost(rows, chosen[id]);
     const SnapshotRows& rest = left.emplace(id, without(rows, chosen[id])).first->second;
     for (const Place& stub : rows.stubs) {
       const bool is_top =
@@ -229,8 +241,54 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
   }
   // An excluded name counts as its directory's owner's, and goes from all snapshots if it does from one.
   for (auto& [id, rest] : left) std::erase_if(rest.stubs, [&](const Place& stub) { return stubs.contains(stub); });
-  if (!objects.empty() || !stubs.empty()) outcome = EraseResult::kErased;
+  if (!objects.empty() || !stubs.empty() || !with_other_names.empty()) outcome = EraseResult::kErased;
   if (!with_other_names.empty() && selection.elsewhere == Elsewhere::kRefuse) outcome = EraseResult::kElsewhere;
+}
+
+// An id counts if a snapshot that is no later than the trail still has it. Stored contents count wherever they are.
+TrailLeads ModelledTrails::follow(const RowsById& snapshots) const {
+  TrailLeads leads;
+  for (const Trail& trail : open_) {
+    const auto isOnTrail = [&](const ContentRef& piece) { return trail.pieces.contains(keyOf(piece)); };
+    for (const auto& [id, rows] : snapshots) {
+      for (const auto& [object, record] : rows.records) {
+        if (rows.started <= trail.until && trail.ids.contains(object)) leads.objects.insert(object);
+        if (rows.pieces.contains(object) && std::ranges::any_of(rows.pieces.at(object), isOnTrail))
+          leads.versions[id].insert(object);
+      }
+    }
+  }
+  return leads;
+}
+
+void ModelledTrails::add(const RowsById& snapshots, const ModelledErasure& erasure) {
+  Trail& trail = open_.emplace_back(erasure.objects);
+  for (const auto& [id, rows] : snapshots) {
+    trail.until = std::max(trail.until, rows.started);
+    for (const auto& [object, record] : rows.records) {
+      if (!erasure.left.at(id).records.contains(object)) trail.ids.insert(object);
+      if (!rows.pieces.contains(object) || !erasure.objects.contains(rows.originalOf(object))) continue;
+      for (const ContentRef& piece : rows.pieces.at(object)) trail.pieces.insert(keyOf(piece));
+    }
+  }
+  std::erase_if(trail.ids, [](ObjectId id) { return id == kLostId || isInLost(id); });
+}
+
+void ModelledTrails::keepStoredParts(Repository& repository, const std::string& run) {
+  const Trail whole = std::exchange(open_.back(), {});
+  Trail& kept = open_.back();
+  for (const std::string& key : listKeys(repository.store(), stored::kTrails.folder())) {
+    if (runOfTrail(key) != run) continue;
+    const auto part = getSealed<filter::Trail>(repository.store(), repository.sealer(), key);
+    kept.until = std::max(kept.until, std::min(part.until, whole.until));
+    for (const Bytes& id : part.ids) {
+      if (whole.ids.contains(keyId(id))) kept.ids.insert(keyId(id));
+    }
+    for (const Bytes& piece : whole.pieces) {
+      if (std::ranges::any_of(part.contents, [&](const Bytes& each) { return each.starts_with(piece); }))
+        kept.pieces.insert(piece);
+    }
+  }
 }
 
 SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {

@@ -168,7 +168,8 @@ std::string checkCounts(const SnapshotRows& rows) {
 SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info)
     : SnapshotRows(repository, repository.load(info)) {}
 
-SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot) : root(snapshot.root) {
+SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot)
+    : root(snapshot.root), started(snapshot.info.started) {
   SegmentCache cache(repository.store(), repository.sealer());
   ContentReader reader(repository.store(), repository.sealer());
   const auto scan = [&](uint8_t table, const auto& visit) {
@@ -188,12 +189,14 @@ SnapshotRows::SnapshotRows(Repository& repository, Snapshot snapshot) : root(sna
     if (key.part == ObjectPart::kRecord) {
       const ObjectRecord& record = records[key.id] = decodeRecord(row.value);
       if (record.data == ObjectRecord::kWhole) append(contents[key.id], reader, record.content, record.spans, 0);
+      if (record.content.size > 0) pieces[key.id].push_back(record.content);
     }
     const auto record = records.find(key.id);
     if (key.part == ObjectPart::kChunk && record != records.end() && record->second.data == ObjectRecord::kChunked &&
         key.first == record->second.attempt) {
       const auto chunk = decode<Chunk>(row.value);
       append(contents[key.id], reader, chunk.content, chunk.spans, key.second);
+      if (chunk.content.size > 0) pieces[key.id].push_back(chunk.content);
     } else if (key.part == ObjectPart::kChunk) {
       const bool unfinished =
           record != records.end() && record->second.unfinished && record->second.unfinished->attempt == key.first;

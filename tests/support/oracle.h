@@ -31,11 +31,13 @@ struct SnapshotRows {
   std::set<Bytes> lostPaths() const;
 
   ObjectId root;
+  Time started;
   std::map<Place, NameRow> names;  // without the stubs
   std::set<Place> stubs;
   std::map<ObjectId, ObjectRecord> records;
   std::map<ObjectId, std::set<Place>> backlinks;
   std::map<ObjectId, Contents> contents;
+  std::map<ObjectId, std::vector<ContentRef>> pieces;  // where those are stored
   std::vector<Note> notes;
   std::set<ObjectId> with_rows;  // every id that a key of the names or objects starts with
   std::set<ObjectId> with_unused_chunks;

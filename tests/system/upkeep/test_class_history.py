@@ -171,6 +171,20 @@ def test_a_vault_believes_no_class_of_its_origin(site, tmp_path):
     site.repo("-r", tmp_path / "vault", "forget", site.ids()[0], env=ALONE)
 
 
+@needs_root
+def test_an_extract_with_an_empty_night_in_lost_lets_no_erasure_of_nothing_succeed(site):
+    site.repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    files = [write(site.path / project / "thesis", b"years of work") for project in ("trial-a", "other")]
+    site.nights("01-20")
+    (closed := site.path / "other/closed").mkdir(mode=0)
+    for day, file in zip(("01-21", "01-22"), files):
+        file.rename(closed / day)
+        site.repo("backup", "--time", f"2020-{day}", *SMALL, code=3)
+    site.repo("backup", "--time", "2020-02-01", *SMALL, code=3)
+    site.forget()
+    site.repo("erase", "--source", "site", "--path", "/mistyped", "--reason", "left", *SMALL, code=1)
+
+
 def test_extracts_go_by_their_class_but_for_the_rule_that_is_typed(site):
     site.configure("/trial-a", rules="keep-monthly = 120\nkeep-daily = 30")
     site.nights("01-27", "02-26", "02-27", "03-27", "04-27")
