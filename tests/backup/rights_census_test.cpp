@@ -111,6 +111,17 @@ void expectUnwrittenFilesSaved(const MemoryFilesystem& filesystem, Past& past, c
   past.were_busy = std::move(busy);
 }
 
+// A directory that the last backup read at its place gets no made-up rights, unless it has been removed.
+void expectReadRightsKept(const MemoryFilesystem& filesystem, const SnapshotRows& last, const SnapshotRows& rows) {
+  for (const auto& [id, record] : rows.records) {
+    if (record.attributes.type != FileType::kDirectory || record.attributes.ctime != Time{} || id == rows.root)
+      continue;
+    if (filesystem.find(id) == nullptr || !last.records.contains(id) || last.backlinks.at(id) != rows.backlinks.at(id))
+      continue;
+    EXPECT_EQ(last.records.at(id).attributes.ctime, Time{}) << "object " << id.low << " has lost its rights";
+  }
+}
+
 Night::Plan bringTrouble(Trouble trouble, MemoryFilesystem& filesystem, int night) {
   std::mt19937_64& random = filesystem.random;
   Night::Plan plan{.loses_source = trouble == Trouble::kLostSource};
@@ -147,6 +158,7 @@ void play(Kind kind, Trouble trouble, bool is_live, MemorySite& site, MemoryFile
                      .rights = 3};
   change(filesystem, kGrowingMix, 20 + static_cast<int>(random() % 100));
   Past past(filesystem);
+  std::optional<SnapshotRows> last;
   for (int night = 0; night < kNights; ++night) {
     SCOPED_TRACE(testing::Message() << "night " << night);
     if (lustre) lustre->mark();
@@ -164,6 +176,8 @@ void play(Kind kind, Trouble trouble, bool is_live, MemorySite& site, MemoryFile
     });
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(findInventedRights(filesystem, rows), "");
+    if (last) expectReadRightsKept(filesystem, *last, rows);
+    last = rows;
     expectUnwrittenFilesSaved(filesystem, past, oracle, info, rows);
     expectSecretsKept(filesystem, past, info, rows);
     // With the rest of the promises, that of the guard.

@@ -102,7 +102,7 @@ bool Trial::wasTrue(const Skip& skip) const {
   if (skip.reason == "still_changing" && skip.id != 0 && wasOpenedMeanwhile(history, skip.id, window)) return true;
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
-  if (skip.reason == "busy" && isNewFile(skip.id)) return true;
+  if (skip.reason == "busy" && isNewFile(skip.id) && hasNewWay(skip.id)) return true;
   if (skip.reason == "busy" || skip.reason == "prefix") {
     const Trail* trail = history.trail(skip.id);
     return trail != nullptr && std::ranges::any_of(trail->writes, [this](const Trail::Write& write) {
@@ -137,6 +137,19 @@ bool Trial::unseen(Id id) const {
 bool Trial::isNewFile(Id id) const {
   const States states = statesOf(history, id, window);
   return !states.empty() && states[0].type == FileType::kRegular && statesOf(history, id, {0, window.from}).empty();
+}
+
+// Whether the file or a directory above it has moved during the run, or such a directory has got new rights.
+bool Trial::hasNewWay(Id file) const {
+  return history.anyAbove(file, root, window, [&](Id above) {
+    const Tenures tenures = history.tenures(above, window);
+    if (above == file) return tenures.size() > 1;
+    const States states = statesOf(history, above, window);
+    return !unmoved(tenures) || std::ranges::any_of(states, [&](const Attributes& state) {
+      return state.mode != states[0].mode || state.uid != states[0].uid || state.gid != states[0].gid ||
+             state.xattrs != states[0].xattrs;
+    });
+  });
 }
 
 bool Trial::mayHaveStandIn(Id id) const {

@@ -91,6 +91,7 @@ class Trial : public Circumstances {
   void noteAboveUnread(Id id);
   bool wasTrue(const Skip& skip) const;
   bool isNewFile(Id id) const;
+  bool hasNewWay(Id file) const;
   bool stirred(Id directory) const;
 
   absl::flat_hash_set<Id> skipped_;

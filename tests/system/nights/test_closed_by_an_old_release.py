@@ -80,3 +80,17 @@ def test_one_that_cannot_be_read_stays_listed_until_it_can(old, tree, tmp_path):
     old.prefix = []
     file.chmod(FILE_MODE)
     assert_is_mended(old, "ext4-moved", tmp_path, tree)
+
+
+def test_its_copy_stays_listed_under_an_unreadable_file_that_inherits_it(old, tree, tmp_path):
+    file = tree / "project/d0/f8"
+    owner = file.stat()
+    os.chown(write(file.with_name("draft"), b"new", 0o600), owner.st_uid, owner.st_gid)
+    file.with_name("draft").rename(file)
+    old.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    for _ in range(2):
+        old.backup(tree, "--name", "ext4-moved", *ONE, code=3)
+        assert closed_paths(old, "ext4-moved") == {str(file.relative_to(tree))}
+    old.prefix = []
+    old.backup(tree, "--name", "ext4-moved", *ONE)
+    assert not closed_paths(old, "ext4-moved")

@@ -160,6 +160,7 @@ def test_only_what_was_written_may_be_held_back_and_nothing_may_be_closed(repo, 
         (project / "written").write_text("secret")
         (project / "made").open("x").close()
         (project / "directory").mkdir()
+        (root / "made in the open").open("x").close()
     repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
     ids = {line["path"].rpartition("/")[2]: line["id"] for line in repo.json("ls", "-R", "latest")}
 
@@ -167,7 +168,7 @@ def test_only_what_was_written_may_be_held_back_and_nothing_may_be_closed(repo, 
         env = {**repo.env, "LIE": lie, "LIE_ABOUT": about}
         return findings(simfs("judge", filesystem, "--from", start, "--sheaf", LIAR, env=env, code=None).summary)
 
-    for name in ("idle", "opened", "moved", "directory"):
+    for name in ("idle", "opened", "moved", "directory", "made in the open"):
         assert caught("busy", ids[name]) == {"excuse"}, name
     for name in ("written", "made"):
         assert caught("busy", ids[name]) == set(), name
