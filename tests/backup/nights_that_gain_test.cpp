@@ -85,7 +85,7 @@ TEST(NightsThatGain, MissNoNameIfAListingGetsAnotherOrderBetweenThem) {
   }
 }
 
-// A known issue, so this is expected to fail: each change makes the listing begin anew.
+// A stated limit, so this is expected to fail: each change makes the listing begin anew.
 TEST(NightsThatGain, EndThoughSuchADirectoryChangesEveryDay) {
   uint64_t pending = 1;
   onSite(1, {.cookies = Cookies::kSaved, .page_entries = 1, .width = 1},

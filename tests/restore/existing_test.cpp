@@ -253,7 +253,7 @@ TEST(RestoreInto, ATaskThatWakesAfterTheEndMakesNoDirectory) {
                     });
 }
 
-// A known issue, so this is expected to fail. The task is paused in each of its first calls in turn.
+// A stated limit, so this is expected to fail. The task is paused in each of its first calls in turn.
 TEST(RestoreInto, ACallThatIsUnderWayAtTheEndMakesNoDirectory) {
   size_t late_directories = 0;
   for (int paused_call = 1; paused_call <= 5; ++paused_call) {

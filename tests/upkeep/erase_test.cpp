@@ -309,7 +309,7 @@ TEST(Erase, AndAHoldDoNotBothWinWhileListingsLag) {
   }
 }
 
-// A known issue: neither waits for the listings.
+// A stated limit, so this is expected to fail: neither waits for the listings.
 TEST(Erase, SeesTheHoldOfARestoreThatHasJustBegun) {
   simulate(0, [] {
     ErasingSite site;

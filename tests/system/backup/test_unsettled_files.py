@@ -119,7 +119,7 @@ def test_one_descriptor_that_ends_too_soon_does_not_shorten_a_file(repo, owned, 
     assert saved(repo, "file") == b"eleven byte"
 
 
-@pytest.mark.xfail(strict=True, reason="stated limit: a change that leaves the whole status as it was is not seen")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a change that leaves the status is unseen")
 def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
     mock, then = owned(Quirky, "lookup-numbers"), (time.time() - 3 * 86400,) * 2
     for text in (b"old", b"new"):

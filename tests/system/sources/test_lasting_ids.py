@@ -51,7 +51,7 @@ def test_an_image_that_stays_mounted_is_not_read_again(repo, owned, tmp_path):
     assert repo.start("backup", image, *FEW, "--max-rate", "64K").wait(0, 60).summary["files_read"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: an image is not known after a new mount")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: an image is not known after a new mount")
 def test_an_image_that_is_mounted_anew_is_not_read_again(repo, owned, tmp_path):
     image = owned(Image, tmp_path / "image", "file", size=MIB)
     repo.backup(image.path, *FEW)
@@ -65,7 +65,7 @@ def test_a_file_of_an_image_that_is_too_large_to_hash_keeps_its_version(repo, ow
     assert [repo.backup(image, *FEW)["files_read"] for _ in range(2)] == [1, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: without lasting ids, links are not told")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: without lasting ids, links are not told")
 def test_hard_links_without_lasting_ids_come_back_linked(repo, owned, tmp_path):
     mock = owned(Quirky, "lookup-numbers")
     os.link(write(mock.shown / "one", b"text"), mock.shown / "two")

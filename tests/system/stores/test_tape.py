@@ -314,7 +314,7 @@ def test_a_bundle_that_is_all_hole_where_there_is_no_tape_fails_the_check(repo, 
     assert repo("check", "--read-data", code=None).code != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only its name tells such a class")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: only its name tells such a class")
 @pytest.mark.parametrize("cold", ["s3"], indirect=True)
 def test_no_read_recalls_from_a_class_with_a_name_of_its_own(cold):
     cold.tape.shown, cold.tape.refusal = {"x-amz-storage-class": "CLOUD"}, (400, "RequestTimeout")

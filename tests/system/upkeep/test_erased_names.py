@@ -220,7 +220,7 @@ def test_a_repetition_by_owner_takes_the_pattern_too(plain, home, pattern, is_de
     assert holders(plain.path) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a backup records all of its patterns")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stated limit: a backup records all of its patterns")
 def test_a_later_backup_records_no_pattern_with_an_erased_name(plain, home):
     back_up(plain, home)
     plain(*ERASE, *BY_PATH)
