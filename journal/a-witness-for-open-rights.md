@@ -75,4 +75,4 @@ The second form closed nothing in the tester's open trees, and passed 4,000 seed
 - A later night of a long rescan closes a directory on its way that has narrowed, and keeps the first rights of one that has widened.
 - A rescan by id that ends without its log, or is cut where the log has a gap, closes each changed file whose saved way the source does not confirm (`relist/unchecked_ways.h`).
 
-`Secrets.*` draws five kinds of source with deadlines, errors, a server that is down and a lost source. If the tree changes only by day, 19 of its 21 kinds keep every secret in 60 seeds. If it changes during the nights, nearly all leak within 400 seeds, and those without a log within fifty. The other two, and twelve of the latter, are expected failures.
+`Secrets.*` draws five kinds of source with deadlines, errors, a server that is down and a lost source. If the tree changes only by day, 19 of its 21 kinds keep every secret in 60 seeds. If it changes during the nights, nearly all leak within 400 seeds, and those without a log within fifty. The other two, and twelve of the latter, were expected failures.

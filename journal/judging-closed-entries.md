@@ -16,6 +16,6 @@ Two of them had been widened after failures that nobody traced, until nearly any
 The lost link, the moved parent and that chain are closings which Sheaf could avoid with more work. They are listed, and the next whole night mends them.
 
 **What it caught.** Within the hour, the stricter judges failed three new rules of the guard that closed too much. They also refuse one fix that is needed:
-for a file that is rewritten as its directory is opened up. That fix waits for its cause to be stated in the judges, and the leak is a known issue.
+for a file that is rewritten as its directory is opened up. That fix waits for its cause to be stated in the judges, and the leak was a known issue.
 
 Storms also read each snapshot's list before they restore it, so a failed `skipped` excuses nothing. And they hold each extract against all earlier nights.

@@ -3,6 +3,7 @@
 A reader of 0.3.0's manual found 23 places where it contradicts itself, and 41 where it promises less than a backup system
 should. Each has a row here, in that reader's order. It is judged from the present pages, tests and fixes' entries, not from a new trial. What is mended only in part
 counts as a known issue, and a test that is named is expected to fail, at least in one of its cases.
+That is how it stood in 0.4.0. Most of those known issues have since been mended, and the rest are [limits](limits-without-a-fix.md).
 
 ## Contradictions
 

@@ -31,4 +31,4 @@ it has saved, and the next run builds on that. That was tried by hand: a run of 
 Publishing such a run with this release was looked at again, and not built. Its parameters, its state, the tasks in its checkpoints and its working tables have all changed since, so it would take a
 second copy of 0.3.0's closing. Reading only its committed rows will not do: which directories are listed in part is known only to the tasks, and a snapshot
 that took those for whole would lose names for good. So `test_its_open_run_is_refused_and_keeps_all_that_it_has` guards what it has saved, and
-`test_what_its_open_run_has_saved_can_be_published` is expected to fail.
+`test_what_its_open_run_has_saved_can_be_published` was expected to fail. It went in 0.7.0, where this is [a limit](limits-without-a-fix.md).

@@ -2,6 +2,7 @@
 
 A reader of 0.5.0's manual found 24 places where it disagreed with itself (X), and 21 caveats that hid a fault (Y). This is how each stands in 0.6.0.
 A known issue is in the README, with a test that is expected to fail, unless it is marked †.
+In 0.7.0, what this page calls open or a known issue is mended, or [a limit](limits-without-a-fix.md).
 
 | | About | Outcome |
 |---|---|---|

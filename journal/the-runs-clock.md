@@ -16,7 +16,7 @@ stood still. So a lead that has met no driver believes its own clock, if that is
 **What it costs.** Idle time and a clock that is ahead look alike. With no driver, a clock that is up to four days ahead dates the snapshot so, and a run that
 stood still for longer is dated that much too early. A clock that is behind never counts.
 Only a third clock could tell the two apart, and neither the ledger nor the store is trusted for one.
-The case `+2d` of the first test below is expected to fail.
+The case `+2d` of the first test below was expected to fail.
 
 **Tests.** `test_a_joiners_clock_does_not_date_the_snapshot`, and `test_a_run_that_join_finishes_later_is_not_dated_before_that`.
 

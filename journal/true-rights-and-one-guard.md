@@ -13,14 +13,9 @@ tar 1.34, rsync 3.5.0 and restic 0.18.1 all restore such a secret readable by ot
 
 ## No whole fix exists
 
-Take a directory D of mode 0755, with a file f.
+Two busy directories above a file can be closed in turn, so that each is open whenever the backup looks. [The checked proof](limits-without-a-fix.md#private-bytes-at-an-open-path) has both histories. A rule that is safe there closes or omits every file below busy directories.
 
-- **A:** a temporary file comes and goes in D. f is written, read by the backup, and written again.
-- **B:** `chmod 700 D`. f is written, read by the backup, and written again. `chmod 755 D`.
-
-Every call gets the same answer, and Lustre logs a new mode as it logs `touch`. In B the saved bytes were never public. A rule that is safe in B closes or omits every busy file.
-
-For an untouched file it is worse. One that is held open, below a directory whose server is down, answers as one that was moved into a home and written under a slow clock. Its true bytes and mode are promised.
+An untouched file that is held open, below a directory whose server is down, answers as one that was moved into a home and written under a slow clock. Its true bytes and mode are promised.
 
 ## The options
 

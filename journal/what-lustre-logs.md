@@ -41,7 +41,7 @@ change between the night's look and its end. Files were covered, since they are 
 
 ## What no client can mend
 
-Each has a test in `test_lustre_mock.py` that is expected to fail.
+Each has a test in `test_lustre_mock.py`. Only the second is still expected to fail, since the rolling rescan now finds such a write.
 
 | Case | Why |
 |---|---|

@@ -10,6 +10,6 @@ Resolving links only if no source matches by spelling would save the wait, but w
 **A wrong step.** The tester's script showed no warning: `answerWithin` gave an empty answer, and not none, for a call that itself returns an optional. Each snapshot would then have cost a wait.
 With that mended, a tester found a source behind a link called not backed up: the wait for another source's sake had ended all resolving. What has answered is now remembered.
 
-**Still open.** If the source's root answers and only its reads hang, a drill still waits, and drills no later source. `--no-compare` avoids it. Drilling the sources in the order of their last drills was weighed: either order can keep the hung one first. No mend was built. `test_a_dead_data_server_keeps_no_other_source_from_its_drill` is expected to fail.
+**Left then, and [mended since](../sources-side-by-side.md).** If the source's root answers and only its reads hang, a drill still waits, and drills no later source. `--no-compare` avoids it. Drilling the sources in the order of their last drills was weighed: either order can keep the hung one first. No mend was built. `test_a_dead_data_server_keeps_no_other_source_from_its_drill` now passes.
 
 **Test.** `test_a_source_that_hangs_is_restored_by_its_path_and_drilled` hung before.

@@ -21,6 +21,6 @@
 
 **Costs.** A marked directory's names are stored once more for a while.
 
-**Still open.** The listing begins anew if the directory changes, if its cookies last only while it is open, as on FUSE, or if its status may come from a cache. With a change log the first could be mended: keep the pages whatever the stamp, and carry the names that the log touches until the listing ends. The log's records for an unseen directory are passed over today.
+**[A limit](../limits-without-a-fix.md).** The listing begins anew if the directory changes, if its cookies last only while it is open, as on FUSE, or if its status may come from a cache. With a change log the first could be mended: keep the pages whatever the stamp, and carry the names that the log touches until the listing ends. The log's records for an unseen directory are passed over today.
 
 **Tests.** `NightsThatGain.EndCompleteThoughOneListingTakesLongerThanANight`, `MissNoNameIfAListingGetsAnotherOrderBetweenThem`, and the expected failure `EndThoughSuchADirectoryChangesEveryDay`.

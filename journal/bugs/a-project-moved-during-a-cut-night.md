@@ -4,7 +4,7 @@
 
 **Cause.** The project dodged the walk, which dropped it. The catch-up met it as a new directory, and closed before it had read it back.
 
-**Open, with a log.** No copy is lost, since `forget` keeps the night before.
+**With a log; mended since.** No copy is lost, since `forget` keeps the night before.
 
 **What failed.** In `backup/keep/last_entries.cpp`, such a directory inherited from itself, as one with a new id does from its path. If not even its new name was looked up, it was
 inherited at the old one, which was pending too. That passed the test below and the sweeps of short nights. But a tester then deleted deep subtrees before a cut rescan, and the audit
@@ -13,7 +13,7 @@ A next try must ask that the root reaches that directory, and should leave out w
 
 Not dropping the directory until the catch-up ends would be wrong: the walk has not seen what changed in it.
 
-**Test.** `MovedInACutNight.ADirectoryThatDodgesTheWalkKeepsItsFiles` is expected to fail. It closes after each number of calls, and 33 of those lack files.
+**Test.** `MovedInACutNight.ADirectoryThatDodgesTheWalkKeepsItsFiles` now passes. It closes after each number of calls, and 33 of those lacked files.
 
 ## Without a log it is fixed
 

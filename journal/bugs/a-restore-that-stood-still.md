@@ -22,4 +22,4 @@ each day would never end. Refusing the second case would break the promise that 
 - After `abort`, the same restore in order of the same snapshot skips the paths that were handed over, and exits 0.
 - The dry run shows as `replace` what the command would keep.
 
-**Tests.** `test_restore_after_a_stop.py`. It also shows that a dry run no longer lists paths that are handed over. `test_restore_known_issues.py` has expected failures for `join` and `abort`.
+**Tests.** `test_restore_after_a_stop.py`. It also shows that a dry run no longer lists paths that are handed over. The expected failures for `join` and `abort` have gone since.

@@ -17,6 +17,6 @@ showed that two overlapping sources then closed, from the second night on, all t
 
 **Tests.** `test_a_source_that_is_given_another_name_opens_nothing` failed in all four ways before. `test_a_backup_by_hand_keeps_a_deleted_file_open` guards the other side.
 
-**Open.** Each other source is followed from the own source's last snapshot. So a file that is saved anew under a second name of the source, and moves under a third, is lost from sight. That needs the snapshots of all
-sources merged by time, which was not tried. `test_a_source_that_is_renamed_twice_opens_nothing` expects the failure. And a file stays open if it is closed and excluded on the very night of the new name. That cannot be told from
+**Left then.** Each other source is followed from the own source's last snapshot. So a file that is saved anew under a second name of the source, and moves under a third, is lost from sight. That needs the snapshots of all
+sources merged by time, which was not tried. `test_a_source_that_is_renamed_twice_opens_nothing` expected the failure, and now passes. And a file stays open if it is closed and excluded on the very night of the new name. That cannot be told from
 a second source that has never looked at it, for which `test_a_shared_mount_heeds_what_another_source_has_seen_closed` demands that it stays open.

@@ -10,6 +10,8 @@ and takes turns with the other slow ones. A tester of that saw it go first once 
 
 **What lost.** Limiting the opening to a share of the night would cancel a policy scan that is merely slow. Calling any turn of over half the night long would cost a sound source every other night beside a backlog.
 
-**What is left.** The first such night is still lost to the later sources, with exit code 4: nothing tells a command that hangs from a slow one. `test_a_list_that_hangs_costs_the_next_source_no_night` is expected to fail. And work for spare time still goes to the end of the night. So several sources that have such work, as after an upgrade, or a backlog, take turns, and each is sure of a snapshot only on its own nights.
+**What is left.** The first such night is still lost to the later sources, with exit code 4: nothing tells a command that hangs from a slow one. And work for spare time still goes to the end of the night. So several sources that have such work, as after an upgrade, or a backlog, take turns, and each is sure of a snapshot only on its own nights.
 
 **Test.** `test_a_source_that_took_the_whole_night_with_nothing_pending_goes_last` failed before. It has the hung command; the work for spare time is in no test.
+
+**Later.** All of that is mended: sources now [run side by side](../sources-side-by-side.md).

@@ -21,9 +21,9 @@ The same rule keeps a write to the heir, in the moment in which that is in sight
 | A file beside it that tells the same | It needs room, a sync, and a clearer that lists it before the late walker's exchange. A name is there with the rename, or not at all. |
 | Moving the old file out, and then the new one in | Readers would find no file for a moment, and after a kill until the restore is resumed. |
 
-**Open.** Without exchanges and links, a rename that keeps the name taken must drop the old file. There the descriptor is still all that keeps it.
+**Left then, and [mended in 0.7.0](replacing-without-links.md).** Without exchanges and links, a rename that keeps the name taken must drop the old file. There the descriptor is still all that keeps it.
 A name of over 150 bytes does not fit into limbo's, so such work always goes beside it.
 
 **Cost.** With exchanges, one more rename and one look for each replaced file, and a reading of xattrs in each look. With links, about fifteen more requests, and an old file of up to 1 MiB is read once unless it has a data version. At first any was read, outside all caps: a tester's 150 MiB on a slow mount took 79 s, against 0.1 s. So a larger one is falsely `kept`, with exit 3, after a kill between its link and its rename. The next restore replaces it.
 
-**Tests.** `test_restore_last_instant.py`. The 15 cases with a write and the three with an xattr failed before, and the one without links is expected to.
+**Tests.** `test_restore_last_instant.py`. The 15 cases with a write and the three with an xattr failed before, and so did the one without links.

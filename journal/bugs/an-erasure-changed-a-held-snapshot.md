@@ -22,7 +22,7 @@ A restore that meets a chosen edition without an entry warns and goes on, so tha
 
 With the same lag, an undisturbed `erase` missed its own finished receipt in the listing, and said that it had been stopped. It now waits for that (`test_a_receipt_that_is_listed_late_is_waited_for`).
 
-**Open.** An erasure can overlook the hold of a restore that began within the lag. That restore fails after the next prune, and can be repeated. `Erase.SeesTheHoldOfARestoreThatHasJustBegun` is expected to fail.
+**[A limit](../limits-without-a-fix.md).** An erasure can overlook the hold of a restore that began within the lag. That restore fails after the next prune, and can be repeated. `Erase.SeesTheHoldOfARestoreThatHasJustBegun` is expected to fail.
 
 **Cost.** Two requests for each hold, and one listing for each edition. On S3, a hold or a new lead that meets a ballot waits 30 s more, and 90 s if that has no vote yet.
 

@@ -16,7 +16,7 @@ That rule was first given to read-only origins too, where it refused a plain fir
 **What is left.** A mount point that no table names and that holds stray files, or that is the place itself and has vanished, looks in every respect like a new place. To refuse those too would
 refuse every first copy of an upgraded repository.
 
-**Tests.** `test_a_copy_that_only_reads_its_origin_fills_no_mount_point`, `test_a_mount_point_with_stray_files…`, and `test_a_copy_that_an_older_release_may_have_made…`, whose last case is expected to fail.
+**Tests.** `test_a_copy_that_only_reads_its_origin_fills_no_mount_point`, `test_a_mount_point_with_stray_files…`, and `test_a_copy_that_an_older_release_may_have_made…`. The last two went when [`copy` stopped making repositories](../copy-makes-no-repository.md), which ended what was left.
 
 A tester of the look at `/etc/fstab` named the mount point there through a symlink, as with `/mnt -> /var/mnt`. Only the resolved place was compared with it, so `copy` filled the disk beneath. The place as typed is
 now compared too; resolving the table's entries could hang on a dead server. `test_a_mount_point_with_stray_files_is_known_by_the_table_of_filesystems[link]` failed before.

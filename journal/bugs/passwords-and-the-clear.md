@@ -13,4 +13,4 @@ itself, or the note is removed.
 **What did not work, and what is left.** An account whose cache has never seen the repository cannot know. Demanding a
 flag for every plain repository would close that, and break each script that uses one.
 
-**Tests.** `tests/system/repository/test_secrecy.py`, in which `test_it_is_also_refused_by_an_account_with_a_new_cache` is expected to fail.
+**Tests.** `tests/system/repository/test_secrecy.py`, in which `test_it_is_also_refused_by_an_account_with_a_new_cache` passes since [a command says what it expects](../a-command-says-what-it-expects.md).

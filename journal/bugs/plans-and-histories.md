@@ -17,7 +17,7 @@ idle prune then left none for `abort`; now the reserve only keeps their folder. 
 starts anew after a stop. A deletion that is already on its way cannot be guarded. A check or a drill writes nothing
 first, so it cannot notice a clone of the disk's blocks, though it notices [files that were put back](readings-over-files-put-back.md). Markers
 would mend that only where the repository can be written, and only for a clone from before the run; that is not done.
-`test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original` is expected to fail.
+`test_a_clone_of_the_disk_does_not_resume_the_reading_of_its_original` passes since [the disk is noted](a-copy-at-the-same-path.md).
 
 **Cost.** Two more reads for each deletion, and one for each copy.
 

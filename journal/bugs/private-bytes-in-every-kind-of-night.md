@@ -40,7 +40,7 @@ Two more of the next 10,000 seeds failed, and were mended likewise. With `SHEAF_
 
 The first marks for links were too wide: `simfs judge` found files closed that had only been born that day, or had lost their other link before the run.
 
-**Still open.** A file that is rewritten late, just before a directory above it comes out or is opened up, shows its earlier bytes. Closing each file that had changed since its reading below such a directory passed the seeds, but is held back until the judges know that cause. While a metadata server is down, its log is missing. A file that moves below a directory which that server has moved to a private place shows at the old path, unless the directory itself can be asked for its parent.
+**Left then.** A file that is rewritten late, just before a directory above it comes out or is opened up, shows its earlier bytes. Closing each file that had changed since its reading below such a directory passed the seeds, but is held back until the judges know that cause. While a metadata server is down, its log is missing. A file that moves below a directory which that server has moved to a private place shows at the old path, unless the directory itself can be asked for its parent.
 
 **Four more,** which a tester of the core found, took no race.
 

@@ -18,7 +18,7 @@ A walker now keeps the hashes of the file's pieces, once their whole matches the
 was not settled (`CaptureRequest::last_version`). Each is read on one more night.
 
 What is left is a source's first run, and the nights that finish it. There a server that is days behind answers every call as one that has been idle for so long. To be right in both, a run must take each file for young that is the newest
-so far, and that is all of a tree which was copied in in the order of the walk, or of any tree without true ctimes. The second night would be another full one. `test_a_young_file_of_a_server_that_is_days_behind_is_read_again[0]` is expected to fail.
+so far, and that is all of a tree which was copied in in the order of the walk, or of any tree without true ctimes. The second night would be another full one. `test_a_young_file_of_a_server_that_is_days_behind_is_read_again[0]` was expected to fail, and now passes.
 
 **Left.** Files that are a day old and unchanged get no pause on an unknown filesystem. A writer that stalls: see [torn copies](../torn-copies.md#a-writer-that-stalls-for-longer).
 
