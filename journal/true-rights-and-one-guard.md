@@ -49,6 +49,8 @@ Closing stopped 70% of the leaking nights, and spoilt five nights for each that 
 
 **Its cost follows late writes.** The suspects have a table of their own, and without one the stage is skipped. The trial took about two lookups for each suspect, plus uncached ancestors: 607 to 2,400 for 300 files, and 6,222 for 3,000.
 
+**Each directory is looked up once in a task.** At first each written file climbed by itself through every place that its directories had had during the run. The frantic seeds showed it: some took 4 to 5 s of CPU where most take under 0.1, and 1,000 seeds of `Churn.KeepsThePromises` took over 500 s. A job that moves many files into one new directory would have cost a call to the source for each. `Guard::passageOf` keeps what it has found.
+
 ### The first second
 
 Times are whole seconds. If the first cut shares one with the run's start, a write after the cut looks like one before the run.

@@ -80,10 +80,10 @@ TEST_P(WithoutRule, DISABLED_FailsInSomeSeeds) { EXPECT_GT(sweep(Hazards::kNone,
 INSTANTIATE_TEST_SUITE_P(Churn, WithoutRule,
                          testing::Values(Omission{"TwoCuts", ChurnRule::kTwoCuts, 1215},
                                          Omission{"RecheckOldRows", ChurnRule::kRecheckOldRows, 1004},
-                                         Omission{"CarryOver", ChurnRule::kCarryOver, 1061},
+                                         Omission{"CarryOver", ChurnRule::kCarryOver, 1097},
                                          Omission{"FollowDepartures", ChurnRule::kFollowDepartures, 3},
-                                         Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 435},
-                                         Omission{"DoubtMovedDirectories", ChurnRule::kDoubtMovedDirectories, 96}),
+                                         Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 457},
+                                         Omission{"DoubtMovedDirectories", ChurnRule::kDoubtMovedDirectories, 114}),
                          [](const auto& test) { return test.param.name; });
 
 // A cache tag's note on a directory covered up its error.

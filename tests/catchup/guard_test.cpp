@@ -289,6 +289,32 @@ TEST(Guard, WhatIsBornInADirectoryAfterThatHasLeftHasNoContents) {
   });
 }
 
+TEST(Guard, ItAsksOnceAboutADirectoryThatManyFilesHaveMovedTo) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    const ObjectId from = scene.mkdir(kRoot, "from");
+    const std::vector<ObjectId> files = scene.fill(from, 40);
+    sleepFor(1h);
+    scene.night(BackupMode::kFull);
+    for (const ObjectId file : files) filesystem.write(file);
+    sleepFor(1h);
+    bool guards = false;
+    scene.before_stage = [&, moved = false](const Stage& stage) mutable {
+      guards = decode<BackupState>(stage.state).cursor.row == "catch-up/guard";
+      if (stage.name != "refreshing" || std::exchange(moved, true)) return;
+      const ObjectId to = scene.mkdir(kRoot, "to");
+      for (size_t i = 0; i < files.size(); ++i) {
+        filesystem.rename({from, std::to_string(i)}, {to, std::to_string(i)});
+        filesystem.write(files[i]);
+      }
+    };
+    size_t calls = 0;
+    filesystem.before_call = [&](std::string_view) { calls += guards ? 1 : 0; };
+    scene.night(BackupMode::kLog);
+    EXPECT_GT(calls, 0);
+    EXPECT_LT(calls, files.size() / 2);
+  });
+}
+
 TEST(Guard, ItHasNoStageInANightWithoutLateWrites) {
   play([](Scene& scene, MemoryFilesystem&) {
     Project project(scene, false);
