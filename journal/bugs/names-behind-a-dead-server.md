@@ -49,3 +49,7 @@ Seasons of healthy nights, with churn, errors, deadlines, lists and whole second
 **Left.** A first backup, and a mount on which every directory that lacks names has changed while its size tells nothing, give no evidence. Neither does a union that is crossed, or that loses under 2%.
 
 **Tests:** `DeniedNames.*` in `backup_test`, and `test_absent_disks.py`.
+
+## A quota is not the pool's size
+
+The size was first taken at the source's root. On a real GlusterFS, a directory with a quota shows the quota as the size: 100 MiB on a volume of 256. So a new quota made each night with a deletion `partial`, and a standing one would have hidden a lost brick. A pool is now measured at the top of its mount. A quota on that top itself still counts as the size.

@@ -113,6 +113,14 @@ std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
   return parts.traits().local ? openFanotifyLog(root, parts.volume) : nullptr;
 }
 
+// A pool is measured at its top, since a directory with a quota shows that as the size.
+uint64_t capacityOf(const Volume& volume, const Node& root, bool is_pool) {
+  const Node top = is_pool ? Node(::open(volume.mount().point.c_str(), O_PATH | O_CLOEXEC), O_PATH) : Node();
+  const Node& measured = top && top.mountId() == volume.mount().id ? top : root;
+  struct statfs about{};
+  return ::fstatfs(measured.fd(), &about) == 0 ? about.f_blocks * about.f_frsize : 0;
+}
+
 void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   const Traits& traits = parts.traits();
   // The roots of all such filesystems have one id.
@@ -132,8 +140,7 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   info.trust.all_xattrs &= !hidesXattrs(parts.volume, root);
   info.root_is_frozen = parts.versions->trust() == Trust::Versions::kFrozen;
   if (one_root) info.birth = birthOf(parts.volume, root);
-  if (struct statfs about; (traits.handles == Traits::kFuse || !traits.known) && ::fstatfs(root.fd(), &about) == 0)
-    info.capacity = about.f_blocks * about.f_frsize;
+  if (traits.handles == Traits::kFuse || !traits.known) info.capacity = capacityOf(parts.volume, root, traits.pool);
   info.is_pool = traits.pool;
   const std::string& device = mount.device;
   if (const size_t colon = device.rfind(':'); colon != std::string::npos) info.server = device.substr(0, colon);

@@ -30,6 +30,7 @@
 //   unread          such a directory opens, but listing it finds nothing
 //   outage          while FOLDER.down exists, such a name is neither listed nor found
 //   shrinks         the filesystem is then a third smaller
+//   quota           a directory that has a file .quota shows a tenth of the size, whatever is down
 //   union           it has the type of mergerfs, and directories' times never move
 //   listed-numbers  with stable-ids: listings show other inode numbers for files than their statuses do
 //   top-is-1        its top has the inode number 1
@@ -257,9 +258,10 @@ int main(int count, char** words) {
     return quirks.contains("no-xattrs") && path[1] != '\0' ? -EACCES : 0;
   };
   if (quirks.contains("xattrs")) operations.getxattr = [](const char*, const char*, char*, size_t) { return -ENODATA; };
-  operations.statfs = [](const char*, struct statvfs* about) {
+  operations.statfs = [](const char* path, struct statvfs* about) {
     *about = {.f_bsize = 512, .f_frsize = 512, .f_namemax = 255};
     if (quirks.contains("shrinks")) about->f_blocks = isDown() ? 2000 : 3000;
+    if (quirks.contains("quota") && std::filesystem::exists(below(path) + "/.quota")) about->f_blocks = 300;
     return 0;
   };
   std::string foreground = "-f";

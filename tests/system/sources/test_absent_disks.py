@@ -92,3 +92,16 @@ def test_a_pool_that_has_shrunk_is_doubted_though_every_directory_has_changed(re
     for directory in ("quiet", "busy"):
         (mock.shown / directory).touch()
     assert repo.backup(mock.path, *FEW, code=3)["files"] == 9
+
+
+def test_a_quota_on_the_source_neither_shows_nor_hides_a_lost_server(repo, owned):
+    mock = owned(Quirky, "outage", "stable-ids", "shrinks", "quota")
+    site, source = mock.shown / "site", (mock.path / "site", *FEW)
+    for name in ("odd", "goes", "stays"):
+        write(site / name, name.encode())
+    repo.backup(*source)
+    (site / "goes").rename(site / ".quota")
+    assert repo.backup(*source)["files"] == 3
+    write(mock.folder / "shown.down")
+    site.touch()
+    assert repo.backup(*source, code=3)["files"] == 3
