@@ -34,5 +34,5 @@ written. The [manual](../docs/README.md) tells how they stand today.
 - **Measurements:** [costs by stage](costs-by-stage.md), [baseline](baseline.md), [figures of 0.2.0](figures-of-0.2.0.md), [figures before 0.5.0](figures-before-0.5.0.md), [walk cost](walk-cost.md), [churn cost](churn-cost.md), [restore speed](restore-speed.md), [cost of the fixes](cost-of-the-fixes.md), [scale](scale.md), [the full-size runs](full-size.md), [peers](peers.md)
 - **Testing:** [simfs state](simfs-state.md), [simfs cost](simfs-cost.md), [judging a run](judging-a-run.md), [testing mounts](testing-mounts.md), [fault check](fault-check.md), [seasons](seasons.md), [storms](storms.md), [eased checks](eased-checks.md), [promises settled](promises-settled.md), [quicker tests](quicker-tests.md), [a clock for system tests](a-clock-for-system-tests.md), [judging closed entries](judging-closed-entries.md), [the manual against itself](the-manual-against-itself.md)
 - **Claims on evidence:** [lineage](lineage.md), [one plan for forget](one-plan-for-forget.md), [what pending owes](what-pending-owes.md), [the saved way](the-saved-way.md), [trails of erasures](trails-of-erasures.md), [sifted pulls](sifted-pulls.md), [vanished projects](vanished-projects.md), [checks that changed for 0.6.0](checks-that-changed-for-0.6.0.md), [the cost of 0.6.0](cost-of-0.6.0.md)
-- **Rules in place of guards:** [true rights, and one guard](true-rights-and-one-guard.md), [judges without `closed`](judges-without-closed.md), [all machines map ids alike](all-machines-map-ids-alike.md), [what moves beneath a mount has left](what-moves-beneath-a-mount-has-left.md), [names behind a dead server](bugs/names-behind-a-dead-server.md), [unlisted attributes](unlisted-attributes.md)
+- **Rules in place of guards:** [true rights, and one guard](true-rights-and-one-guard.md), [judges without `closed`](judges-without-closed.md), [all machines map ids alike](all-machines-map-ids-alike.md), [what moves beneath a mount has left](what-moves-beneath-a-mount-has-left.md), [names behind a dead server](bugs/names-behind-a-dead-server.md), [unlisted attributes](unlisted-attributes.md), [limits without a fix](limits-without-a-fix.md), [checks that changed for 0.7.0](checks-that-changed-for-0.7.0.md)
 - **The code and its packages:** [the manual](the-manual.md), [layout](layout.md), [reshaping backup](reshaping-backup.md), [parts and their tables](parts-and-their-tables.md), [portable package](portable-package.md), [older kernels](older-kernels.md)
