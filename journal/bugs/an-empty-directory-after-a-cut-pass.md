@@ -1,10 +1,17 @@
 # A directory was stored empty after a cut pass
 
-**Open, and seen once:** seed 720138 of `tests/mounts`, among 300 new ones. Four replays passed.
+**What showed.** Seed 720138 of `tests/mounts`, once among 300 new ones. Four replays passed. On tmpfs without a log, a rescan of two nights ended `partial` and unproved. It had an empty directory with no line of its own. Its saved files were in `~lost`, so no copy was lost.
 
-**What showed.** On tmpfs without a log, a rescan of two nights ended `partial`, with its root `unproved`. It had an empty directory with no line of its own. Its saved files were in `~lost`, so no copy was lost. The directory that had its name by then was missing.
+**Cause.** A directory that leaves its path between its lookup and its listing loses its entries, and is owed a listing by the passes. If a deadline comes first, all that is left of that debt is a `slipped` note on its name (`runReport`). A night that goes on with the rescan has no passes. For that note it listed the parent, taking only names that are new or unread, and dropped the note. So the directory stayed empty, even if it was back in its place. Release 0.6.0 has the same code.
 
-**What the trace has.** The parent had moved by day. In the first night the directory was found, moved away before it was listed, and another took its name. A deadline cut the pass that owed it a listing, so its name was listed as `slipped` (`runReport` in `relist/losses.cpp`).
-For that line the second night listed the parent (`findOwed` in `night/look.cpp`), but never opened the name. That night also lost a walker, and met a deadline.
+A second way led there, in no release. The seal drops a `slipped` note if the name is in use and a pass has found its directory unchanged. That is so when something further up had moved and come back. The next night then knew of no debt at all.
 
-**Suspected.** An owed listing takes a known name on trust, though the number beside it has changed. **Tried:** about 10,000 such pairs of nights in memory, with the swap and the cut at each call and a quiet second night. None failed.
+**Fix.** `findOwed` also owes a listing to the directory that has a `slipped` name. It is then listed, or gets an `unproved` line if it is not found. The seal keeps the note for as long as the listing is owed.
+
+**Options not taken.**
+- To compare the numbers in the parent's listing was the first guess. It finds a replaced directory, but not one that has come back.
+- To hand the directory on as not looked at (`oweLook`) needs no note. But it keeps open a rescan whose walk has ended, so one removed directory could cost the next night its new rescan.
+
+**Why it was hard to repeat.** About 10,000 pairs of nights in memory had passed, and so did 5,850 more. The second night goes on only if it has a deadline too, and if the first has left something, such as another directory to walk. Otherwise a new rescan mends all. With both, two of the calls at which the directory can move show it.
+
+**Test.** `MovedInACutNight.ADirectoryThatDodgedItsListingDoesNotPassForAnEmptyOne` failed for a replaced directory, for one that came back by day, and for one that came back for the passes. The last needs both halves of the fix.

@@ -83,6 +83,64 @@ TEST(MovedInACutNight, ADirectoryThatAPassFindsAgainKeepsItsFiles) {
   }
 }
 
+// A directory leaves its path between its lookup and its listing. The night closes before a pass has listed it.
+struct Dodge {
+  enum Then { kIsReplaced, kComesBackByDay, kComesBackForThePasses } then;
+  uint64_t moves_at = 0;
+  uint64_t closes_after = 0;  // calls, from the move or from the start of the passes
+};
+
+// Returns whether that night has stored it empty. The next goes on with the rescan.
+bool dodgeListing(const Dodge& dodge) {
+  bool emptied = false;
+  onSite(1, {.logged = false, .width = 1, .lists_ids = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const ObjectId user = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 0), "user"}, 0);
+    makeFiles(filesystem, {makeFiles(filesystem, {user, "walked last"}, 0), "below"}, 1);
+    const ObjectId project = makeFiles(filesystem, {user, "project"}, 2);
+    sleepFor(1h);
+    // A first backup goes on even if its walk has ended.
+    const bool in_passes = dodge.then == Dodge::kComesBackForThePasses;
+    if (!in_passes) backUp(site);
+    sleepFor(1h);
+    const Place from = in_passes ? Place{kRoot, "home"} : Place{user, "project"};
+    const Place away{MemoryFilesystem::kTop, "away"};
+    Night night(site, {.begin = 10000});
+    uint64_t calls = 0;
+    const SnapshotInfo first = night.run([&] {
+      if (night.calls() == dodge.moves_at) {
+        filesystem.rename(from, away);
+        if (dodge.then == Dodge::kIsReplaced) makeFiles(filesystem, from, 1);
+      }
+      if (night.calls() < dodge.moves_at || (in_passes && !night.row.starts_with("relist"))) return;
+      if (in_passes && filesystem.at(away)) filesystem.rename(away, from);
+      if (calls++ == dodge.closes_after) in_passes ? night.closeNow() : night.beginClosing();
+    });
+    const auto is_empty = [&](const SnapshotRows& rows) {
+      return rows.at({"home", "user", "project"}) == project && !rows.at({"home", "user", "project", "0"});
+    };
+    const SnapshotRows cut(site.repository, first);
+    emptied = is_empty(cut) && std::ranges::count(cut.notes, project, &Note::id) == 0;
+    if (!emptied) return;
+    if (dodge.then == Dodge::kComesBackByDay) filesystem.rename(away, from);
+    sleepFor(1h);
+    const SnapshotRows rows(site.repository, Night(site, {.begin = 10000}).run([] {}));
+    const bool is_listed = dodge.then == Dodge::kIsReplaced && std::ranges::count(rows.notes, project, &Note::id) > 0;
+    EXPECT_TRUE(!is_empty(rows) || is_listed) << dodge.then << " " << dodge.moves_at << " " << dodge.closes_after;
+  });
+  return emptied;
+}
+
+TEST(MovedInACutNight, ADirectoryThatDodgedItsListingDoesNotPassForAnEmptyOne) {
+  for (const Dodge::Then then : {Dodge::kIsReplaced, Dodge::kComesBackByDay, Dodge::kComesBackForThePasses}) {
+    int emptied = 0;
+    for (uint64_t moves_at = 1; moves_at < 40; ++moves_at) {
+      for (uint64_t calls = 4; calls < 60 && dodgeListing({then, moves_at, calls}); ++calls) ++emptied;
+    }
+    EXPECT_GT(emptied, 0) << then;
+  }
+}
+
 // A rescan by ids lists the inner directory, though the outer one is newly excluded. So one stage drops both.
 TEST(MovedInACutNight, NothingOfANewlyExcludedTreeIsLost) {
   int dropped = 0;
