@@ -8,7 +8,7 @@ namespace sheaf {
 BackupRows fetchingTops() {
   return {
     {.id = "seal/tops", .shown = "seal", .due = hasScatteredTops, .reads = {kNewSumsTable},
-     .consults = {kCatalog, kNotesTable}, .writes = {kTopSumsTable}, .plan = planFetchingTops},
+     .consults = {kCatalog, kNotesTable, kStirsTable}, .writes = {kTopSumsTable}, .plan = planFetchingTops},
   };
 }
 // clang-format on
