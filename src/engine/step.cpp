@@ -4,6 +4,7 @@ namespace sheaf {
 
 std::vector<TableId> Step::writtenTables() const {
   std::vector<TableId> ids;
+  ids.reserve(rows_.size() + segments_.size());
   for (const auto& [id, rows] : rows_) ids.push_back(id);
   for (const auto& [id, segments] : segments_) ids.push_back(id);
   return ids;
