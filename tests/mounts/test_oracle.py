@@ -371,6 +371,18 @@ def test_a_rescan_that_goes_on_may_miss_only_a_directory_that_has_moved(scene, p
     assert {fault.kind for fault in faults} == kinds
 
 
+@pytest.mark.parametrize("last_id, verdict, accuses", [
+    ("1", "incomplete", False), ("2", "incomplete", True), ("1", "complete", True)])
+def test_a_cut_night_may_repeat_that_a_directory_was_missed_at_its_new_path(scene, last_id, verdict, accuses):
+    line = {"id": "1", "name": "inner", "path": "a/inner", "reason": "unlisted", "error": False, "errno": errno.ENOENT}
+    scene.next_night()
+    scene.last.snapshot.skipped.append(line | {"id": last_id, "path": "former/inner"})
+    snapshot = scene.judge(scene.look(), verdict=verdict).snapshot
+    snapshot.skipped.append(line)
+    faults = Judgement(scene.tree.night, snapshot, Conditions(), scene.last).faults
+    assert any(fault.kind == "verdict" for fault in faults) == accuses
+
+
 @pytest.mark.parametrize("pending, moves, doubted, kinds", [
     ("a/inner/deep", 1, "a/inner", set()), ("b", 1, "a/inner", {"stale"}),
     ("a/inner/deep", 0, "a/inner", {"stale"}), ("a/inner/deep", 1, "a", {"stale"})])
