@@ -238,7 +238,9 @@ class Checker:
                 if erasure["source"] == source and erasure["began"] < until[repo] for serial in erasure["serials"]}
 
     def told_of(self, snapshot: str, command: str) -> list[Line] | None:
-        return next(([line for line in asked["lines"] if "path" in line] for asked in self.requests(command)
+        """A storm asks only once, in the repository from which it first restores the snapshot."""
+        return next(([line for line in asked["lines"] if "path" in line]
+                     for repo in ("origin", "vault") for asked in self.requests(command, repo)
                      if asked["snapshot"] == snapshot and asked["code"] in (0, 3)), None)
 
     def restores(self) -> Iterator[str]:

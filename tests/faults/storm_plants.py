@@ -122,7 +122,9 @@ def drop_a_file_from_the_vault(checker: "Checker") -> None:
 
 @brings("altered")
 def drop_a_file_from_an_inventory(checker: "Checker") -> None:
-    restore_of(checker, lambda asked, snapshot: asked["lock"])
+    compared = {checker.snapshots[asked["snapshot"]]["started"] for line in checker.of["restored"]
+                if not (asked := checker.numbered[line["request"]])["lock"]}
+    restore_of(checker, lambda asked, snapshot: asked["lock"] and snapshot["started"] in compared)
 
 
 @brings("altered")
