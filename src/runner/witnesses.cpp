@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 
+#include <ctime>
 #include <deque>
 #include <filesystem>
 #include <set>
@@ -19,6 +20,8 @@ constexpr size_t kMostListings = 32;
 constexpr size_t kMostFilesInVain = 2;
 // Less than the patience of their caller, so that a slow server leaves a smaller sample, and not none.
 constexpr Duration kLongestSearch = 2s;
+// How far a server's clock may be behind ours.
+constexpr int64_t kSkewSeconds = 600;
 
 class Stopwatch {
  public:
@@ -32,12 +35,14 @@ std::optional<Witness> lookAt(int directory, const std::string& path) {
   struct stat status{};
   if (::fstatat(directory, path.c_str(), &status, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) != 0) return std::nullopt;
   const auto timeOf = [](timespec time) { return Time{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)}; };
-  return Witness{timeOf(status.st_ctim),
-                 status.st_uid,
-                 status.st_gid,
-                 status.st_mode,
-                 /*readable=*/false,
-                 /*has_own_ctime=*/timeOf(status.st_ctim) != timeOf(status.st_mtim)};
+  return Witness{
+      timeOf(status.st_ctim),
+      status.st_uid,
+      status.st_gid,
+      status.st_mode,
+      /*readable=*/false,
+      /*has_own_ctime=*/timeOf(status.st_ctim) != timeOf(status.st_mtim),
+      /*is_young=*/status.st_ctim.tv_nsec == 0 && status.st_ctim.tv_sec >= std::time(nullptr) - kSkewSeconds};
 }
 
 bool mayRead(int directory, const std::string& path) {

@@ -17,6 +17,7 @@ struct Witness {
   uint32_t mode = 0;
   bool readable = false;       // though it is closed to others
   bool has_own_ctime = false;  // it differs from the mtime
+  bool is_young = false;       // it is whole seconds, and a further change may fall into the same one
 };
 using Witnesses = std::map<Bytes, Witness>;  // by their paths from the top
 

@@ -77,3 +77,14 @@ def test_large_files_are_read_by_machines_that_show_them_with_different_owners(r
     joiner.wait()
     for file in files:
         assert repo("dump", "latest", file.relative_to(mount.shown), code=None).out == file.read_bytes()
+
+
+def test_a_chgrp_in_the_second_of_the_last_change_does_not_stop_a_resume(repo, owned):
+    mount = owned(Quirky, "whole-seconds")
+    os.chown(file := write(mount.shown / "a/diary"), 0, 1042)
+    os.utime(file, (1, 1))
+    stop_early(repo, "backup", mount.path)
+    mount.stop()
+    mount.quirks = ("whole-seconds", "other-group-1042")  # as such a chgrp shows
+    mount.mount()
+    assert "resuming" in repo("backup", mount.path, *ONE).stderr
