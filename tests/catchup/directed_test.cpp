@@ -4,6 +4,7 @@
 
 #include "backup/catchup/tasks.h"
 #include "catchup/scene.h"
+#include "format/lack.h"
 
 namespace sheaf {
 namespace {
@@ -476,6 +477,18 @@ TEST(CatchUp, ARescanFindsWhatLeftAnUnreadableDirectoryDuringAGap) {
     scene.night(BackupMode::kLog, Verdict::kPartial);
     fs.failing = [](ObjectId) { return false; };
     EXPECT_EQ(scene.rows(BackupMode::kLog).at({"a", "b", "moved", "file"}), file);
+  });
+}
+
+TEST(CatchUp, DoesNotBlameTheRepositoryForAFileThatKillsItsWalkers) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId file = scene.create(kRoot, "file");
+    scene.night(BackupMode::kFull);
+    fs.write(file);
+    scene.deadly = [](const Task& task) { return task.kind == static_cast<uint8_t>(BackupTask::kCapture); };
+    const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
+    ASSERT_EQ(rows.notes.size(), 1);
+    EXPECT_EQ(lackOf(rows.notes[0]).word, "unreadable");
   });
 }
 
