@@ -95,6 +95,23 @@ TEST(Guard, AFileThatIsWrittenBehindAPrivateDirectoryKeepsItsLastVersion) {
 void hide(Project& project) { project.moveTo(project.closed); }
 
 // Damage is reported by id. So a damaged copy may stay under its own id, as for any file that cannot be read.
+TEST(Guard, SoDoesOneWhoseSecondReadingFails) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    scene.parameters.rescan_seconds = 1;
+    scene.before_stage = [&](const Stage& stage) {
+      const std::string row = decode<BackupState>(stage.state).cursor.row;
+      if (row == "catch-up/objects") {
+        project.moveTo(project.closed);
+        filesystem.write(project.file);
+      }
+      if (row == "catch-up/share") filesystem.failing = [&](ObjectId id) { return id == project.file; };
+    };
+    const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
+    EXPECT_TRUE(rows.contents.at(project.file) == project.saved);
+  });
+}
+
 TEST(Guard, ALastVersionThatIsDamagedStaysReportedUntilItIsStoredAgain) {
   for (const bool large : {false, true}) {
     play([&](Scene& scene, MemoryFilesystem&) {
@@ -196,6 +213,21 @@ TEST(Guard, AnOpenOrACloseWithoutAWriteHoldsNothingBack) {
       EXPECT_TRUE(project.isSavedIn(scene.rows(BackupMode::kLog))) << closes;
     });
   }
+}
+
+TEST(Guard, NorDoesOneAfterTheLeadsClockHasJumped) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    Project project(scene, false);
+    filesystem.openForWriting(project.file);
+    filesystem.write(project.file);
+    sleepFor(60s);
+    scene.leads_clock = [behind = 500]() mutable { return Time{wallClock().seconds - std::exchange(behind, 0)}; };
+    scene.during("refreshing", [&] {
+      hide(project);
+      filesystem.close(project.file);
+    });
+    EXPECT_TRUE(project.isSavedIn(scene.rows(BackupMode::kLog)));
+  });
 }
 
 TEST(Guard, AWriteInTheRunsFirstSecondShowsWhateverTheServersClock) {

@@ -90,7 +90,7 @@ MemorySite::Night MemorySite::backUp() {
   const Oracle oracle(filesystem, parameters.excludes);
   const std::unique_ptr<Source> source = make_source(filesystem);
   SegmentCache cache(*store, repository.sealer());
-  Services services{randomName(), repository.sealer(), cache};
+  Services services{randomName(), repository.sealer(), cache, leads_clock};
   parameters.started = wallClock();
   const std::unique_ptr<Program> backup = makeBackup(repository, *source, parameters, services, omitted_rule);
   Night night;

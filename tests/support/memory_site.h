@@ -36,6 +36,7 @@ class MemorySite {
   // Whether a task counts as having killed its walkers, so that it is salvaged and not run.
   std::function<bool(const Task&)> deadly = [](const Task&) { return false; };
   std::function<std::unique_ptr<Source>(MemoryFilesystem&)> make_source = makeMemorySource;
+  std::function<Time()> leads_clock = wallClock;
   // Runs before the tasks of each stage.
   std::function<void(const Stage&)> before_stage = [](const Stage&) {};
 };

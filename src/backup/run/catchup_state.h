@@ -38,6 +38,8 @@ struct CatchUpState {
   Cut last_seen;             // the last snapshot's Handover::log_seen
   uint64_t rules_stamp = 0;  // at the end of the last of the rule_rounds
   Cut ahead;                 // the logs' ends in the run's first second, if it has asked
+  // The run had lasted at least so long at its first cut.
+  int64_t seconds_before_cut = 0;
 
   // Whether the log shows which files are open for writing. One that begins with the run knows no older handle.
   bool knowsHandles() const { return traits.logs_opens && persistent; }
