@@ -39,7 +39,8 @@ std::set<ObjectId> holdersOfExcluded(const SnapshotRows& rows, const ExcludeRule
 
 TEST(UnsureRules, UnderMovesExactlyTheDirectoriesWithExcludedEntriesAreListed) {
   size_t listed = 0;
-  std::vector<uint64_t> drawn{4873};  // one moved directory lies in another, and is excluded itself
+  // In the first, one moved directory lies in another, and is excluded itself. The second lists one, as few do.
+  std::vector<uint64_t> drawn{4873, 41};
   std::ranges::copy(seeds(150), std::back_inserter(drawn));
   for (const uint64_t seed : drawn) {
     const MemoryFilesystem::Options options{.logged = seed % 3 == 0};
