@@ -310,8 +310,11 @@ class Site {
     const bool is_late = may_be_late && std::ranges::any_of(archive_.rowsOf(info).notes, [](const Note& note) {
                            return note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno;
                          });
-    const bool cut_short = (info.verdict == Verdict::kIncomplete && parameters.has_deadline) ||
-                           (info.verdict == Verdict::kPartial && (parameters.patience_ms > 0 || is_late));
+    // A rescan that an outage has left without a log may end on a healthy night. checkExcuses() judges each note.
+    const bool ends_unproved = info.newest_time && rescan_lacked_log_ && info.errors + info.out_of_reach == 0;
+    const bool cut_short =
+        (info.verdict == Verdict::kIncomplete && parameters.has_deadline) ||
+        (info.verdict == Verdict::kPartial && (parameters.patience_ms > 0 || is_late || ends_unproved));
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable:{}", describeNotes(info));
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {

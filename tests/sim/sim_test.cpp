@@ -150,6 +150,9 @@ TEST(Simulator, ALookupThatIsCutShortMakesNoBlindPlace) {
   for (const uint64_t seed : {9411074, 9700234, 9701165}) EXPECT_EQ(simulate(nightsWorkload, seed).failure, "") << seed;
 }
 
+// A rescan begins while a metadata server is down, and ends on a healthy night, after directories have changed.
+TEST(Simulator, ARescanThatLackedTheLogMayEndUnproved) { sweep(nightsWorkload, "nights", 1, 71003367); }
+
 TEST(Simulator, OnlyARestoreRecallsAndWithinItsWindow) {
   sweepUntilSeen(tapeWorkload, "tape", 40,
                  {"recall", "recall after expiry", "repeated request", "objects pruned", "first copy", "drill"});
