@@ -77,3 +77,22 @@ and the earlier run was on another machine, so the two do not compare well. The 
 
 The tail was still ASan's. Its build had a lower priority than the C++ tests of the other two builds, so it ended at 762 s, and its tests ran alone for the last two minutes.
 The sharded tests, which go by simulated clocks, now yield to that build. The floor is 900 s.
+
+## Less waiting
+
+For 0.6.0 the whole run took 18 to 28 minutes. The system tests waited for 58% of their time, on 20 workers, and began only after the whole optimised build.
+
+| Change | Gain by itself |
+|---|---|
+| [A clock that events move](a-clock-for-system-tests.md), first, so that more workers bring no flakes | See there |
+| The programs of the system tests are built before all else | They start after 147 s. The C++ tests' build, 2,090 CPU s, is no longer in their way. |
+| 36 workers, the longest tests first, by `tests/durations.txt` | 425 s beside all other parts. Not timed alone. With 20 workers and the old clock they took 829 s, on a busier machine. |
+| TSan neither builds nor runs the suites of the virtual driver | Its tests: 3,540 CPU s at 0.5.0, and 550 now. Its build stays at 1,790. |
+| clang-tidy is a target with dependencies (`tidy.cmake`) | A second run lints only what has changed, of 2,850 CPU s. clang-tidy drops `-MD`, so the preprocessor is asked through `-Wp`. |
+| [The guard](true-rights-and-one-guard.md) looks each directory up once | `Churn.KeepsThePromises`: over 510 CPU s to 89. The slow test was a slow product. |
+
+A fresh clone then took 969 s, with two small builds and some tests beside it, and 25,900 CPU s. So the floor is 810 s. The tail was ASan's again: its build ended at 609 s, and its longest shard took 326 s more. That build now yields least.
+
+**Wrong guess.** One test demanded the word "root" in a message, and passed only because the temporary folder was `pytest-of-root`. Another folder showed it.
+
+**What is left.** Twelve minutes need 3,000 CPU s less. The largest parts are ASan's build and tests (8,400), the system tests (5,200) and the plain builds (4,300). A cap on the seeds under ASan was not taken, since it would drop seeds.

@@ -25,11 +25,11 @@ def ask(owned, private_network, tmp_path):
     servers = Background([*private_network, sys.executable, "-Bc", STORE_AND_PROXY], tmp_path / "servers",
                          {"PYTHONPATH": str(Path(__file__).parents[1])})
 
-    def error(scheme, host, **variables):
+    def error(scheme, host, code=1, **variables):
         store, proxy = wait_until(servers.out.read_text, "the servers").split()
         env = {name: value.format(store=store, proxy=proxy) for name, value in variables.items()}
         env |= {"AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}
-        return owned(Sheaf, f"s3:{scheme}://{host}:{store}/b", env, private_network)("snapshots", code=1).stderr
+        return owned(Sheaf, f"s3:{scheme}://{host}:{store}/b", env, private_network)("snapshots", code=code).stderr
     yield error
     servers.kill()
 
@@ -42,7 +42,9 @@ def test_no_proxy_is_obeyed_in_the_forms_that_sites_write(ask):
     assert "AskedDirectly" in ask("http", "s3.site.test", https_proxy="gate:{proxy}")
 
 
-@pytest.mark.parametrize("scheme, proxy", [("http", "gate:{proxy}"), ("https", "gate:{proxy}"), ("http", "gate:x")])
-def test_an_error_names_the_proxy_and_not_its_password(ask, scheme, proxy):
-    error = ask(scheme, "s3.site.test", no_proxy="site.test:1", **{f"{scheme}_proxy": f"http://me:hush@{proxy}"})
+@pytest.mark.parametrize("scheme, proxy, code", [
+    ("http", "gate:{proxy}", 1), ("https", "gate:{proxy}", 4), ("http", "gate:x", 4)])
+def test_an_error_names_the_proxy_and_not_its_password(ask, scheme, proxy, code):
+    """The first gets a refusal, and the others do not reach the store."""
+    error = ask(scheme, "s3.site.test", code, no_proxy="site.test:1", **{f"{scheme}_proxy": f"http://me:hush@{proxy}"})
     assert "through the proxy gate:" in error and "hush" not in error
