@@ -71,6 +71,29 @@ void addEmptiedOfLost(const SnapshotRows& rows, Places& chosen) {
   }
 }
 
+// By snapshot, the files that have the stored contents and the owner of one of `objects`. A new file that a night could
+// not read has those of the file that it replaced, as its last good version.
+std::map<std::string, std::set<ObjectId>> sharersOf(const RowsById& snapshots, const std::set<ObjectId>& objects) {
+  const auto forEachPiece = [&](const auto& visit) {
+    for (const auto& [id, rows] : snapshots) {
+      for (const auto& [object, pieces] : rows.pieces) {
+        for (const ContentRef& piece : pieces) {
+          if (piece.size > 0) visit(id, object, std::pair(keyOf(piece), rows.records.at(object).attributes.uid));
+        }
+      }
+    }
+  };
+  std::set<std::pair<Bytes, uint32_t>> chosen;
+  forEachPiece([&](const std::string& id, ObjectId object, const auto& piece) {
+    if (objects.contains(snapshots.at(id).originalOf(object))) chosen.insert(piece);
+  });
+  std::map<std::string, std::set<ObjectId>> sharers;
+  forEachPiece([&](const std::string& id, ObjectId object, const auto& piece) {
+    if (chosen.contains(piece)) sharers[id].insert(object);
+  });
+  return sharers;
+}
+
 SnapshotRows without(SnapshotRows rows, const Places& places) {
   for (const Place& place : places) {
     const ObjectId id = rows.names.extract(place).mapped().id;
@@ -220,7 +243,9 @@ ModelledErasure::ModelledErasure(const RowsById& snapshots, const std::vector<By
       }
     }
   }
-  for (const auto& [id, files] : leads.versions) {
+  std::map<std::string, std::set<ObjectId>> versions = sharersOf(snapshots, objects);
+  for (const auto& [id, files] : leads.versions) versions[id].insert(files.begin(), files.end());
+  for (const auto& [id, files] : versions) {
     for (const auto& [place, name] : snapshots.at(id).names) {
       if (!files.contains(name.id) || objects.contains(snapshots.at(id).originalOf(name.id))) continue;
       with_other_names.insert(id);
@@ -313,6 +338,11 @@ SnapshotRows extractOf(const SnapshotRows& rows, ByteView project) {
 
 void requireRows(Repository& repository, const SnapshotInfo& info, const SnapshotRows& expected) {
   const SnapshotRows rows = rowsWithLost(repository, info);
+  for (const auto& [place, name] : expected.names) {
+    if (!rows.names.contains(place))
+      fail(Fault::kFailed, "snapshot {} of {} lacks {:?} in {}", info.id, info.source, place.name,
+           formatId(place.parent));
+  }
   if (rows.names != expected.names || rows.backlinks != expected.backlinks || rows.records != expected.records ||
       rows.contents != expected.contents || rows.originals != expected.originals)
     fail(Fault::kFailed, "snapshot {} of {} has {} names, and not the {} expected", info.id, info.source,
