@@ -96,3 +96,7 @@ A fresh clone then took 969 s, with two small builds and some tests beside it, a
 **Wrong guess.** One test demanded the word "root" in a message, and passed only because the temporary folder was `pytest-of-root`. Another folder showed it.
 
 **What is left.** Twelve minutes need 3,000 CPU s less. The largest parts are ASan's build and tests (8,400), the system tests (5,200) and the plain builds (4,300). A cap on the seeds under ASan was not taken, since it would drop seeds.
+
+## The tail
+
+CI's last minutes were one shard under ASan, with `Restore.LargeDirectoriesAndLinkGroupsSpanBatches`. Giving ASan's build priority gained nothing. A profile showed the cause in the tests' own filesystem: for each new link it asked every earlier link's directory who may reach it. With each directory asked once, the test takes 3 s without ASan, where it took 29.

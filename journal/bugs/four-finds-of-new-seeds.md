@@ -30,6 +30,6 @@
 
 **Found by** seed 71002518 of `simulate nights`. Such a file had the errno that also marks a damaged copy, so `skipped` said that it "was found damaged in the repository". It now has `EOWNERDEAD`, and is `unreadable`. Notes that are already stored keep the wrong word.
 
-In that seed the file was innocent: it waited for a server that was down while 37 walkers were killed. The simulator's oracle knows no salvage, so it objects to the entry under either word. A kill by the kernel for lack of memory and a kill by anybody else are the same signal, so no rule tells the two apart, and the limits say so. The oracle was left as it is: about one seed of `nights` in 5,000 fails for this.
+In that seed the file was innocent: it waited for a server that was down while 37 walkers were killed. The simulator's oracle knows no salvage, so it objects to the entry under either word. A kill by the kernel for lack of memory and a kill by anybody else are the same signal, so we first thought that no rule tells the two apart, and about one seed of `nights` in 5,000 failed for this. But an innocent task is only exposed to so many kills if it waits, and it waits only in an outage. So a kill now counts against a task only while no call has been silent for 15 s. Asking for five times as many kills would only have made the failure rarer. The oracle is unchanged.
 
-**Test.** `CatchUp.DoesNotBlameTheRepositoryForAFileThatKillsItsWalkers`.
+**Test.** `CatchUp.DoesNotBlameTheRepositoryForAFileThatKillsItsWalkers` and `JobTest.KillsCountAgainstATaskUnlessAServerIsDown`.

@@ -11,7 +11,7 @@ inline std::string eraseRunName(const std::string& source) { return "erase-" + s
 
 // For a run that is open, before it reads the source's snapshots; an empty `source` means all. It gives up an open
 // erasure, which has changed nothing, so that one which was interrupted costs no night. Throws Error(kUnavailable)
-// while one publishes.
-void takePrecedence(Workspace& workspace, const std::string& source);
+// while one publishes, or if `own_run` has ended.
+void takePrecedence(Workspace& workspace, const std::string& source, const std::string& own_run);
 
 }  // namespace sheaf

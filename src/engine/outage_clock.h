@@ -30,12 +30,13 @@ class OutageClock {
  public:
   // A call has just been silent, in an outage that is at least so old.
   void note(Duration age = {}) {
-    const Instant before = std::exchange(noted_at_, now());
-    if (before < noted_at_ - kLongestLull) since_ = noted_at_;
+    if (!isOngoing()) since_ = now();
+    noted_at_ = now();
     since_ = std::min(since_, noted_at_ - age);
     if (!order_.others_may_reach) longest_ = std::max(longest_, noted_at_ - since_);
     is_news_ = true;
   }
+  bool isOngoing() const { return noted_at_ >= now() - kLongestLull; }
   Duration longest() const { return longest_; }
   // Of the last outage, up to its last silent call; and how long ago that was.
   Duration present() const { return noted_at_ == Instant::min() ? Duration() : noted_at_ - since_; }

@@ -7,7 +7,8 @@
 namespace sheaf {
 namespace {
 
-// A crash is likely the task's fault. A kill may be, through lack of memory, but mostly is not.
+// A crash is likely the task's fault. A kill may be, through lack of memory, but mostly is not. During an
+// outage it tells nothing, since an innocent task then waits for as long as the kills go on.
 constexpr unsigned kCrashBlame = 5;
 constexpr unsigned kKillBlame = 1;
 // Walkers begin to isolate tasks at this much, and a task is salvaged.
@@ -231,7 +232,7 @@ void WalkerConnection::reclaimTasks(End end, bool crashed) {
     // Only a walker that got nothing done can be held up by the same slow work again.
     if (!productive_ && patience_ > kWalkerSilence) state_.reachability.noteHang("walkers keep getting stuck");
     if (!productive_) patience_ *= 2;
-  } else if (end == End::kDied && busy() && !unreachable_) {
+  } else if (end == End::kDied && busy() && !unreachable_ && (crashed || !state_.reachability.outages().isOngoing())) {
     const unsigned blame = crashed ? kCrashBlame : kKillBlame;
     (crashed ? crash_blame_ : kill_blame_) += blame;
     if (const auto task = tasks_.find(running_alone_); task != tasks_.end()) {

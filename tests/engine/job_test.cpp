@@ -25,10 +25,12 @@ struct Numbers {
   bool forbids_zero = false;  // once it winds down, a task that waits at that number holds it up
 };
 
-struct Crash {};
+struct Crash {
+  bool is_kill = false;
+};
 
 // Called for each number.
-using Probe = std::function<void(uint64_t)>;
+using Probe = std::function<void(Services&, uint64_t)>;
 
 class Counting : public Program {
  public:
@@ -45,12 +47,13 @@ class Counting : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
-    return std::make_unique<Counter>(probe_, all_.forbids_zero);
+    return std::make_unique<Counter>(std::bind_front(probe_, std::ref(services_)), all_.forbids_zero);
   }
 
  private:
   struct Counter : Worker {
-    Counter(Probe probe, bool forbids_zero) : probe(std::move(probe)), forbids_zero(forbids_zero) {}
+    Counter(std::function<void(uint64_t)> probe, bool forbids_zero)
+        : probe(std::move(probe)), forbids_zero(forbids_zero) {}
     bool isHeldUp() const override { return forbids_zero && is_at_zero; }
     size_t width() const override { return 2; }
 
@@ -76,7 +79,7 @@ class Counting : public Program {
       step.spawn(makeTask(0, Numbers{from, (from + to) / 2}));
     }
 
-    Probe probe;
+    std::function<void(uint64_t)> probe;
     bool forbids_zero;
     bool is_at_zero = false;
   };
@@ -142,8 +145,8 @@ class FiberWalker : public Process {
     fiber_.spawn([this, body, theirs = std::shared_ptr(socketStream(Descriptor(ends[1])))] {
       try {
         body(*theirs);
-      } catch (const Crash&) {
-        crashed_ = true;
+      } catch (const Crash& crash) {
+        crashed_ = !crash.is_kill;
       }
     });
   }
@@ -166,20 +169,22 @@ class JobTest : public testing::Test, public Host {
         Signal().wait();
       }
       Signal crash;
-      const Probe probe = [&](uint64_t number) {
+      const Probe probe = [&](Services& services, uint64_t number) {
+        if (has_outage_) services.outages->note();
         notified_.await([this] { return !gate_closed_; });
         if (number == 0) sleepFor(std::exchange(first_task_, {}));
         if (crawls) {
           ++crawled_;
           sleepFor(5ms);
         }
-        if (number != poison_) return;
+        if (number != poison_ || kills_left_ == 0) return;
+        if (kills_left_) --*kills_left_;
         crash.notifyAll();
         Signal().wait();
       };
       race({[&] {
               crash.wait();
-              throw Crash{};
+              throw Crash{kills_left_.has_value()};
             },
             [&] { runWalker(daemon, *store_, sealer_, factory(probe)); }});
     });
@@ -225,6 +230,8 @@ class JobTest : public testing::Test, public Host {
   bool new_walkers_crawl_ = false;
   uint64_t crawled_ = 0;  // the numbers that those have counted
   std::optional<uint64_t> poison_;
+  std::optional<int> kills_left_;  // if set, the poison gets its walkers killed, and they do not crash
+  bool has_outage_ = false;
   bool gate_closed_ = false;  // no task ends
   Duration first_task_{};     // the first time that it runs
   ProgramFactory factory_ = factory({});
@@ -296,6 +303,20 @@ TEST_F(JobTest, TaskThatKillsWalkersIsHalvedDownToItsEntry) {
     const Counters counters = finish(1);
     EXPECT_EQ(counter(counters, "salvaged"), 777U);
     EXPECT_EQ(counter(counters, "files"), kNumbers - 1);
+  });
+}
+
+TEST_F(JobTest, KillsCountAgainstATaskUnlessAServerIsDown) {
+  all_.to = 64;
+  poison_ = 7;
+  runFibers([&] {
+    for (const bool has_outage : {false, true}) {
+      has_outage_ = has_outage;
+      kills_left_ = 250;
+      const Counters counters = finish(1);
+      EXPECT_EQ(counter(counters, "salvaged"), has_outage ? 0U : 7U);
+      EXPECT_EQ(counter(counters, "files"), has_outage ? 64U : 63U);
+    }
   });
 }
 

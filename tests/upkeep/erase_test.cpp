@@ -379,6 +379,19 @@ TEST(Erase, IsNotCalledPrunedWhileALostRunMayStillPublish) {
   });
 }
 
+TEST(Erase, IsGivenUpOnlyForARunThatIsStillOpen) {
+  runFibers([] {
+    ErasingSite site;
+    const std::string ended = openRun(site.workspace, "backup-home", "backup", "").id;
+    abortRun(site.workspace, "backup-home");
+    openRun(site.workspace, "erase-home", kEraseKind, "");
+    EXPECT_FALSE(tolerate(Fault::kUnavailable, [&] { takePrecedence(site.workspace, "home", ended); }));
+    EXPECT_TRUE(findRun(site.workspace, "erase-home")->live());
+    takePrecedence(site.workspace, "home", openRun(site.workspace, "backup-home", "backup", "").id);
+    EXPECT_FALSE(findRun(site.workspace, "erase-home")->live());
+  });
+}
+
 TEST(Extract, ThatIsGivenUpAtAnyCallLeavesNothingAfterAPrune) {
   sweep([](ErasingSite& site, uint64_t call) {
     ExtractParameters parameters{"home", "home.long", {"/p"}};

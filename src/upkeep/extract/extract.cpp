@@ -26,7 +26,7 @@ class Extract final : public filter::Filter {
 
   void begin(State& state) override {
     Workspace workspace = workspaceOf(repository);
-    takePrecedence(workspace, parameters_.source);
+    takePrecedence(workspace, parameters_.source, services.run);
     const std::vector<SnapshotInfo> heads = repository.heads();
     std::vector<Listed> listing = repository.listingUpTo(heads);
     const ExtractSeries series(heads, listing, parameters_.source, parameters_.into);
