@@ -64,11 +64,11 @@ class Auditor {
   static bool runs(const Task& task);
   // Writes only to kParentsTable.
   void run(const Task& task, Step& step, const AuditHooks& hooks);
-
- private:
+  // For a caller that cuts the tables itself, in place of tasks() and run(). It must keep each object's rows together.
   void auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks);
   void auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks);
 
+ private:
   std::optional<ObjectId> newParent(ObjectId directory);
 
   SegmentCache& cache_;

@@ -3,6 +3,7 @@
 #include "base/budget.h"
 #include "base/retry.h"
 #include "repository/twins.h"
+#include "store/side_by_side.h"
 #include "table/lists.h"
 #include "table/roll.h"
 
@@ -13,20 +14,6 @@ constexpr size_t kCopiesAtOnce = 12;
 constexpr size_t kRemovalsAtOnce = 1000;
 
 }  // namespace
-
-bool writeTwin(Store& store, const Segment& segment) {
-  const auto copy = [&] {
-    store.put(twinKey(segment.object), store.getRange(segment.object, 0, segment.objectSize()));
-  };
-  try {
-    copy();
-    return true;
-  } catch (const Error& error) {
-    const Fault fault = error.fault();
-    if (fault != Fault::kNotFound && fault != Fault::kDamaged && fault != Fault::kUnreadable) throw;
-    return false;
-  }
-}
 
 void completeSegments(Store& store, Sealer& sealer, const Snapshot& snapshot) {
   Roll roll(store);
@@ -60,12 +47,18 @@ void removeUnnamedSegments(Store& store, Sealer& sealer, const Snapshot& publish
   // The snapshot may have been forgotten and pruned since.
   if (!tolerate(Fault::kDamaged, collect)) return;
   named.close();
-  std::vector<std::string> unused;
-  store.list(stored::kSegments.folder(run), [&](const Store::Entry& entry) {
-    if (!named.contains(entry.key)) unused.push_back(entry.key);
-    if (unused.size() == kRemovalsAtOnce) store.remove(std::exchange(unused, {}));
-  });
-  store.remove(unused);
+  const auto sweep = [&](const std::string& folder) {
+    std::vector<std::string> unused;
+    store.list(folder, [&](const Store::Entry& entry) {
+      if (!named.contains(firstKey(entry.key))) unused.push_back(entry.key);
+      if (unused.size() == kRemovalsAtOnce) store.remove(std::exchange(unused, {}));
+    });
+    store.remove(unused);
+  };
+  const std::string folder = stored::kSegments.folder(run);
+  // A first backup writes twins before it knows that its catalog needs no repair.
+  if (published.info.mode != BackupMode::kFull) return sweep(folder);
+  sideBySide(store, [&] { sweep(folder); }, [&] { sweep(twinKey(folder)); });
 }
 
 }  // namespace sheaf

@@ -12,9 +12,6 @@ namespace sheaf {
 // do not show. Throws Error(kDamaged) if one is missing.
 void completeSegments(Store& store, Sealer& sealer, const Snapshot& snapshot);
 
-// For a segment or list that is likely to have none yet. False if it is not whole, or its twin cannot be written.
-bool writeTwin(Store& store, const Segment& segment);
-
 // Removes what the snapshot's own run has written to its tables, and the manifest does not name.
 void removeUnnamedSegments(Store& store, Sealer& sealer, const Snapshot& published);
 

@@ -21,6 +21,10 @@ class SegmentCache {
   // Waits until this thread has room for reading a piece of `table` (see pieceWork) with scanWhole().
   Budget::Lease holdPiece(const Table& table, uint64_t piece);
 
+  // Readers take the segment's bytes from these, with no request, for as long as the result lives. It must not outlive
+  // the cache.
+  std::shared_ptr<const Bytes> hold(const std::string& object, Bytes stored);
+
   // For tests. From now on, each reader names its segments at its first scan.
   void watchReads(std::function<void(const Segment&)> watcher);
 

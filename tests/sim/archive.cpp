@@ -1,9 +1,11 @@
 #include "sim/archive.h"
 
+#include "base/retry.h"
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "restore/preview.h"
 #include "restore/recall.h"
+#include "table/lists.h"
 #include "upkeep/check/records.h"
 #include "upkeep/copy/admission.h"
 #include "upkeep/copy/copy.h"
@@ -68,6 +70,15 @@ void Archive::recall(const RestoreParameters& parameters) {
 }
 
 void Archive::note(const SnapshotInfo& info) { rows_.emplace(info.id, SnapshotRows(cluster_.truth, info)); }
+
+void Archive::requireTwins(const SnapshotInfo& info) const {
+  Store& store = cluster_.truth.store();
+  forEachObject(store, cluster_.truth.sealer(), allEntries(cluster_.truth.load(info).tables), [&](const Segment& each) {
+    Bytes twin;
+    tolerate(Fault::kNotFound, [&] { twin = store.get(twinKey(each.object)); });
+    if (twin != store.get(each.object)) fail(Fault::kFailed, "{} differs from its twin", each.object);
+  });
+}
 
 void Archive::requireUnchanged(Repository& repository, const SnapshotInfo& info) const {
   if (!rows_.contains(info.id)) fail(Fault::kFailed, "snapshot {} is listed, and was never reported", info.id);

@@ -26,6 +26,7 @@ class Archive {
 
   // From now on the snapshot must stay as it is, here and in the copy.
   void note(const SnapshotInfo& info);
+  void requireTwins(const SnapshotInfo& info) const;
   const SnapshotRows& rowsOf(const SnapshotInfo& info) const { return rows_.at(info.id); }
   // Requires that of all that are listed. The inherited and the copied ones must be.
   void checkSnapshots();

@@ -106,6 +106,7 @@ int main(int argc, char** argv) {
                                                {"steal-drops-task", Plant::kStealDropsTask},
                                                {"phase-ends-early", Plant::kPhaseEndsEarly},
                                                {"list-loses-segment", Plant::kListLosesSegment},
+                                               {"twin-goes-missing", Plant::kTwinGoesMissing},
                                                {"bundle-without-rows-goes", Plant::kBundleWithoutRowsGoes},
                                                {"prune-overlooks-backup", Plant::kPruneOverlooksBackup},
                                                {"prune-overlooks-copy", Plant::kPruneOverlooksCopy},

@@ -305,6 +305,7 @@ class Site {
 
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
     archive_.note(info);
+    archive_.requireTwins(info);
     // Where opens are missed, a night owes every file a look.
     const bool may_be_late = filesystem_.options.misses_opens && (was_closed_ || parameters.patience_ms > 0);
     const bool is_late = may_be_late && std::ranges::any_of(archive_.rowsOf(info).notes, [](const Note& note) {

@@ -72,7 +72,8 @@ void SimStore::write(const std::string& key, const Bytes& bytes) {
 
 void SimStore::put(const std::string& key, ByteView bytes) {
   const uint64_t power_cuts = request(world_, kStore, [this, key, bytes = Bytes(bytes)] {
-    write(key, bytes);
+    if (world_.plant != Plant::kTwinGoesMissing || !key.starts_with("twin/segments/") || !key.ends_with('3'))
+      write(key, bytes);
     return power_cuts_;
   });
   if (world_.plant == Plant::kAckBeforeSync) return;

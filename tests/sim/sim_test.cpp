@@ -206,6 +206,14 @@ TEST(Simulator, FindsAPruneThatTakesAnothersBundle) {
   EXPECT_EQ(simulate(nightsWorkload, seed).failure, "");
 }
 
+TEST(Simulator, FindsALostTwin) {
+  constexpr uint64_t kMostSeeds = 100;
+  uint64_t seed = 0;
+  while (seed < kMostSeeds && !simulate(nightsWorkload, seed, Plant::kTwinGoesMissing).failure.ends_with("its twin"))
+    ++seed;
+  EXPECT_LT(seed, kMostSeeds);
+}
+
 TEST(Simulator, FindsAPruneThatOverlooksARun) {
   constexpr uint64_t kMostSeeds = 1000;
   for (const Plant plant : {Plant::kPruneOverlooksBackup, Plant::kPruneOverlooksCopy, Plant::kPruneOverlooksRestore}) {

@@ -26,6 +26,7 @@ enum class Plant : uint8_t {
   kStealDropsTask,
   kPhaseEndsEarly,
   kListLosesSegment,
+  kTwinGoesMissing,
   kBundleWithoutRowsGoes,
   kPruneOverlooksBackup,
   kPruneOverlooksCopy,

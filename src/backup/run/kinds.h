@@ -170,6 +170,7 @@ enum class BackupTask : uint8_t {
   kFindLinkedDrops,
   kListDamaged,
   kWriteTwins,
+  kAuditSegments,
 
   kEnd,
 };

@@ -46,6 +46,7 @@ struct BackupState {
   ClosingState closing;
   RollingState rolling;
   RereadState reread;
+  uint32_t audits = 0;
   uint32_t repairs = 0;
   bool gave_up_contents = false;  // that the store has lost
   Counters before_audit;

@@ -14,7 +14,7 @@ def test_an_idle_night_asks_for_lists_and_not_for_segments(s3_repo, simfs_up):
     source = simfs_up("--files", 6000, "--sizes", "tiny")
     s3_repo.env.update(SMALL_TABLES)
     full = s3_repo.backup(source, *WIDTH)
-    twins = next(stage["writes"] for stage in full["stages"] if stage["name"] == "seal/twins")
+    twins = next(stage["writes"] for stage in full["stages"] if stage["name"] == "seal/audit")
     assert full["leads"] >= 1 and twins > 400
     assert total(s3_repo.backup(source, *WIDTH, "--rescan-every", 0), "reads") < twins / 2
 
