@@ -122,14 +122,19 @@ void rewrite(Merge merge, const Table& inputs, Step& step, Services& services, O
     Merge part = merge;
     part.range = range;
     part.inputs = overlapping(inputs, range);
+    part.wanted = overlapping(merge.wanted, range);
     return encode(part);
   };
   const Partitioning how{kMergeKind, merge.piece, 0, 1, kFanOut, Partitioning::kMergeWork, stateOf};
   if (spawnPartitions(reader, merge.range, how, step)) return;
   const Budget::Lease room = services.cache.holdPiece(inputs, merge.piece);
   SegmentWriter writer(services.sealer, sink);
+  std::optional<ExcerptWriter> excerpt;
+  if (merge.hidden_stamp && !merge.wanted.empty())
+    excerpt.emplace(services.cache, merge.excerpt, merge.wanted, merge.range, step);
   for (Cursor rows = reader.scanWhole(merge.range, Deletions::kShow); rows.row() != nullptr; rows.next()) {
     const Row& row = *rows.row();
+    if (excerpt) excerpt->pass(row);
     if (!row.deleted || !merge.hidden_stamp || row.stamp > *merge.hidden_stamp) writer.add(row);
   }
   passOn(merge, writer.finish(), step);

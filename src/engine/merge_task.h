@@ -3,6 +3,7 @@
 // The inside of engine/merge.h: the state of a merge's task, and how a merge becomes tasks.
 
 #include "base/fiber.h"
+#include "engine/excerpt.h"
 #include "engine/merge.h"
 
 namespace sheaf {
@@ -27,6 +28,8 @@ struct Merge {
   bool is_cut = false;  // `range` holds few enough segments to open
   KeyRange range;       // other tasks see to the rest of the inputs
   Table inputs;
+  ExcerptTables excerpt;  // it is made if any key is wanted, and `hidden_stamp` shows that all inputs are there
+  Table wanted;
 };
 
 inline size_t mergesFor(size_t depth, size_t fan_in) { return (depth + fan_in - 1) / fan_in; }

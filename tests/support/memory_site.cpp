@@ -39,11 +39,12 @@ class RepeatingWorker : public Worker {
 
 class WatchedProgram : public Program {
  public:
-  WatchedProgram(MemorySite& site, Program& program, std::vector<std::string>& stages)
-      : site_(site), program_(program), stages_(stages) {}
+  WatchedProgram(MemorySite& site, Program& program, Services& services, std::vector<std::string>& stages)
+      : site_(site), program_(program), services_(services), stages_(stages) {}
 
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
+    site_.before_planning(stage, services_);
     if (repeats(site_)) {
       Stage lost = stage;
       program_.advance(lost);
@@ -67,6 +68,7 @@ class WatchedProgram : public Program {
  private:
   MemorySite& site_;
   Program& program_;
+  Services& services_;
   std::vector<std::string>& stages_;
 };
 
@@ -94,7 +96,7 @@ MemorySite::Night MemorySite::backUp() {
   parameters.started = wallClock();
   const std::unique_ptr<Program> backup = makeBackup(repository, *source, parameters, services, omitted_rule);
   Night night;
-  WatchedProgram program(*this, *backup, night.stages);
+  WatchedProgram program(*this, *backup, services, night.stages);
   const Stage last = runLocally(program, {}, services, *store);
   night.info = decode<BackupState>(last.state).result;
   night.counters = last.counters;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/program.h"
+#include "store/traffic.h"
 #include "support/memory_source.h"
 #include "support/oracle.h"
 
@@ -25,7 +26,7 @@ class MemorySite {
   Night backUp();
 
   MemoryFilesystem filesystem;
-  const std::unique_ptr<Store> store = makeMemoryStore();
+  const std::unique_ptr<Store> store = countingTraffic(makeMemoryStore());
   const std::unique_ptr<Ledger> ledger = makeMemoryLedger();
   Repository repository;
   BackupParameters parameters;
@@ -37,6 +38,8 @@ class MemorySite {
   std::function<bool(const Task&)> deadly = [](const Task&) { return false; };
   std::function<std::unique_ptr<Source>(MemoryFilesystem&)> make_source = makeMemorySource;
   std::function<Time()> leads_clock = wallClock;
+  // Runs before each Program::advance().
+  std::function<void(Stage&, Services&)> before_planning = [](Stage&, Services&) {};
   // Runs before the tasks of each stage.
   std::function<void(const Stage&)> before_stage = [](const Stage&) {};
 };

@@ -1,5 +1,6 @@
 #include "engine/merge.h"
 
+#include "engine/excerpt.h"
 #include "engine/local.h"
 #include "engine/partition.h"
 #include "table/model.h"
@@ -19,6 +20,7 @@ struct Merger : Program {
     stage.tasks = std::exchange(first, {});
     if (SegmentCache* cache = std::exchange(folds_with, nullptr)) folds += planFold(stage, *cache, 0, hidden_stamp);
     stage.last = stage.tasks.empty() && !planMerge(stage, 0, depth, if_whole, hidden_stamp);
+    addExcerpt(stage.tasks, excerpt, wanted);
     passes += stage.last ? 0 : 1;
   }
   std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
@@ -27,7 +29,8 @@ struct Merger : Program {
 
   void run(Model& model) {
     Services services{randomName(), model.sealer, model.cache};
-    model.table = runLocally(*this, {.tables = {{0, model.table}}}, services, model.store).tables[0];
+    last = runLocally(*this, {.stamp = 10, .tables = {{0, model.table}}}, services, model.store);
+    model.table = last.tables[0];
     EXPECT_LE(overlapDepth(model.table), depth);
   }
 
@@ -36,6 +39,9 @@ struct Merger : Program {
   uint64_t hidden_stamp = UINT64_MAX;
   std::vector<Task> first;
   SegmentCache* folds_with = nullptr;  // once, before the merges
+  ExcerptTables excerpt{.covered = 1, .rows = 2};
+  Table wanted;
+  Stage last;
   int passes = 0;
   int folds = 0;
 };
@@ -79,6 +85,65 @@ TEST(Merge, ChangesNoListingThroughLists) {
       }
     });
   }
+}
+
+TEST(Merge, AnExcerptAnswersAsTheTableDoesAlsoAfterLaterWrites) {
+  uint64_t asked = 0;
+  uint64_t covered = 0;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] {
+      const SmallTables small({.segment_bytes = size_t{256} << seed % 5, .list_length = 4U << seed % 3 * 3});
+      Model model(seed);
+      const size_t key_bytes = seed % 2 == 0 ? 8 : 0;
+      const auto addLayer = [&](int rows, uint64_t stamp) {
+        // Some layers overlap no other, and a few keys have too many rows to be copied.
+        const uint64_t first = model.random() % 3 == 0 ? model.random() % 4000 : 0;
+        while (rows-- > 0) {
+          const uint64_t number = seed % 10 == 0 && rows % 2 == 0 ? 700 : first + model.random() % 1000;
+          const Bytes key = Model::numberKey(number) + Model::numberKey(model.random() % (number == 700 ? 4000 : 3));
+          const bool deleted = model.random() % 5 == 0;
+          model.add({key, deleted ? Bytes() : randomBytes(20), stamp, deleted});
+        }
+        model.drain();
+      };
+      for (uint64_t layer = 0; layer < 8; ++layer) addLayer(400, 1 + layer % 3);
+      model.gather();
+      std::set<Bytes> keys;
+      while (keys.size() < 300)
+        keys.insert(Model::numberKey(model.random() % 1200) + (key_bytes ? "" : Model::numberKey(model.random() % 3)));
+      if (key_bytes > 0) keys.insert(Model::numberKey(700));
+      RowBuffer wanted;
+      for (const Bytes& key : keys) wanted.add({key});
+      Merger merger;
+      merger.if_whole = Deletions::kHide;
+      merger.hidden_stamp = 0;
+      merger.excerpt.key_bytes = key_bytes;
+      merger.wanted = wanted.drain(model.sealer, model.sink);
+      model.sink.storeIn(model.store);
+      merger.run(model);
+      addLayer(300, merger.last.stamp + 1);
+      merger.last.tables[0] = model.table;
+
+      TableReader table(model.cache, model.table);
+      Excerpt excerpt(model.cache, merger.last.tables, merger.excerpt);
+      ExcerptJoin join(table, excerpt, {});
+      for (const Bytes& key : keys) {
+        std::map<Bytes, Bytes> found;
+        for (Cursor& rows = join.seek(key); rows.row() && rows.row()->key.starts_with(key); rows.next())
+          found.emplace(rows.row()->key, rows.row()->value);
+        std::map<Bytes, Bytes> due;
+        for (auto cell = model.cells.lower_bound(key); cell != model.cells.end() && cell->first.starts_with(key);
+             ++cell) {
+          if (cell->second.present) due.emplace(cell->first, cell->second.value);
+        }
+        ASSERT_TRUE(found == due);
+      }
+      asked += keys.size();
+      covered += Model::readAll(excerpt.covered.scan({})).size();
+    });
+  }
+  EXPECT_GT(covered, asked * 3 / 4);
 }
 
 // What many shards leave after a walk: each has layers all over the table.

@@ -225,10 +225,11 @@ LogCopies::Copied LogCopies::load() {
   return copied;
 }
 
-std::optional<Cut> LogCopies::copyFrom(const Cut& from) {
+std::optional<LogCopies::Batch> LogCopies::copyFrom(const Cut& from) {
   std::optional<Cut> to = logs_.cut(from);
-  if (!to || *to == from) return to;
+  if (!to) return std::nullopt;
   Batch batch{from, *to};
+  if (*to == from) return batch;
   for (const Stretch& whole : stretchesBetween(from, *to)) {
     for (uint64_t at = whole.from; at < whole.to; at += kRecordsPerCopy) {
       batch.stretches.push_back({whole.log, at, std::min(whole.to, at + kRecordsPerCopy)});
@@ -247,7 +248,15 @@ std::optional<Cut> LogCopies::copyFrom(const Cut& from) {
   });
   if (!whole || !logs_.continues(from) || !logs_.continues(*to)) return std::nullopt;
   put("batches/", encode(batch));
-  return to;
+  return batch;
+}
+
+std::vector<Stretch> LogCopies::copyRest(Duration patience) {
+  Copied copied = load();
+  std::optional<Batch> rest;
+  within(patience, [&] { tolerate(Fault::kUnavailable, [&] { rest = copyFrom(copied.end); }); });
+  if (rest) std::ranges::move(rest->stretches, std::back_inserter(copied.stretches));
+  return std::move(copied.stretches);
 }
 
 void LogCopies::follow(uint64_t sequence) {
@@ -257,7 +266,8 @@ void LogCopies::follow(uint64_t sequence) {
     // A gap is left for the catch-up to find, since this may only be another copier's clearing.
     tolerate(Fault::kUnavailable, [&] {
       const Cut from = copied ? *copied : load().end;
-      copied = copyFrom(from);
+      const std::optional<Batch> batch = copyFrom(from);
+      copied = batch ? std::optional(batch->to) : std::nullopt;
       if (!copied || *copied == from) return;
       // The batch is durable, so if there is no mark yet, stop() will find it.
       stopped = !keysIn("stop/").empty();

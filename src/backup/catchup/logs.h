@@ -86,6 +86,8 @@ class LogCopies {
   // After this no copier clears past the result's `end`, which lies before any cut taken later.
   Copied stop();
   Copied load();
+  // The stretches that have been copied, after one more try that clears nothing, and is given up after that time.
+  std::vector<Stretch> copyRest(Duration patience);
   static void removeAll(BackupContext& context);
 
  private:
@@ -98,7 +100,8 @@ class LogCopies {
 
   std::vector<std::string> keysIn(const std::string& folder);
   std::string put(const std::string& folder, ByteView bytes);
-  std::optional<Cut> copyFrom(const Cut& from);
+  // With no stretches if nothing has been logged since.
+  std::optional<Batch> copyFrom(const Cut& from);
 
   BackupContext& context_;
   Logs& logs_;

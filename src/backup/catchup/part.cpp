@@ -1,6 +1,7 @@
 #include "backup/catchup/part.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/catchup/flatten.h"
 #include "backup/catchup/new_rules.h"
 #include "backup/catchup/silent_logs.h"
 #include "backup/catchup/worker.h"
@@ -11,6 +12,8 @@
 
 namespace sheaf {
 namespace {
+
+bool lacksBase(Planner& run) { return !run.state.base; }
 
 // clang-format off
 const BackupRow kSummingWriters[] = {
@@ -34,6 +37,15 @@ BackupRows countingSkippedWriters() {
   };
 }
 
+BackupRows flattening() {
+  return {
+    {.id = "walk/read ahead", .shown = "walk", .due = wantsExcerpts, .writes = {kWantedNames, kWantedObjects},
+     .plan = planWantedKeys},
+    {.id = "walk/flatten", .shown = "walk", .due = lacksBase, .reads = {kWantedNames, kWantedObjects},
+     .plan = flattenCatalog, .repeats = true},
+  };
+}
+
 BackupRows refreshing(const Chores& chores) {
   return {
     {.id = "catch-up/new rules", .shown = "excluding", .flags = kNewRules, .due = followsLogWithNewRules,
@@ -49,11 +61,13 @@ BackupRows refreshing(const Chores& chores) {
      .writes = {kDirtyPlaces, kReusableTable}, .plan = planJoin<BackupTask::kJoinMigrations>},
     {.id = "catch-up/ways", .shown = "refreshing", .due = lacksALog, .reads = {kCatalog, kDirtyObjects},
      .writes = {kDirtyPlaces}, .plan = planDoubtingWays},
-    {.id = "catch-up/objects", .shown = "refreshing", .due = has<kDirtyObjects>, .reads = {kCatalog},
-     .consults = joined({walkReads(), {kLateMarks}}), .drains = {kDirtyObjects},
+    {.id = "catch-up/objects", .shown = "refreshing", .due = has<kDirtyObjects>,
+     .reads = {kCatalog, kCoveredObjects, kCopiedObjects}, .consults = joined({walkReads(), {kLateMarks}}),
+     .drains = {kDirtyObjects},
      .writes = joined({walkWrites(), {kArrivals, kBaseObjectsTable, kCarriedWriters, kDirtyPlaces, kUnnamed}}),
      .plan = planJoin<BackupTask::kJoinObjects>, .chores = chores.reading, .finish = endRefreshingObjects},
-    {.id = "catch-up/names", .shown = "refreshing", .due = has<kDirtyPlaces>, .reads = {kCatalog, kArrivals},
+    {.id = "catch-up/names", .shown = "refreshing", .due = has<kDirtyPlaces>,
+     .reads = {kCatalog, kArrivals, kCoveredNames, kCopiedNames},
      .consults = joined({walkReads(), {kCarriedWriters, kLateMarks, kLateTags, kLateWrites}}), .drains = {kDirtyPlaces},
      .writes = joined({walkWrites(), {kBaseNamesTable, kEarlyNames, kNewNamesTable, kUnnamed}}),
      .plan = planJoin<BackupTask::kJoinNames>, .chores = chores.reading},
@@ -129,6 +143,7 @@ BackupRows countingCopiedWriters() {
 // clang-format on
 
 void addCatchUpTasks(TaskKinds& kinds, const TaskContext& task) {
+  addFlattenTasks(kinds, task);
   addNewRuleTasks(kinds, task.context, task.walk);
   addWriterTasks(kinds, task.walk);
   addSilentLogTasks(kinds, task.walk);

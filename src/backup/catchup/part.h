@@ -8,6 +8,8 @@ namespace sheaf {
 
 // The opens and closes in the records that the run will not apply.
 BackupRows countingSkippedWriters();
+// Merges a first walk's catalog, with or without a log.
+BackupRows flattening();
 // Reads the logs up to the cuts, and takes what they name.
 BackupRows refreshing(const Chores& chores);
 BackupRows readingLateRecords();

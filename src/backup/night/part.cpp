@@ -16,7 +16,6 @@ namespace sheaf {
 namespace {
 
 bool hasListInLook(Planner& run) { return run.state.list.in_look; }
-bool lacksBase(Planner& run) { return !run.state.base; }
 void planTree(Planner& run) { (goesOn(run) ? planLookingOn : planWalk)(run); }
 
 // clang-format off
@@ -43,7 +42,6 @@ BackupRows walkingTree(const Chores& chores) {
     {.id = "walk/tree/turns", .shown = "walk", .flags = kTreeWalk, .due = hasTurnsDue,
      .reads = {kCatalog, kWaitingTable}, .consults = walkReads(), .writes = walkWrites(), .plan = planTurns,
      .chores = chores.rounds, .repeats = true},
-    {.id = "walk/flatten", .shown = "walk", .due = lacksBase, .plan = flattenCatalog, .repeats = true},
   };
 }
 

@@ -125,6 +125,7 @@ enum class BackupTask : uint8_t {
   kFindHanging,           // a KeyRange
   kPlaceHanging,          // likewise
   kFindNewlyRuled,        // the base's kNamesTable, within one directory
+  kNoteWanted,            // a Stretch
 
   // list/
   kCarryHints,

@@ -7,7 +7,6 @@ namespace {
 
 // The store holds a merge's rows twice until its stage ends, so large merges take turns.
 constexpr uint64_t kMergedAloneBytes = 4 * kGiB;
-constexpr size_t kFlatEnough = 3;
 // A walker fetches so much in one round trip, and few walkers get any of it. A stage to merge it takes ten.
 constexpr uint64_t kSmallInputBytes = 4 * kMiB;
 constexpr size_t kSmallInputDepth = 32;
@@ -44,11 +43,6 @@ void Planner::mergeOthers() {
                           id == kFormerObjectsTable || id == kLastNotesTable;
     if (id >= kNotesTable && id < kFirstInputTable && !borrowed) planMerges(stage, {id}, kSnapshotDepth);
   }
-}
-
-void flattenCatalog(Planner& run) {
-  const bool is_small = storedBytes(tableOf(run.stage.tables, kObjectsTable)) < tableShape().segment_bytes / 4;
-  if (run.mergeCatalog(is_small ? kFlatEnough : 1, 1)) run.mergeOthers();
 }
 
 void foldCatalog(Planner& run) {

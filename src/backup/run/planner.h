@@ -38,8 +38,6 @@ struct Planner {
   void mergeOthers();
 };
 
-// Merges a first walk's layers into one. Layers of equal size would all be rewritten by the first night that merges.
-void flattenCatalog(Planner& run);
 // A night's share of keeping the catalog small: planFold() in engine/merge.h.
 void foldCatalog(Planner& run);
 // It may have left many segments outside of lists.
