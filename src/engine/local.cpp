@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kRowBytes = 64 * kMiB;
 constexpr size_t kPutsAtOnce = 16;
+constexpr uint64_t kErrandOdds = 4;
 
 void storeObjects(Output& output, Store& store) {
   const std::vector<Object> objects = output.takeObjects();
@@ -47,6 +48,29 @@ Results runTasks(Output& output, std::vector<Task> queue, Store& store) {
   return results;
 }
 
+Results runStage(Program& program, Stage& stage, Services& services, Store& store) {
+  std::vector<Task> tasks = std::exchange(stage.tasks, {});
+  Results results;
+  race({[&] {
+          SharedBufferPool none;
+          Output output(program, stage, services, none);
+          results = runTasks(output, std::move(tasks), store);
+        },
+        [&] {
+          if (stage.errands != Errands::kSent) program.accompany(stage);
+          Signal().wait();
+        }});
+  BufferedSink lists(services.run);
+  for (auto& [id, table] : results.tables) gatherLoose(table, services.sealer, lists);
+  lists.storeIn(store);
+  return results;
+}
+
+struct SentErrands {
+  Stage stage;
+  std::optional<Results> results;
+};
+
 }  // namespace
 
 Stage runLocally(Program& program, Stage start, Services& services, Store& store, Costs* costs) {
@@ -56,23 +80,28 @@ Stage runLocally(Program& program, Stage start, Services& services, Store& store
   };
   if (costs != nullptr) takeTraffic();
   Stage stage = std::move(start);
+  std::optional<SentErrands> errands;
   for (advanceStage(program, stage); !stage.last; advanceStage(program, stage)) {
     charge(kPlanning);
     const std::string name = costName(program, stage);
-    std::vector<Task> tasks = std::exchange(stage.tasks, {});
+    if (stage.errands == Errands::kNone) errands.reset();
+    if (stage.errands == Errands::kSent) {
+      errands = {stage};
+      stage.tasks.clear();
+      stage.errands = Errands::kOut;
+    }
+    // Errands take their turn between two stages. It is drawn, since a program must be right whenever they run.
+    if (errands && !errands->results && (stage.errands == Errands::kAwaited || randomNumber() % kErrandOdds == 0)) {
+      errands->results = runStage(program, errands->stage, services, store);
+      charge(program.rowOf(errands->stage));
+    }
     Results results;
-    race({[&] {
-            SharedBufferPool none;
-            Output output(program, stage, services, none);
-            results = runTasks(output, std::move(tasks), store);
-          },
-          [&] {
-            program.accompany(stage);
-            Signal().wait();
-          }});
-    BufferedSink lists(services.run);
-    for (auto& [id, table] : results.tables) gatherLoose(table, services.sealer, lists);
-    lists.storeIn(store);
+    if (stage.errands == Errands::kAwaited) {
+      results = errands.value().results.value();
+      stage.errands = Errands::kNone;
+    } else if (!stage.tasks.empty()) {
+      results = runStage(program, stage, services, store);
+    }
     addTables(stage.tables, results.tables);
     addCounters(stage.counters, results.counters);
     charge(name);

@@ -8,7 +8,9 @@ void advanceStage(Program& program, Stage& stage) {
   ++stage.stamp;
   do {
     program.advance(stage);
-  } while (stage.tasks.empty() && !stage.last);
+    SHEAF_ASSERT(stage.errands != Errands::kSent || !stage.tasks.empty());
+  } while (!stage.hasWork() && !stage.last);
+  if (stage.last) stage.errands = Errands::kNone;
 }
 
 }  // namespace sheaf

@@ -13,6 +13,16 @@
 
 namespace sheaf {
 
+// Errands are the tasks of a stage that the run does not wait for. They go on beside the following stages, on walkers
+// of their own, and get of each server and cap only what those stages leave. They see the tables and the state as they
+// were when they were sent. Their rows carry the stamp of that time, and no stage sees them before they are awaited.
+enum class Errands : uint8_t {
+  kNone,     // set by the program to give up those that are out, with all that they have written
+  kSent,     // likewise: this stage's tasks are errands. They replace any that are out.
+  kOut,      // set by the engine once they are sent
+  kAwaited,  // by the program: this stage has no tasks. It ends with the errands, and has their rows and counters.
+};
+
 struct Stage {
   std::string name;                 // the phase that users see
   uint64_t stamp = 1;               // the engine adds one for each stage
@@ -29,6 +39,9 @@ struct Stage {
   // The snapshot that it is to become, if any. Its resume points are void once one with that number is listed.
   std::string source;
   uint64_t sequence = 0;
+  Errands errands = Errands::kNone;
+
+  bool hasWork() const { return !tasks.empty() || errands == Errands::kAwaited; }
 };
 
 // What a job has seen of calls that never return.
@@ -120,8 +133,8 @@ class Program {
   // `begun`, and keeps those if it goes on. `stage.counters` holds all that is acknowledged. It changes nothing.
   virtual Resumption mayResume(ByteView begun, const Stage& stage) = 0;
   // On the lead: turns the stage that has ended into the next, by setting `name`, `state` and
-  // `tasks`, or `last`. With neither it is called again at once, so empty stages cost nothing. A
-  // result may be lost and the call repeated, also on another job; Error(kUnavailable) repeats it.
+  // `tasks` or `errands`, or `last`. Otherwise it is called again at once, so empty stages cost nothing.
+  // A result may be lost and the call repeated, also on another job; Error(kUnavailable) repeats it.
   virtual void advance(Stage& stage) = 0;
   // For reports: the row of its stage table that has planned the stage's tasks, or else the phase.
   virtual std::string rowOf(const Stage& stage) const { return stage.name; }
@@ -136,7 +149,7 @@ class Program {
   virtual void tidy(const Stage& /*last*/) {}
 };
 
-// Advances from a stage that has ended to the next one with tasks, or to the last.
+// Advances from a stage that has ended to the next one with work, or to the last.
 void advanceStage(Program& program, Stage& stage);
 
 // Made once in every job and walker. `kind` and `parameters` are the run's (engine/run.h).

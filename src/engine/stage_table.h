@@ -36,15 +36,17 @@ struct StageRow {
     std::string_view to;
   };
 
-  std::string_view id;               // stored with the run, so rows may be added and moved
-  std::string_view shown;            // the phase that users see; a chore keeps that of its row
-  uint32_t flags = 0;                // the program's own: all that its tasks know of the row; a chore likewise
-  bool (*due)(Run&) = nullptr;       // if false, nothing is merged, drained or planned
-  std::vector<TableId> reads;        // merged first
-  std::vector<TableId> consults;     // its tasks read these too, as they are
-  std::vector<TableId> drains;       // merged too, then moved to inputOf(), and dropped after the stage
-  std::vector<TableId> writes;       // by its tasks
-  void (*plan)(Run&) = nullptr;      // adds the stage's tasks, if there are any
+  std::string_view id;            // stored with the run, so rows may be added and moved
+  std::string_view shown;         // the phase that users see; a chore keeps that of its row
+  uint32_t flags = 0;             // the program's own: all that its tasks know of the row; a chore likewise
+  bool (*due)(Run&) = nullptr;    // if false, nothing is merged, drained or planned
+  std::vector<TableId> reads;     // merged first
+  std::vector<TableId> consults;  // its tasks read these too, as they are
+  std::vector<TableId> drains;    // merged too, then moved to inputOf(), and dropped after the stage
+  std::vector<TableId> writes;    // by its tasks
+  void (*plan)(Run&) = nullptr;   // adds the stage's tasks, if there are any
+  // kSent: those are errands, and the row goes on at once. kAwaited: the errands that are out count as its tasks.
+  Errands errands = Errands::kNone;
   std::span<const StageRow> chores;  // work that those tasks leave: the first with anything to do, again and again
   bool repeats = false;              // the row is planned again until it has no tasks
   void (*finish)(Run&) = nullptr;    // draws its conclusions
@@ -114,7 +116,9 @@ class StageDriver {
     if (run_.merge(inputs)) return Planned::kMerges;
     for (const TableId table : row.drains) moveTable(stage_.tables, table, inputOf(table));
     if (row.plan) row.plan(run_);
-    return stage_.tasks.empty() ? Planned::kNothing : Planned::kTasks;
+    if (row.errands == Errands::kSent && !stage_.tasks.empty()) stage_.errands = Errands::kSent;
+    if (row.errands == Errands::kAwaited && stage_.errands == Errands::kOut) stage_.errands = Errands::kAwaited;
+    return stage_.hasWork() ? Planned::kTasks : Planned::kNothing;
   }
 
   std::span<const Row> rows_;
