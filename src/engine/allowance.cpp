@@ -91,10 +91,12 @@ void CreditRelay::forget(Walker& walker) {
   delays_.hear(walker.delays, {});
 }
 
-void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accounts) {
+void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accounts,
+                        const std::vector<Account*>& errands) {
   const Instant instant = now();
   const double seconds = toSeconds(instant - std::exchange(earned_until_, instant));
   for (const Account* account : accounts) pool_.resize(std::max(pool_.size(), account->wanted.size()));
+  for (const Account* account : errands) pool_.resize(std::max(pool_.size(), account->wanted.size()));
   fractions_.resize(pool_.size());
   for (Meter meter = 0; meter < pool_.size(); ++meter) {
     const auto rate = static_cast<double>(meter == kByteMeter ? limits.bytes_per_second : limits.operations_per_second);
@@ -103,13 +105,19 @@ void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accou
     const double most = std::min(std::ceil(rate * kSavedSeconds), kMostSaved);
     pool_[meter] = static_cast<uint64_t>(std::min(static_cast<double>(pool_[meter]) + whole, most));
   }
-  dealCredit(pool_, accounts);
   Credit wanted(pool_.size());
-  for (const Account* account : accounts) addCredit(wanted, account->wanted);
+  for (const auto& [lane, shortage] : {std::pair(&accounts, &stage_), std::pair(&errands, &both_)}) {
+    dealCredit(pool_, *lane);
+    for (const Account* account : *lane) addCredit(wanted, account->wanted);
+    shortage->note(wanted);
+  }
+}
+
+void CreditIssuer::Shortage::note(const Credit& wanted) {
   if (std::ranges::none_of(wanted, std::identity())) return;
-  scarce_until_ = instant + kScarcityMemory;
+  scarce_until = now() + kScarcityMemory;
   if (wanted[kByteMeter] > 0 || std::all_of(wanted.begin() + meterOfServer(0), wanted.end(), std::identity()))
-    exhausted_until_ = scarce_until_;
+    exhausted_until = scarce_until;
 }
 
 }  // namespace sheaf

@@ -10,6 +10,9 @@
 
 namespace sheaf {
 
+// The present stage's tasks come first, and errands (engine/program.h) get what those leave.
+enum class Lane : uint8_t { kStage, kErrands };
+
 // What a dealer knows of one job or walker.
 struct Account {
   Credit wanted;
@@ -30,14 +33,14 @@ class CreditRelay {
     std::function<void()> notify;  // of new limits, credit or windows
   };
 
-  // `asked` is notified when asked() becomes true.
+  // `asked` is notified when hasNews() becomes true.
   explicit CreditRelay(Signal& asked) : asked_signal_(asked) {}
 
   // The walker must outlive all further calls.
   void add(Walker& walker) { walkers_.push_back(&walker); }
   void hear(Walker& walker, CreditRequest request);
-  // Whether a walker has asked since the last takeRequest().
-  bool asked() const { return asked_; }
+  // Whether a walker has asked since the last takeRequest(), or told of delays that are yet to be taken.
+  bool hasNews() const { return asked_ || !delays_.empty(); }
   CreditRequest takeRequest();
 
   const Limits& limits() const { return limits_; }
@@ -66,18 +69,25 @@ class CreditIssuer {
  public:
   void takeBack(const Credit& credit) { addCredit(pool_, credit); }
   // Adds what the time since the last call has earned, and deals.
-  void deal(const Limits& limits, const std::vector<Account*>& accounts);
-  // Whether somebody has lately had to wait for credit.
-  bool scarce() const { return now() < scarce_until_; }
+  void deal(const Limits& limits, const std::vector<Account*>& accounts, const std::vector<Account*>& errands = {});
+  // Whether somebody in that lane, or before it, has lately had to wait for credit.
+  bool scarce(Lane lane) const { return now() < (lane == Lane::kStage ? stage_ : both_).scarce_until; }
   // The same for bytes, or for every server at once.
-  bool exhausted() const { return now() < exhausted_until_; }
+  bool exhausted(Lane lane) const { return now() < (lane == Lane::kStage ? stage_ : both_).exhausted_until; }
 
  private:
+  struct Shortage {
+    Instant scarce_until;
+    Instant exhausted_until;
+
+    void note(const Credit& wanted);
+  };
+
   Credit pool_;
   std::vector<double> fractions_;
   Instant earned_until_ = now();
-  Instant scarce_until_;
-  Instant exhausted_until_;
+  Shortage stage_;
+  Shortage both_;
 };
 
 }  // namespace sheaf

@@ -47,7 +47,8 @@ void addCosts(Costs& sum, const Costs& more) {
 }
 
 std::string costName(const Program& program, const Stage& stage) {
-  const bool merges = std::ranges::all_of(stage.tasks, [](const Task& task) { return task.kind == kMergeKind; });
+  const bool merges = !stage.tasks.empty() &&
+                      std::ranges::all_of(stage.tasks, [](const Task& task) { return task.kind == kMergeKind; });
   return program.rowOf(stage) + (merges ? " (merge)" : "");
 }
 

@@ -34,49 +34,77 @@ void Governor::hear(Member& member) {
   member.order.jobs = jobs_.members().size();
   member.account.wanted = member.status.credit.wanted;
   credit_.takeBack(member.status.credit.returned);
-  const std::vector<Delays>& delays = member.status.delays;
-  windows_.resize(std::max(windows_.size(), delays.size()));
-  for (Meter meter = 0; meter < delays.size(); ++meter) windows_[meter].hear(delays[meter]);
+  member.errand_account.wanted = member.status.errand_credit.wanted;
+  credit_.takeBack(member.status.errand_credit.returned);
+  for (const std::vector<Delays>* delays : {&member.status.delays, &member.status.errand_delays}) {
+    windows_.resize(std::max(windows_.size(), delays->size()));
+    for (Meter meter = 0; meter < delays->size(); ++meter) windows_[meter].hear((*delays)[meter]);
+  }
+  splits_.resize(windows_.size());
+  for (Meter meter = 0; meter < member.status.delays.size(); ++meter)
+    splits_[meter].hearOfStage(member.status.delays[meter]);
   heard_.notifyAll();
 }
 
-bool Governor::holdsBack() const {
-  return credit_.scarce() || std::ranges::any_of(windows_, &WindowControl::congested);
+bool Governor::isCongested(Meter meter, Lane lane) const {
+  return windows_[meter].congested() && (lane == Lane::kErrands || !splits_[meter].sparesStage());
 }
 
-bool Governor::isSaturated() const {
-  const auto servers = windows_ | std::views::drop(meterOfServer(0));
-  return credit_.exhausted() || (!servers.empty() && std::ranges::all_of(servers, &WindowControl::congested));
+bool Governor::holdsBack(Lane lane) const {
+  const auto meters = std::views::iota(Meter{0}, windows_.size());
+  return credit_.scarce(lane) || std::ranges::any_of(meters, [&](Meter meter) { return isCongested(meter, lane); });
+}
+
+bool Governor::isSaturated(Lane lane) const {
+  const auto servers = std::views::iota(Meter{0}, windows_.size()) | std::views::drop(meterOfServer(0));
+  return credit_.exhausted(lane) ||
+         (!servers.empty() && std::ranges::all_of(servers, [&](Meter meter) { return isCongested(meter, lane); }));
 }
 
 void Governor::dealCredit() {
   std::vector<Account*> accounts;
-  for (Member* member : jobs_.members()) accounts.push_back(&member->account);
-  credit_.deal(*limits_, accounts);
+  std::vector<Account*> errands;
   for (Member* member : jobs_.members()) {
-    if (member->order.limits.value_or(Limits{}) != *limits_ || !member->account.granted.empty()) member->post();
+    accounts.push_back(&member->account);
+    errands.push_back(&member->errand_account);
+  }
+  credit_.deal(*limits_, accounts, errands);
+  for (Member* member : jobs_.members()) {
+    const bool is_paid = !member->account.granted.empty() || !member->errand_account.granted.empty();
+    if (member->order.limits.value_or(Limits{}) != *limits_ || is_paid) member->post();
     member->order.limits = limits_;
   }
 }
 
 void Governor::shareWindows() {
-  std::vector<size_t> walkers(windows_.size());
-  std::vector<Member*> users;
-  for (Member* member : jobs_.members()) {
-    const std::vector<Delays>& delays = member->status.delays;
-    for (Meter meter = 0; meter < delays.size(); ++meter) walkers[meter] += delays[meter].walkers;
-    if (std::ranges::any_of(delays, &Delays::walkers)) users.push_back(member);
-  }
-  const uint64_t cap = limits_ && credit_.scarce() ? limits_->operations_per_second : 0;
+  const auto countWalkers = [this](std::vector<Delays> JobStatus::* lane) {
+    std::vector<size_t> walkers(windows_.size());
+    for (const Member* member : jobs_.members()) {
+      const std::vector<Delays>& delays = member->status.*lane;
+      for (Meter meter = 0; meter < delays.size(); ++meter) walkers[meter] += delays[meter].walkers;
+    }
+    return walkers;
+  };
+  const std::vector<size_t> walkers = countWalkers(&JobStatus::delays);
+  const std::vector<size_t> errand_walkers = countWalkers(&JobStatus::errand_delays);
+  const uint64_t cap = limits_ && credit_.scarce(Lane::kErrands) ? limits_->operations_per_second : 0;
   std::vector<WindowShare> shares;
+  std::vector<WindowShare> errand_shares;
   for (Meter meter = 0; meter < windows_.size(); ++meter) {
-    windows_[meter].tick(!limits_ || limits_->greedy, meter == kByteMeter ? 0 : cap);
-    shares.push_back(windows_[meter].share(walkers[meter]));
+    WindowControl& window = windows_[meter];
+    window.tick(!limits_ || limits_->greedy, meter == kByteMeter ? 0 : cap);
+    splits_[meter].tick(window.share(1), walkers[meter], errand_walkers[meter] > 0);
+    shares.push_back(splits_[meter].ofStage(window.share(walkers[meter])));
+    errand_shares.push_back(splits_[meter].ofErrands(window.share(errand_walkers[meter])));
   }
-  for (Member* member : users) {
-    if (member->windows == shares) continue;
-    member->order.windows = member->windows = shares;
-    member->post();
+  for (Member* member : jobs_.members()) {
+    const auto tell = [member](const auto& delays, const auto& due, auto& told, auto& order) {
+      if (told == due || std::ranges::none_of(delays, &Delays::walkers)) return;
+      order = told = due;
+      member->post();
+    };
+    tell(member->status.delays, shares, member->windows, member->order.windows);
+    tell(member->status.errand_delays, errand_shares, member->errand_windows, member->order.errand_windows);
   }
 }
 

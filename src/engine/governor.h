@@ -2,6 +2,7 @@
 
 #include "engine/membership.h"
 #include "engine/window_control.h"
+#include "engine/window_split.h"
 
 namespace sheaf {
 
@@ -15,19 +16,21 @@ class Governor {
   void limit(const Limits& limits);
   // After each of its messages.
   void hear(Member& member);
-  // Whether the jobs have lately had to wait for a cap or a server, so that more of them would not help.
-  bool holdsBack() const;
+  // Whether the lane's jobs have lately had to wait for a cap or a server, so that more of them would not help.
+  bool holdsBack(Lane lane) const;
   // The same of every server, so that no work at all would go faster.
-  bool isSaturated() const;
+  bool isSaturated(Lane lane) const;
 
  private:
   void dealCredit();
   void shareWindows();
+  bool isCongested(Meter meter, Lane lane) const;
 
   const Membership& jobs_;
   std::optional<Limits> limits_;  // once they have been read
   CreditIssuer credit_;
   std::vector<WindowControl> windows_;  // by meter
+  std::vector<WindowSplit> splits_;     // likewise
   Signal heard_;
 };
 

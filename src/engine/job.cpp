@@ -13,6 +13,8 @@ namespace {
 // How long a job that has stopped waits for its last words to reach the lead.
 constexpr Duration kFarewell = 300ms;
 constexpr size_t kMaxUnsentCommits = 16;
+// The walkers for errands wait this long for another shard.
+constexpr Duration kErrandLinger = 5s;
 
 }  // namespace
 
@@ -26,20 +28,12 @@ class Job::State {
         records_(workspace, run),
         reachability_(host),
         clock_(clock),
-        shared_{records_,
-                {host,
-                 workspace.store,
-                 workspace.sealer,
-                 reachability_,
-                 credit_,
-                 {run.id, run.kind, run.parameters, options_.checkpoint_interval_ms}},
-                {options_.name, options_.checkpoint_interval_ms * 1ms, options_.charted,
-                 [this](const ShardState& state) { noteCommit(state); }},
-                [this] { sendStatusSoon(); },
-                [this] { backOff(); }},
+        shared_(setUp(workspace, Lane::kStage)),
+        shared_for_errands_(setUp(workspace, Lane::kErrands)),
         main_(shared_, options_.walkers),
+        errands_(shared_for_errands_, options_.walkers),
         election_(workspace, run_, options_, host, reachability_, clock_, factory) {
-    while (extras_.size() + 1 < kSlots) extras_.emplace_back(shared_, 1);
+    while (extras_.size() + 1 < kErrandSlot) extras_.emplace_back(shared_, 1);
   }
 
   std::optional<Run> run() {
@@ -70,14 +64,32 @@ class Job::State {
   }
 
  private:
-  Slot& slot(SlotIndex index) { return index == kMainSlot ? main_ : extras_[index - 1]; }
+  Slot::Job setUp(Workspace& workspace, Lane lane) {
+    return {records_,
+            {host_,
+             workspace.store,
+             workspace.sealer,
+             reachability_,
+             lane == Lane::kStage ? credit_ : errand_credit_,
+             {run_.id, run_.kind, run_.parameters, options_.checkpoint_interval_ms}},
+            {options_.name, options_.checkpoint_interval_ms * 1ms, options_.charted,
+             [this, lane](const ShardState& state) { noteCommit(lane, state); }},
+            [this] { sendStatusSoon(); },
+            [this] { backOff(); }};
+  }
+
+  Slot& slot(SlotIndex index) {
+    if (index == kErrandSlot) return errands_;
+    return index == kMainSlot ? main_ : extras_[index - 1];
+  }
 
   void work() {
     Group slots;
     slots.spawn([this] {
       while (main_.runShard()) continue;
     });
-    for (Slot& extra : extras_) slots.spawn([this, &extra] { workInExtraSlot(extra); });
+    for (Slot& extra : extras_) slots.spawn([this, &extra] { workInExtraSlot(extra, 0s); });
+    slots.spawn([this] { workInExtraSlot(errands_, kErrandLinger); });
     slots.wait();
     sleepFor(kFarewell);
   }
@@ -89,12 +101,18 @@ class Job::State {
     Signal().wait();
   }
 
-  // Its walker lives only as long as it has a shard.
-  void workInExtraSlot(Slot& extra) {
+  // Its walkers live only as long as it has a shard, and for `linger` more.
+  void workInExtraSlot(Slot& extra, Duration linger) {
+    const auto isCalled = [&] { return !extra.idle() || status_.stopping; };
     for (bool going = true; going;) {
-      changed_.await([&] { return !extra.idle() || status_.stopping; });
+      changed_.await(isCalled);
       if (extra.idle()) return;
-      race({[&] { going = extra.runShard(); }, [&] { extra.pool().run(); }});
+      race({[&] {
+              do {
+                going = extra.runShard();
+              } while (going && linger > 0s && changed_.awaitFor(linger, isCalled));
+            },
+            [&] { extra.pool().run(); }});
     }
   }
 
@@ -125,13 +143,15 @@ class Job::State {
     status_.ledger_ms = reachability_.ledgerTime().value() / 1ms;
     while (true) {
       for (SlotIndex i = 0; i < kSlots; ++i) status_.slots[i] = slot(i).status();
-      status_.busy_walkers = main_.pool().busyWalkers();
+      status_.busy_walkers = std::max(main_.pool().busyWalkers(), errands_.pool().busyWalkers());
       status_.backing_off = backingOff();
       status_.impaired = reachability_.impaired();
       status_.hung = reachability_.hung();
       status_.stalled = reachability_.stalled();
       status_.credit = credit_.takeRequest();
       status_.delays = credit_.delays().take();
+      status_.errand_credit = errand_credit_.takeRequest();
+      status_.errand_delays = errand_credit_.delays().take();
       status_.time = clock_.read();
       status_.is_true_time = clock_.isTrue();
       status_.sent_ns = now().time_since_epoch() / 1ns;
@@ -139,13 +159,14 @@ class Job::State {
       status_.silent_ago_ms = reachability_.outages().silentAgoMs();
       const Bytes message = encode(status_);
       status_.committed.clear();
+      status_.errands_committed.clear();
       status_.last_outage.reset();
       status_due_ = false;
       link.send(message);
       const Duration pause = std::min(windowTick(jobs_), kHeartbeat);
       changed_.awaitFor(pause, [this] { return status_due_; });
       changed_.awaitFor(kHeartbeat - pause,
-                        [this] { return status_due_ || credit_.asked() || !credit_.delays().empty(); });
+                        [this] { return status_due_ || credit_.hasNews() || errand_credit_.hasNews(); });
     }
   }
 
@@ -156,6 +177,9 @@ class Job::State {
       if (order.limits) credit_.limit(*order.limits);
       credit_.grant(order.credit);
       credit_.shareWindows(std::move(order.windows));
+      if (order.limits) errand_credit_.limit(*order.limits);
+      errand_credit_.grant(order.errand_credit);
+      errand_credit_.shareWindows(std::move(order.errand_windows));
       jobs_ = order.jobs;
       clock_.hear(order.time, order.is_true_time);
       reachability_.outages().obey(order.outages);
@@ -182,11 +206,12 @@ class Job::State {
     next_back_off_ = std::min(2 * next_back_off_, kLongestBackOff);
   }
 
-  void noteCommit(const ShardState& state) {
-    if (status_.committed.size() >= kMaxUnsentCommits) status_.committed.erase(status_.committed.begin());
-    status_.committed.push_back(state);
+  void noteCommit(Lane lane, const ShardState& state) {
+    std::vector<ShardState>& committed = status_.committedIn(lane);
+    if (committed.size() >= kMaxUnsentCommits) committed.erase(committed.begin());
+    committed.push_back(state);
     // No later checkpoint of the shard can tell what this one took to store.
-    if (state.done()) packTraffic(status_.committed.back().record.counters, takeTraffic());
+    if (state.done()) packTraffic(committed.back().record.counters, takeTraffic());
     status_.commit_ms = main_.commitDuration() / 1ms;
     status_.ledger_ms = reachability_.ledgerTime().value() / 1ms;
     sendStatusSoon();
@@ -205,8 +230,11 @@ class Job::State {
   RunClock& clock_;
   Signal changed_;
   CreditRelay credit_{changed_};
+  CreditRelay errand_credit_{changed_};
   Slot::Job shared_;
+  Slot::Job shared_for_errands_;
   Slot main_;
+  Slot errands_;
   std::deque<Slot> extras_;
   Election election_;
 

@@ -3,6 +3,7 @@
 // The connection between a job and the lead, and what they say on it. Nothing said here is truth:
 // it only tells each side where to look in the ledger.
 
+#include "engine/allowance.h"
 #include "engine/frame.h"
 #include "engine/host.h"
 #include "engine/records.h"
@@ -10,9 +11,11 @@
 namespace sheaf {
 
 // A job holds one shard on its walkers. While no job is idle, it holds lost jobs' shards too, each on one extra walker.
+// One more slot, with as many walkers as the first, is for errands.
 using SlotIndex = size_t;
 constexpr SlotIndex kMainSlot = 0;
-constexpr size_t kSlots = 5;
+constexpr SlotIndex kErrandSlot = 5;
+constexpr size_t kSlots = 6;
 
 struct SlotStatus {
   uint64_t ticket = 0;       // of the last assignment that it received
@@ -54,6 +57,15 @@ struct JobStatus {
   std::optional<uint64_t> silent_ago_ms;
   std::optional<RunOutage> last_outage;  // only in its first message: as the last lead had it
   int64_t sent_ns = 0;                   // by the job's own steady clock
+  // As above, of the errand slot.
+  std::vector<ShardState> errands_committed;
+  CreditRequest errand_credit;
+  std::vector<Delays> errand_delays;
+
+  std::vector<ShardState>& committedIn(Lane lane) { return lane == Lane::kStage ? committed : errands_committed; }
+  const std::vector<ShardState>& committedIn(Lane lane) const {
+    return lane == Lane::kStage ? committed : errands_committed;
+  }
 };
 
 struct Assignment {
@@ -90,6 +102,9 @@ struct LeadOrder {
   std::optional<RunOutage> last_outage;
   // The `sent_ns` of a status. No resume point needs what the job had replaced by then.
   std::optional<int64_t> released_ns;
+  // As above, for the errand slot.
+  Credit errand_credit;
+  std::vector<WindowShare> errand_windows;
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {

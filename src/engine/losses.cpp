@@ -33,16 +33,11 @@ std::optional<std::string> lossInShard(RunRecords& records, Roll& roll, const Sh
                                                                                                    : std::nullopt;
 }
 
-}  // namespace
-
-std::optional<std::string> findLoss(Workspace& workspace, const Run& run, bool as_planned) {
-  RunRecords records(workspace, run);
-  Roll roll(workspace.store);
+std::optional<std::string> lossInStage(RunRecords& records, Roll& roll, const std::string& object, bool as_planned) {
   StagePlan plan;
   const auto readStage = [&] {
-    loadParameters(workspace, run);
-    plan = records.getPlan(run.stage_object);
-    requireOwnObjects(workspace.sealer, roll, allEntries(plan.stage.tables), run.id);
+    plan = records.getPlan(object);
+    requireOwnObjects(records.workspace().sealer, roll, allEntries(plan.stage.tables), records.run());
   };
   std::optional<std::string> loss = lossIn(readStage);
   if (loss) return loss;
@@ -55,6 +50,17 @@ std::optional<std::string> findLoss(Workspace& workspace, const Run& run, bool a
     if (loss) return;
     if (std::optional<std::string> found = lossInShard(records, roll, *shards[i], as_planned)) loss = std::move(found);
   });
+  return loss;
+}
+
+}  // namespace
+
+std::optional<std::string> findLoss(Workspace& workspace, const Run& run, bool as_planned) {
+  RunRecords records(workspace, run);
+  Roll roll(workspace.store);
+  std::optional<std::string> loss = lossIn([&] { loadParameters(workspace, run); });
+  if (!loss) loss = lossInStage(records, roll, run.stage_object, as_planned);
+  if (!loss && !run.errands_object.empty()) loss = lossInStage(records, roll, run.errands_object, as_planned);
   return loss;
 }
 

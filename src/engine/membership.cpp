@@ -84,6 +84,7 @@ void Membership::converse(Link& link) {
             LeadOrder& order = member.order;
             member.order_due = false;
             order.credit = std::exchange(member.account.granted, {});
+            order.errand_credit = std::exchange(member.errand_account.granted, {});
             order.time = clock_.read();
             order.is_true_time = clock_.isTrue();
             if (deadline_) order.left_ms = (*deadline_ - now()) / 1ms;
@@ -181,6 +182,9 @@ bool Membership::isSlow(const std::string& job, Duration ledger, Duration store)
 }
 
 void Membership::announce(Notice notice) {
+  // What errands count is not the run's before they are awaited.
+  if (notice.of_errands) notice.counters = announced_;
+  if (!notice.counters.empty()) announced_ = notice.counters;
   notice.lead = lead_;
   notice.number = ++notices_;
   for (Member* member : members_) {

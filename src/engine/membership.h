@@ -44,8 +44,11 @@ struct Member {
   std::vector<WindowShare> windows;  // as it was last told
   LeadOrder order;
   Account account;
-  std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, 1), MemberSlot(*this, 2),
-                                       MemberSlot(*this, 3), MemberSlot(*this, 4)};
+  std::vector<WindowShare> errand_windows;
+  Account errand_account;
+  std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, 1),
+                                       MemberSlot(*this, 2),         MemberSlot(*this, 3),
+                                       MemberSlot(*this, 4),         MemberSlot(*this, kErrandSlot)};
   std::optional<Instant> stalled_since;
   // Its `sent_ns` as the reading of the next resume point began, and that of the last.
   std::optional<int64_t> before_next_point;
@@ -115,6 +118,7 @@ class Membership {
   Signal left_;
   uint64_t lead_ = randomNumber();
   uint64_t notices_ = 0;
+  Counters announced_;
 };
 
 }  // namespace sheaf

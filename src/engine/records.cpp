@@ -25,7 +25,8 @@ RunRecords::RunRecords(Workspace& workspace, const Run& run)
 
 bool RunRecords::isAt(const std::string& stage_object) {
   const std::optional<Run> run = findRun(workspace_, name_);
-  return run && run->id == run_ && run->live() && run->stage_object == stage_object && epochSuffix(*run) == epoch_;
+  if (!run || run->id != run_ || !run->live() || epochSuffix(*run) != epoch_) return false;
+  return run->stage_object == stage_object || (!stage_object.empty() && run->errands_object == stage_object);
 }
 
 std::string RunRecords::shardKey(uint64_t stamp, const std::string& id) const {
@@ -51,10 +52,10 @@ std::vector<ShardState> RunRecords::listShards(uint64_t stamp) {
   return shards;
 }
 
-void RunRecords::removeShardsBefore(uint64_t stamp) {
+void RunRecords::removeShardsBefore(uint64_t stamp, uint64_t errands_stamp) {
   std::vector<std::string> keys;
   for (const auto& [key, value] : workspace_.ledger.list(shardFolder(run_))) {
-    if (key < stagePrefix(run_, stamp)) keys.push_back(key);
+    if (key < stagePrefix(run_, stamp) && !key.starts_with(stagePrefix(run_, errands_stamp))) keys.push_back(key);
   }
   removeKeys(keys);
 }

@@ -138,6 +138,26 @@ bool lacksACheckpoint(RunRecords& records, const ShardTracker& shards) {
   return lacks;
 }
 
+// One lane's stage, as the ledger has it.
+struct LaneState {
+  StagePlan plan;
+  std::optional<ShardTracker> shards;  // none if the plan is gone
+
+  // The records may be of different moments. A shard counts only with the one that has given its tasks away.
+  void load(RunRecords& records, const std::string& object) {
+    if (tolerate(Fault::kNotFound, [&] { plan = records.getPlan(object); })) shards = ShardTracker::load(records, plan);
+  }
+
+  // Stores a plan whose shards start from their present checkpoints, and renames `object` to that.
+  void store(RunRecords& records, std::string& object, Time time) {
+    plan.shards.clear();
+    for (const auto& [id, shard] : shards->open()) plan.shards.push_back(shard.state.record.checkpoint);
+    for (const auto& [id, shard] : shards->finished()) plan.shards.push_back(shard.record.checkpoint);
+    plan.planned = std::max(plan.planned, time);
+    if (!object.empty()) records.preparePut(object = randomName(), plan)();
+  }
+};
+
 // The swap of the run's record does it all at once.
 bool goBack(Workspace& workspace, Point point, const std::string& newest, Ledger::Version version, bool with_terms) {
   Run& run = point.run;
@@ -155,46 +175,40 @@ bool goBack(Workspace& workspace, Point point, const std::string& newest, Ledger
 
 }  // namespace
 
-std::optional<ShardTracker> storeResumePoint(Workspace& workspace, Run run, Time time) {
+std::optional<PointShards> storeResumePoint(Workspace& workspace, Run run, Time time) {
   RunRecords records(workspace, run);
   const std::string folder = stored::kResumePoints.folder(run.name);
   const auto [newest, version] = readRecord<std::string>(workspace, records.newestPointKey());
-  StagePlan plan;
-  std::optional<ShardTracker> shards;
+  LaneState stage;
+  LaneState errands;
   std::vector<std::string> older;
   std::map<std::string, Bytes> terms;
   Group reads;
-  reads.spawn([&] {
-    // The records may be of different moments. A shard counts only with the one that has given its tasks away.
-    if (tolerate(Fault::kNotFound, [&] { plan = records.getPlan(run.stage_object); }))
-      shards = ShardTracker::load(records, plan);
-  });
+  reads.spawn([&] { stage.load(records, run.stage_object); });
+  reads.spawn([&] { errands.load(records, run.errands_object); });
   reads.spawn([&] { older = keysIn(workspace.store, folder); });
   reads.spawn([&] { terms = readTerms(workspace.ledger, run); });
   reads.spawn(workspace.require_ledger);
   reads.wait();
   // A lead may outlast a ledger that is put back, and must not store that in place of good points.
-  if (!shards || (!older.empty() && resumeFromPoint(workspace, run.name))) return std::nullopt;
+  if (!stage.shards || !errands.shards || (!older.empty() && resumeFromPoint(workspace, run.name))) return std::nullopt;
   // The lead of a later stage removes the keys of this one.
   if (!records.isAt(run.stage_object)) return std::nullopt;
   // It may have done so in a ledger that had just gone back, and those shards then seem to be at their beginning.
-  if (!older.empty() && lacksACheckpoint(records, *shards)) {
+  if (!older.empty() && (lacksACheckpoint(records, *stage.shards) || lacksACheckpoint(records, *errands.shards))) {
     resumeFromPoint(workspace, run.name, /*is_broken=*/true);
     return std::nullopt;
   }
 
-  plan.shards.clear();
-  for (const auto& [id, shard] : shards->open()) plan.shards.push_back(shard.state.record.checkpoint);
-  for (const auto& [id, shard] : shards->finished()) plan.shards.push_back(shard.record.checkpoint);
-  plan.planned = std::max(plan.planned, time);
-  if (!run.stage_object.empty()) records.preparePut(run.stage_object = randomName(), plan)();
-  const std::string key = keyAfter(folder, older.empty() ? newest : std::max(newest, older.back()), plan.planned);
+  stage.store(records, run.stage_object, time);
+  errands.store(records, run.errands_object, time);
+  const std::string key = keyAfter(folder, older.empty() ? newest : std::max(newest, older.back()), stage.plan.planned);
   // One that has been put back meanwhile refuses this, and so still shows as old.
   if (!prepareSwap(workspace, records.newestPointKey(), version, key)()) return std::nullopt;
   workspace.store.put(key, workspace.sealer.seal(key, encode(run) + encode(terms)));
   if (!older.empty()) older.pop_back();
   removeIfAllowed(workspace.store, older);
-  return shards;
+  return PointShards{std::move(*stage.shards), std::move(*errands.shards)};
 }
 
 bool ensureResumePoint(Workspace& workspace, const Run& run) {

@@ -11,9 +11,14 @@
 
 namespace sheaf {
 
+struct PointShards {
+  ShardTracker stage;
+  ShardTracker errands;
+};
+
 // Of an open run, at `time` by its clock. It removes all older points but the last. Returns the shards as the point has
 // them, or nothing if the run has moved on or gone back.
-std::optional<ShardTracker> storeResumePoint(Workspace& workspace, Run run, Time time);
+std::optional<PointShards> storeResumePoint(Workspace& workspace, Run run, Time time);
 // For the command that has opened the run, before it tells anybody. False if the ledger has lost the run meanwhile.
 bool ensureResumePoint(Workspace& workspace, const Run& run);
 // Puts new caps into a new point, if the run has points.

@@ -28,6 +28,7 @@ const std::string kRunNames = "run-names";
 // A resume point that lands late is of one of the last runs.
 constexpr size_t kEarlierRunsKept = 8;
 constexpr size_t kFieldsOfOldReleases = 13;
+constexpr size_t kFieldsWithoutErrands = 17;
 
 using RunNames = std::set<std::string>;
 
@@ -78,7 +79,9 @@ bool Run::legible() const { return revision == revisionOf(kind); }
 // Giving up an older release's run leaves the ledger fit for that release.
 void Run::encodeTo(Encoder& out) const {
   const bool is_old = serial == 0 && epoch == 0 && result_object.empty();
-  const size_t fields = is_old ? kFieldsOfOldReleases : boost::pfr::tuple_size_v<Run>;
+  const bool has_errands = live() && !errands_object.empty();
+  const size_t fields =
+      has_errands ? boost::pfr::tuple_size_v<Run> : (is_old ? kFieldsOfOldReleases : kFieldsWithoutErrands);
   out.varint(fields);
   boost::pfr::for_each_field(*this, [&](const auto& field, size_t index) {
     if (index < fields) out.put(field);

@@ -1,6 +1,7 @@
 #include "engine/stage_scheduler.h"
 
 #include <algorithm>
+#include <span>
 
 namespace sheaf {
 namespace {
@@ -21,7 +22,7 @@ std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotInde
 // Likewise, and every job's first before any job's second.
 std::vector<MemberSlot*> idleExtraSlots(const std::vector<Member*>& members) {
   std::vector<MemberSlot*> idle;
-  for (SlotIndex index = kSlots - 1; index != kMainSlot; --index) {
+  for (SlotIndex index = kErrandSlot - 1; index != kMainSlot; --index) {
     std::ranges::copy(idleSlots(members, index), std::back_inserter(idle));
   }
   return idle;
@@ -59,13 +60,14 @@ void StageScheduler::schedule() {
   for (const auto& [id, shard] : shards_.open()) {
     if (now() >= fence_after_ && !shard.free && !holders.contains(id)) fencer_.start(stage_.stamp, id);
   }
-  std::vector<MemberSlot*> idle = idleSlots(jobs_.available(), kMainSlot);
+  std::vector<MemberSlot*> idle = idleSlots(jobs_.available(), slot_);
   assignFreeShards(idle, holders);
   // A cap that is used up, or a busy server, makes every job slow, and a copy would spend the holder's share.
-  speculation_.update(holders, jobs_.members().size(), !idle.empty() && !governor_.holdsBack());
+  if (allows_copies_)
+    speculation_.update(holders, jobs_.members().size(), !idle.empty() && !governor_.holdsBack(lane_));
   startCopies(idle, holders);
   // A steal costs about a dozen writes, and gains nothing while those at work take all that the source gives.
-  const bool has_enough = std::ssize(holders) >= kJobsAtUsualPace && governor_.isSaturated() &&
+  const bool has_enough = std::ssize(holders) >= kJobsAtUsualPace && governor_.isSaturated(lane_) &&
                           std::ranges::all_of(holders, [](const auto& each) { return each.second->job().healthy(); });
   arrangeSteals(has_enough ? 0 : idle.size(), holders);
 }
@@ -74,7 +76,7 @@ void StageScheduler::hear(const Member* member) {
   dirty_ = true;
   changed_.notifyAll();
   if (member == nullptr) return;
-  for (const ShardState& state : member->status.committed) learn(state, /*fresh=*/true);
+  for (const ShardState& state : member->status.committedIn(lane_)) learn(state, /*fresh=*/true);
 }
 
 void StageScheduler::learn(const ShardState& state, bool fresh) {
@@ -116,7 +118,7 @@ Holders StageScheduler::findHolders() {
   for (Member* member : jobs_.members()) {
     const bool stalled = member->stalled_since && now() - *member->stalled_since > kRetryPause;
     const bool cut_off = any_healthy && (stalled || member->on_hung_machine || member->order.is_cut_off);
-    for (MemberSlot& slot : member->slots) {
+    for (MemberSlot& slot : std::span(member->slots).subspan(slot_, lane_ == Lane::kStage ? kErrandSlot : 1)) {
       const std::string& id = slot.status().shard;
       if (id.empty() || slot.status().speculative) continue;
       if (!cut_off && canCommit(slot) && holders.emplace(id, &slot).second) continue;
@@ -139,7 +141,7 @@ void StageScheduler::assignFreeShards(std::vector<MemberSlot*>& idle, Holders& h
     if (!shard.free) continue;
     // With every job busy, a lost job's shard could wait for hours, and it may hold the run's longest chain of tasks.
     const bool overdue = shard.origin == WorkPeriod::kTakenOver && now() - shard.free_since > kOrphanPatience;
-    if (idle.empty() && !overdue) continue;
+    if (idle.empty() && (!overdue || lane_ == Lane::kErrands)) continue;
     if (idle.empty() && !extra) extra = idleExtraSlots(jobs_.available());
     std::vector<MemberSlot*>& slots = idle.empty() ? *extra : idle;
     if (slots.empty()) return;
@@ -152,7 +154,7 @@ void StageScheduler::assignFreeShards(std::vector<MemberSlot*>& idle, Holders& h
 
 std::map<std::string, uint64_t> StageScheduler::dropCopiesBut(std::map<std::string, uint64_t> wanted) {
   for (Member* member : jobs_.members()) {
-    MemberSlot& slot = member->slots[kMainSlot];
+    MemberSlot& slot = member->slots[slot_];
     if (slot.status().speculative && (!canCommit(slot) || wanted.erase(slot.status().shard) == 0)) slot.drop();
   }
   return wanted;
@@ -183,10 +185,10 @@ void StageScheduler::arrangeSteals(size_t idle, const Holders& holders) {
     const auto thieves = static_cast<uint32_t>(i < 2 * idle ? due : 0);
     Member& job = victims[i]->job();
     // A job forgets the request with each steal that it commits.
-    const bool renew = thieves > 0 && !job.status.committed.empty();
+    const bool renew = thieves > 0 && !job.status.committedIn(lane_).empty();
     if (renew || victims[i]->order().thieves != thieves) job.post();
     victims[i]->order().thieves = thieves;
-    job.status.committed.clear();
+    job.status.committedIn(lane_).clear();
   }
 }
 
@@ -199,6 +201,7 @@ Counters StageScheduler::counters() const {
 void StageScheduler::announce(Notice notice) {
   notice.phase = stage_.name;
   notice.counters = counters();
+  notice.of_errands = lane_ == Lane::kErrands;
   jobs_.announce(std::move(notice));
 }
 

@@ -98,7 +98,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   Estimator estimator;
   unsigned cores = caller.cores;
   Supervisor jobs(plan(cores, role == Role::kDrives), [&, show = caller.watchRun(run)](const Notice& notice) {
-    if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
+    if (notice.kind == Notice::kProgress || (notice.kind == Notice::kCheckpoint && !notice.of_errands)) {
       estimator.observe(notice.phase, notice.counters);
       takeCounts(seen, notice);
     }

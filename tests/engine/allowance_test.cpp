@@ -90,17 +90,17 @@ TEST_F(AllowanceTest, ACapIsUsedUpOnlyWhileEveryServerOrTheBytesAreWaitedFor) {
     addWalker(group, meterOfServer(1), 1, 1, 100ms);
     const Limits limits{.operations_per_second = 100, .bytes_per_second = 100};
     play(limits);
-    EXPECT_TRUE(mint_.scarce());
-    EXPECT_FALSE(mint_.exhausted());
+    EXPECT_TRUE(mint_.scarce(Lane::kStage));
+    EXPECT_FALSE(mint_.exhausted(Lane::kStage));
     for (const Meter meter : {meterOfServer(1), kByteMeter}) {
       std::optional<Group> more(std::in_place);
       addWalker(*more, meter, 8, 1, 1ms);
       play(limits);
-      EXPECT_TRUE(mint_.exhausted()) << meter;
+      EXPECT_TRUE(mint_.exhausted(Lane::kStage)) << meter;
       more.reset();
       accounts_.back().wanted.clear();
       play(limits);
-      EXPECT_FALSE(mint_.exhausted()) << meter;
+      EXPECT_FALSE(mint_.exhausted(Lane::kStage)) << meter;
     }
   });
 }

@@ -1,0 +1,48 @@
+#include "engine/errand_lane.h"
+
+namespace sheaf {
+
+void ErrandLane::serve() {
+  while (true) {
+    changed_.await([this] { return state_ == kRunning; });
+    keeper_.forgetShards();
+    const std::shared_ptr<const Sent> sent = scheduled_ = sent_;
+    race({[&] {
+            keeper_.run(sent->plan, sent->object, sent->fresh, [this] {
+              if (is_awaited_) keeper_.scheduler()->allowCopies();
+            });
+          },
+          [&] { changed_.await([&] { return sent_ != sent; }); }});
+    if (sent_ == sent) state_ = kDone;
+    changed_.notifyAll();
+  }
+}
+
+void ErrandLane::follow(StagePlan plan, std::string object, bool fresh) {
+  sent_ = std::make_shared<const Sent>(std::move(plan), std::move(object), fresh);
+  state_ = kRunning;
+  is_awaited_ = false;
+  changed_.notifyAll();
+}
+
+void ErrandLane::followNone() {
+  sent_.reset();
+  state_ = kNone;
+  keeper_.forgetEarlyCommits();
+  changed_.notifyAll();
+}
+
+void ErrandLane::hear(Member* member) {
+  if (state_ == kUnknown || state_ == kRunning) return keeper_.hear(member);
+  if (state_ == kNone && member != nullptr && !member->slots[kErrandSlot].idle()) member->slots[kErrandSlot].drop();
+}
+
+std::vector<std::string> ErrandLane::await() {
+  SHEAF_ASSERT(sent_ != nullptr);
+  is_awaited_ = true;
+  if (keeper_.scheduler() != nullptr) keeper_.scheduler()->allowCopies();
+  changed_.await([this] { return areDone(); });
+  return keeper_.lastCheckpoints();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,44 @@
+#include "engine/window_split.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+// So that an errand that has begun also ends.
+constexpr double kLeastPart = 1.0 / 64;
+constexpr double kMostGrowth = 1.25;
+constexpr double kMemory = 0.5;
+constexpr Duration kHoldMemory = 2s;
+
+}  // namespace
+
+void WindowSplit::hearOfStage(const Delays& delays) {
+  stage_us_ += delays.sum;
+  is_held_back_ |= delays.held_back;
+  if (delays.held_back) held_back_at_ = now();
+}
+
+void WindowSplit::tick(const WindowShare& window, size_t stage_walkers, bool has_errands) {
+  const double seconds = std::max(toSeconds(now() - std::exchange(ticked_at_, now())), 1e-3);
+  // By Little's law.
+  const double in_flight = static_cast<double>(std::exchange(stage_us_, 0)) / 1e6 / seconds;
+  in_flight_ = kMemory * in_flight_ + (1 - kMemory) * in_flight;
+  const double used = in_flight_ / std::max(static_cast<double>(window.requests) / WindowShare::kUnit, 1.0);
+  errands_part_ = std::max(1 - used, kLeastPart);
+  // Few of the stage's walkers may have all of its work. By itself the stage would get a larger window until they
+  // filled the server, but errands keep that full.
+  const double most_growth = std::exchange(is_held_back_, false) ? kMostGrowth : 1 / kMostGrowth;
+  stage_part_ *= std::min(1 / std::max(used, kLeastPart), most_growth);
+  has_errands_ = has_errands;
+  stage_part_ = std::clamp(stage_part_, 1.0, has_errands ? std::max(static_cast<double>(stage_walkers), 1.0) : 1.0);
+}
+
+bool WindowSplit::sparesStage() const { return has_errands_ && now() - kHoldMemory > held_back_at_; }
+
+WindowShare WindowSplit::scaled(WindowShare share, double part) {
+  if (share.holds) share.requests = static_cast<uint64_t>(static_cast<double>(share.requests) * part);
+  return share;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/window.h"
+
+namespace sheaf {
+
+// Divides one server's window between the lanes. The stage may use all of it, and errands get what it does not use.
+class WindowSplit {
+ public:
+  void hearOfStage(const Delays& delays);
+  // `window` is all of it. Without errands at the server, the stage's share is left as it is.
+  void tick(const WindowShare& window, size_t stage_walkers, bool has_errands);
+  // Each takes what a walker would get if its lane had the window to itself.
+  WindowShare ofStage(const WindowShare& whole) const { return scaled(whole, stage_part_); }
+  WindowShare ofErrands(const WindowShare& whole) const { return scaled(whole, errands_part_); }
+  // Whether a full window has lately held back only errands, so that more of the stage's work would fit.
+  bool sparesStage() const;
+
+ private:
+  static WindowShare scaled(WindowShare share, double part);
+
+  uint64_t stage_us_ = 0;  // the sum of its delays since the last tick
+  bool is_held_back_ = false;
+  Instant ticked_at_ = now();
+  Instant held_back_at_ = Instant::min();
+  double in_flight_ = 0;  // the stage's, smoothed
+  double stage_part_ = 1;
+  double errands_part_ = 1;
+  bool has_errands_ = false;
+};
+
+}  // namespace sheaf
