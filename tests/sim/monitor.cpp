@@ -34,7 +34,10 @@ void Monitor::watchShard(const std::string& key) {
   const size_t start = key.find('/') + 1;
   const Run& run = runs_.at(key.substr(start, key.rfind('/') - start));
   RunRecords records(cluster_.records, run);
-  const bool current = run.state == Run::kOpen && key.starts_with(records.shardKey(run.stamp, ""));
+  const auto isOf = [&](uint64_t stamp) { return key.starts_with(records.shardKey(stamp, "")); };
+  const bool current =
+      run.state == Run::kOpen &&
+      (isOf(run.stamp) || (!run.errands_object.empty() && isOf(records.getPlan(run.errands_object).stage.stamp)));
   world_.trace("{} {} {}: generation {}, {} tasks, {} spawned, checkpoint {}{}", record.writer,
                record.fenced ? "fences" : "commits", key, record.generation, record.tasks, record.spawned.size(),
                record.checkpoint, current ? "" : " (stale)");

@@ -38,6 +38,22 @@ TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   }
 }
 
+TEST(Simulator, ErrandsOutlastStagesJobsAndLeads) {
+  sweepUntilSeen(errandsWorkload, "errands", 60, {"errands stolen", "errands taken over"});
+}
+
+TEST(Simulator, ErrandsOutliveALostOrOldLedger) {
+  sweepUntilSeen(errandsWithoutLedgerWorkload, "errands-ledger", 10, {"lost ledger", "old ledger", "errands kept"});
+}
+
+TEST(Simulator, ErrandsAreSalvagedAndWindDown) {
+  sweepUntilSeen(cutErrandsWorkload, "errands-cut", 10, {"poison", "deadline"});
+}
+
+TEST(Simulator, ErrandsGetJustWhatTheStageLeaves) {
+  sweepUntilSeen(errandPriorityWorkload, "errands-priority", 8, {"cap"});
+}
+
 TEST(Simulator, ASlowJobDoesNotSetTheLengthOfARun) {
   EXPECT_TRUE(sweep(stragglerWorkload, "straggler", 80).contains("slow job"));
 }

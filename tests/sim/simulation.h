@@ -36,6 +36,14 @@ void takeoverWorkload(Simulation& simulation);
 void lostLedgerWorkload(Simulation& simulation);
 // It loses its last few commits, so that a stage is planned again beside jobs that have worked on the lost one.
 void lostStageWorkload(Simulation& simulation);
+// The engine's second lane under all faults. Its errands are awaited, given up or replaced.
+void errandsWorkload(Simulation& simulation);
+// The ledger is emptied or put back from a copy while errands are out.
+void errandsWithoutLedgerWorkload(Simulation& simulation);
+// One errand kills its walkers, or the run is told to wind down.
+void cutErrandsWorkload(Simulation& simulation);
+// Both lanes want all of one server, or of a cap. The stage must get it, and errands whatever it leaves.
+void errandPriorityWorkload(Simulation& simulation);
 // Real backups, whose ledger goes back to any earlier state at any step. Then comes a prune, a forget or a rebuild.
 void oldLedgerWorkload(Simulation& simulation);
 // The same, always while the lead is paused in the midst of publishing.
