@@ -8,6 +8,7 @@ namespace {
 // So that an errand that has begun also ends.
 constexpr double kLeastPart = 1.0 / 64;
 constexpr double kMostGrowth = 1.25;
+constexpr double kMostWindowsForAWalker = 2;
 constexpr double kMemory = 0.5;
 constexpr Duration kHoldMemory = 2s;
 
@@ -26,12 +27,13 @@ void WindowSplit::tick(const WindowShare& window, size_t stage_walkers, bool has
   in_flight_ = kMemory * in_flight_ + (1 - kMemory) * in_flight;
   const double used = in_flight_ / std::max(static_cast<double>(window.requests) / WindowShare::kUnit, 1.0);
   errands_part_ = std::max(1 - used, kLeastPart);
-  // Few of the stage's walkers may have all of its work. By itself the stage would get a larger window until they
-  // filled the server, but errands keep that full.
+  // The stage's requests may come in bursts, or from few of its walkers. By itself it would get a larger window until
+  // they filled the server, but errands keep that full.
   const double most_growth = std::exchange(is_held_back_, false) ? kMostGrowth : 1 / kMostGrowth;
   stage_part_ *= std::min(1 / std::max(used, kLeastPart), most_growth);
   has_errands_ = has_errands;
-  stage_part_ = std::clamp(stage_part_, 1.0, has_errands ? std::max(static_cast<double>(stage_walkers), 1.0) : 1.0);
+  const double most = kMostWindowsForAWalker * static_cast<double>(std::max<size_t>(stage_walkers, 1));
+  stage_part_ = std::clamp(stage_part_, 1.0, has_errands ? most : 1.0);
 }
 
 bool WindowSplit::sparesStage() const { return has_errands_ && now() - kHoldMemory > held_back_at_; }

@@ -361,7 +361,8 @@ void errandPriorityWorkload(Simulation& simulation) {
   const double alone = shareOf(scene, kErrand, planning, rewriting, rate);
   const double stage = shareOf(scene, kRewrite, rewriting + 1s, rewritten - 1s, rate);
   const double beside = shareOf(scene, kErrand, rewriting + 1s, rewritten - 1s, rate);
-  world.trace("errands get {:.2f} alone, and {:.2f} beside a stage that gets {:.2f}", alone, beside, stage);
+  world.trace("errands get {:.2f} alone, and {:.2f} beside a stage that gets {:.2f}, on {} walkers{}", alone, beside,
+              stage, cluster.machines * *cluster.walkers_each, scene.has_one_rewriter ? " of which one has work" : "");
   if (std::max(alone, stage + beside) > 1.05) fail(Fault::kFailed, "the lanes have passed the cap");
   if (std::min(alone, stage + beside) < 0.9) fail(Fault::kFailed, "errands have left the server idle");
   if (stage < 0.8) fail(Fault::kFailed, "errands have left the stage only {:.2f} of the server", stage);
