@@ -1,15 +1,20 @@
 #include "engine/window_split.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace sheaf {
 namespace {
 
 // So that an errand that has begun also ends.
 constexpr double kLeastPart = 1.0 / 64;
-constexpr double kMostGrowth = 1.25;
+// A stage that is held back is to use a little more than the window, so that noise leaves errands nothing.
+constexpr double kAim = 1.1;
+constexpr double kGain = 0.25;
+constexpr double kMostGrowth = 1.15;
 constexpr double kMostWindowsForAWalker = 2;
-constexpr double kMemory = 0.5;
+// Reports and ticks are not in step, so a tick may bring two reports of a walker, or none.
+constexpr double kMemory = 0.8;
 constexpr Duration kHoldMemory = 2s;
 
 }  // namespace
@@ -29,8 +34,10 @@ void WindowSplit::tick(const WindowShare& window, size_t stage_walkers, bool has
   errands_part_ = std::max(1 - used, kLeastPart);
   // The stage's requests may come in bursts, or from few of its walkers. By itself it would get a larger window until
   // they filled the server, but errands keep that full.
-  const double most_growth = std::exchange(is_held_back_, false) ? kMostGrowth : 1 / kMostGrowth;
-  stage_part_ *= std::min(1 / std::max(used, kLeastPart), most_growth);
+  const bool is_held_back = std::exchange(is_held_back_, false);
+  if (in_flight > 0 || stage_walkers == 0)
+    stage_part_ *=
+        is_held_back ? std::min(std::pow(kAim / std::max(used, kLeastPart), kGain), kMostGrowth) : 1 / kMostGrowth;
   has_errands_ = has_errands;
   const double most = kMostWindowsForAWalker * static_cast<double>(std::max<size_t>(stage_walkers, 1));
   stage_part_ = std::clamp(stage_part_, 1.0, has_errands ? most : 1.0);

@@ -344,8 +344,8 @@ void errandPriorityWorkload(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   world.usual_latency = 200us;
   cluster.walkers_each = world.between(1, 2);
-  Scene scene{.entries = 100, .fan_out = 10, .width = 1, .task_time = 1ms, .planning_time = 4s};
-  scene.requests = {{kRewrite, 128}, {kErrand, 256}};
+  Scene scene{.entries = 40, .fan_out = 10, .width = 1, .task_time = 1ms, .planning_time = 4s};
+  scene.requests = {{kRewrite, 512}, {kErrand, 512}};
   scene.has_one_rewriter = world.chance(0.3);
   double rate = 1 / toSeconds(Scene::kService);
   if (world.chance(0.4)) {
@@ -365,7 +365,7 @@ void errandPriorityWorkload(Simulation& simulation) {
               stage, cluster.machines * *cluster.walkers_each, scene.has_one_rewriter ? " of which one has work" : "");
   if (std::max(alone, stage + beside) > 1.05) fail(Fault::kFailed, "the lanes have passed the cap");
   if (std::min(alone, stage + beside) < 0.9) fail(Fault::kFailed, "errands have left the server idle");
-  if (stage < 0.8) fail(Fault::kFailed, "errands have left the stage only {:.2f} of the server", stage);
+  if (stage < 0.85) fail(Fault::kFailed, "errands have left the stage only {:.2f} of the server", stage);
 }
 
 }  // namespace sheaf::sim
