@@ -1,8 +1,7 @@
-"""A site on MinIO with a calendar of its own, whose commands tell what they asked of the store. It needs faketime."""
+"""A site on MinIO with a calendar of its own, whose commands tell what they asked of the store."""
 
 import contextlib
 import os
-import subprocess
 from collections import Counter
 from pathlib import Path
 from typing import Iterator
@@ -10,6 +9,7 @@ from urllib.parse import quote
 from xml.etree import ElementTree
 
 from harness import MOST_SECONDS, Bench, Figures, Sheaf, Simfs, Site, run, simfs
+from slow_link import slow_link
 
 from programs import Line
 from servers import Minio
@@ -40,10 +40,8 @@ class DatedSite(Site):
         self.store = store
         self.day = 0
         self.watches_memory = False
-        self.true_time = repo.folder / "true_time.so"
-        run("clang++-19", "-shared", "-fPIC", "-o", self.true_time, Path(__file__).with_name("true_time.cpp"))
-        self.slow_link = repo.folder / "slow_link"
-        run("clang++-19", "-O2", "-o", self.slow_link, Path(__file__).with_name("slow_link.cpp"))
+        self.later = repo.folder / "later.so"
+        run("clang++-19", "-O2", "-shared", "-fPIC", "-o", self.later, Path(__file__).with_name("later.cpp"))
 
     def command(self, *arguments: object) -> Line:
         before = children_cpu_seconds()
@@ -52,32 +50,27 @@ class DatedSite(Site):
 
     def night(self, changes: int, *options: object, mode: str = "log") -> Line:
         """A day passes, in which so many files change, unevenly. Then comes a backup, which is not judged."""
-        if changes:
-            simfs("churn", self.source, "--files", changes, "--seed", self.day + 1, timeout=MOST_SECONDS)
-        self.pass_day()
+        self.pass_day(changes, "--seed", self.day + 1)
         before = children_cpu_seconds()
         self.last_night = self.backup(*options, mode=mode, judge=False, memory=self.watches_memory)
         return self.last_night.summary | {"cpu_s": children_cpu_seconds() - before}
 
-    def pass_day(self) -> None:
+    def pass_day(self, changes: int = 0, *churn: object) -> None:
+        if changes:
+            simfs("churn", self.source, "--files", changes, *churn, timeout=MOST_SECONDS)
         self.day += 1
         simfs("set", self.source, "--clock-skew", self.day * DAY)
-        self.repo.prefix = ("env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", f"LD_PRELOAD={self.true_time}",
-                            "faketime", "-f", f"+{self.day}d")
+        self.repo.env |= {"LD_PRELOAD": str(self.later), "LATER_SECONDS": str(self.day * DAY)}
 
     @contextlib.contextmanager
     def delayed(self) -> Iterator[None]:
         """Meanwhile each request waits 20 ms."""
-        host, port = self.store.address.split(":")
-        with subprocess.Popen([self.slow_link, port, str(DELAY_MILLISECONDS)], stdout=subprocess.PIPE) as link:
-            assert link.stdout
-            address = f"{host}:{int(link.stdout.readline())}"
-            self.repo.env["SHEAF_REPOSITORY"] = self.repo.location.replace(self.store.address, address)
+        with slow_link(self.repo.folder, self.store.address, DELAY_MILLISECONDS) as link:
+            self.repo.env["SHEAF_REPOSITORY"] = self.repo.location.replace(self.store.address, link.address)
             try:
                 yield
             finally:
                 self.repo.env["SHEAF_REPOSITORY"] = self.repo.location
-                link.kill()
 
     def sizes(self, folder: str) -> list[int]:
         """Of the repository's objects in that folder."""

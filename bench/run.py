@@ -14,6 +14,7 @@ import crowd
 import everyday
 import extremes
 import failures
+import floor
 import growth
 import large
 import latency
@@ -25,8 +26,8 @@ import simulated
 import spread
 from harness import Bench, Figures
 
-MODULES = (mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes, peers,
-           copies, failures)
+MODULES = (floor, mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes,
+           peers, copies, failures)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

@@ -14,13 +14,16 @@ struct Share {
   uint64_t count = 1;
 };
 
+// Where changes fall.
+enum class Spread : uint8_t { kBusyPlaces, kZipf };
+
 // A working day: changes of every kind at `rate` a second (0 for no limit), most in a few busy places.
 // Once `stop` is set it finishes the changes that it has begun, and returns.
-Tally churnFor(User& user, const Generator& generator, uint64_t seed, Duration duration, double rate,
+Tally churnFor(User& user, const Generator& generator, uint64_t seed, Spread spread, Duration duration, double rate,
                const std::atomic<bool>& stop = false);
 
 // What a night's backup finds: `files` different files changed, unevenly, among ten times as many log records.
-Tally changeFiles(User& user, const Generator& generator, uint64_t seed, uint64_t files, Share share);
+Tally changeFiles(User& user, const Generator& generator, uint64_t seed, Spread spread, uint64_t files, Share share);
 
 // Gives `files` files in a row another group.
 Tally changeGroups(User& user, const Generator& generator, uint64_t seed, uint64_t files, Share share);

@@ -4,6 +4,7 @@
 
 #include "base/retry.h"
 #include "simfs/churn/churn.h"
+#include "simfs/churn/zipf.h"
 
 namespace sheaf::simfs {
 namespace {
@@ -32,8 +33,8 @@ bool fits(FileType type, Want want) {
 // It finds its victims by listing directories, so it also finds what earlier runs made and moved.
 class Day {
  public:
-  Day(User& user, const Generator& generator, uint64_t seed)
-      : user_(user), client_(user.client), generator_(generator), big_(bigDirectory(generator)) {
+  Day(User& user, const Generator& generator, uint64_t seed, Spread spread)
+      : user_(user), client_(user.client), generator_(generator), spread_(spread), big_(bigDirectory(generator)) {
     std::mt19937_64 dice(seed);
     for (uint64_t& place : busy_places_) place = dice();
   }
@@ -98,14 +99,18 @@ class Day {
     }
   }
 
-  // Four in five are in the busy places, which hold a fiftieth of the files between them.
   Id someDirectory() {
     const uint64_t files = generator_.shape().files;
     if (files == 0) return generator_.root();
+    return generator_.name(generator_.directories() + someFile(files)).parent;
+  }
+
+  // Four in five are in the busy places, which hold a fiftieth of the files between them.
+  uint64_t someFile(uint64_t files) {
+    if (spread_ == Spread::kZipf) return drawByZipf(static_cast<double>(user_.below(UINT32_MAX)) / UINT32_MAX, files);
     const uint64_t place = std::min(user_.below(kBusyPlaces), user_.below(kBusyPlaces));
-    const uint64_t file =
-        user_.chance(80) ? busy_places_[place] % files + user_.below(files / 400 + 10) : user_.below(files);
-    return generator_.name(generator_.directories() + file % files).parent;
+    return user_.chance(80) ? (busy_places_[place] % files + user_.below(files / 400 + 10)) % files
+                            : user_.below(files);
   }
 
   // Sometimes one that this run has made or moved.
@@ -311,6 +316,7 @@ class Day {
   User& user_;
   Client& client_;
   const Generator& generator_;
+  const Spread spread_;
   const Id big_;
   std::array<uint64_t, kBusyPlaces> busy_places_{};
   std::array<Name, kRecentNames> recent_;
@@ -342,9 +348,9 @@ const std::array<Day::Kind, 17> Day::kKinds = {{
 
 }  // namespace
 
-Tally churnFor(User& user, const Generator& generator, uint64_t seed, Duration duration, double rate,
+Tally churnFor(User& user, const Generator& generator, uint64_t seed, Spread spread, Duration duration, double rate,
                const std::atomic<bool>& stop) {
-  return Day(user, generator, seed).run(duration, rate, stop);
+  return Day(user, generator, seed, spread).run(duration, rate, stop);
 }
 
 }  // namespace sheaf::simfs

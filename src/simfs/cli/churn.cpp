@@ -28,6 +28,7 @@ struct Options {
   uint64_t chgrp = 0;
   uint64_t deletions = 0;
   bool rename_big = false;
+  Spread spread = Spread::kBusyPlaces;
   uint64_t seed = 1;
   unsigned threads = 0;
   Part part;
@@ -48,11 +49,12 @@ Tally change(const Options& options, const Url& url, Share share) {
   const Generator& generator = truth.generator();
   User user(client, options.seed * kMostParts * kMostThreads + share.index);
   if (options.rename_big) return renameBigDirectory(user, generator);
-  if (options.files > 0) return changeFiles(user, generator, options.seed, options.files, share);
+  if (options.files > 0) return changeFiles(user, generator, options.seed, options.spread, options.files, share);
   if (options.chgrp > 0) return changeGroups(user, generator, options.seed, options.chgrp, share);
   if (options.deletions > 0) return deleteFiles(user, generator, options.seed, options.deletions, share);
   const auto duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.seconds));
-  return churnFor(user, generator, options.seed, duration, options.rate / static_cast<double>(share.count), terminated);
+  return churnFor(user, generator, options.seed, options.spread, duration,
+                  options.rate / static_cast<double>(share.count), terminated);
 }
 
 int churn(const Options& options) {
@@ -92,6 +94,9 @@ const Command kCommand("churn", "Change files as users do", [](CLI::App& app) ->
   app.add_option("--rate", options->rate, "Changes a second, with --seconds; 0 for no limit")
       ->check(CLI::Range(0.0, 1e9))
       ->capture_default_str();
+  app.add_flag_callback(
+      "--zipf", [options] { options->spread = Spread::kZipf; },
+      "With --seconds or --files: choose files by Zipf's law, with the same busy ones for every seed");
   app.add_option("--seed", options->seed, "Chooses the files and the changes")->capture_default_str();
   addThreadsOption(app, options->threads);
   addPartOption(app, options->part);
