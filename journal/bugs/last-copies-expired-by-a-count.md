@@ -24,7 +24,7 @@
 | Keep it in `~lost` until a person answers | Each night writes all of it again, without bound |
 | **Let the old nights go together, once a month** | One snapshot and one question a month, and nothing under 30 days old is given up by the answer |
 
-**What it costs.** On a source that is never seen whole and whose ids do not open, deleted files stay for 30 to 60 days, not two rounds, and each night writes their rows again (about 6 s for 100,000, by [the earlier measurement](../lost.md); not measured anew). `forget` there exits with 3 once a month.
+**What it costs.** That proved too much for busy sites, and [a later rule](../when-a-lost-file-counts-as-deleted.md) gives files up after three whole rescans. Without it, on a source that is never seen whole and whose ids do not open, deleted files stay for 30 to 60 days, not two rounds, and each night writes their rows again (about 6 s for 100,000, by [the earlier measurement](../lost.md); not measured anew). `forget` there exits with 3 once a month.
 
 **The seeded test found another bug.** Ids in `~lost`, and stand-ins, were drawn from the snapshot's sequence. A copy numbers its snapshots anew, so backups that went on in one gave a directory two names. The base's stamp now goes into them too.
 
@@ -36,4 +36,4 @@
 
 **A simulation found another way.** After a clock had fallen back, a round that ended before a short night counted as one after it, and `forget` took the snapshot before that night. A round now settles no night with a higher sequence.
 
-**Tests.** `Seasons.*`, `Lost.StayForAMonthAndThenKeepOneSnapshot`, `Lost.CostABusySourceOneSnapshotAMonth`, `LostBehindErrors.*`, `test_last_copies.py`, `test_reused_names.py`, `test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version`, `test_blind_places.py`. `LostOracle`, the oracle of mounts and the storms' checker now demand a copy for as long as the file lives. `LostOracle` lets one leave `~lost` only after 30 days or an exclusion, and then demands the doubt on every night.
+**Tests.** `Seasons.*`, `Lost.*`, `LostBehindErrors.*`, `test_last_copies.py`, `test_reused_names.py`, `test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version`, `test_blind_places.py`. `LostOracle`, the oracle of mounts and the storms' checker now demand a copy for as long as the file lives. `LostOracle` lets one leave `~lost` only after 30 days or an exclusion, and then demands the doubt on every night.

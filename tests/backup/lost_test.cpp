@@ -25,8 +25,76 @@ class Lost : public testing::TestWithParam<Ids> {
 };
 INSTANTIATE_TEST_SUITE_P(Ids, Lost, testing::Values(Ids::kByPath, Ids::kStable));
 
-TEST_P(Lost, StayForAMonthAndThenKeepOneSnapshot) {
+TEST_P(Lost, GoWithNoQuestionAfterTheirWaitAndThreeRescans) {
+  struct Scene {
+    int64_t keep_days;
+    int days_between;
+    int nights_kept;
+  };
+  for (const auto [keep_days, days_between, nights_kept] : {Scene{30, 4, 8}, {30, 45, 3}, {70, 8, 9}}) {
+    onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.keep_lost_seconds = keep_days * (24h / 1s);
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "tree"}, 5);
+      mount(site, GetParam());
+      site.backUp();
+      filesystem.remove({directory, "0"});
+      for (int night = 0; night < nights_kept + 2; ++night) {
+        sleepFor((days_between - 1) * 24h);
+        EXPECT_EQ(backUpUnproved(site).lost.size(), night < nights_kept ? 1 : 0) << night << " of " << nights_kept;
+        EXPECT_THAT(forget(site.repository, {.policy = {{1}}}).overdue, IsEmpty());
+        EXPECT_EQ(site.repository.snapshots().size(), 2);
+      }
+    });
+  }
+}
+
+TEST_P(Lost, CountNoRescanThatHasABlindPlace) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId closed = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "tree"}, 5), "closed"}, 0);
+    const ObjectId file = filesystem.make({kRoot, "file"}, FileType::kRegular);
+    mount(site, GetParam());
+    site.backUp();
+    filesystem.rename({kRoot, "file"}, {MemoryFilesystem::kTop, "file"});
+    // It escapes the night that misses it, and two more.
+    for (int night = 0; night < 3; ++night) EXPECT_EQ(backUpUnproved(site).lost.size(), 1);
+    filesystem.rename({MemoryFilesystem::kTop, "file"}, {closed, "file"});
+    filesystem.failing = [&](ObjectId id) { return id == closed; };
+    for (int night = 0; night < 8; ++night) {
+      sleepFor(10 * 24h);
+      site.backUp();
+      forget(site.repository, {.policy = {{1}}});
+      const auto hasIt = [&](const SnapshotInfo& info) {
+        return std::ranges::any_of(SnapshotRows(site.repository, info).copies(), [&](const auto& copy) {
+          return copy.second == MemoryFilesystem::contents(file, 0, filesystem.find(file)->attributes.size);
+        });
+      };
+      EXPECT_TRUE(std::ranges::any_of(site.repository.snapshots(), hasIt)) << night;
+    }
+  });
+}
+
+TEST_P(Lost, KeepNoSnapshotOnceRescansWouldHaveGivenThemUp) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "tree"}, 5);
+    mount(site, GetParam());
+    site.backUp();
+    filesystem.remove({directory, "0"});
+    site.parameters.keep_lost_seconds.reset();
+    for (int night = 0; night < 4; ++night) {
+      sleepFor(20 * 24h);
+      backUpUnproved(site);
+    }
+    EXPECT_EQ(forget(site.repository, {.policy = {{1}}}).overdue.size(), 1);
+    site.parameters.keep_lost_seconds = kLeastSecondsInLost;
+    backUpUnproved(site);
+    EXPECT_THAT(forget(site.repository, {.policy = {{1}}}).overdue, IsEmpty());
+    EXPECT_EQ(site.repository.snapshots().size(), 2);
+  });
+}
+
+TEST_P(Lost, StayForAMonthAndThenKeepOneSnapshotIfNoWaitCounts) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.keep_lost_seconds.reset();
     const ObjectId below = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "tree"}, 1), "below"}, 1);
     filesystem.make({below, "large"}, FileType::kRegular, true);
     mount(site, GetParam());
@@ -50,8 +118,9 @@ TEST_P(Lost, StayForAMonthAndThenKeepOneSnapshot) {
   });
 }
 
-TEST_P(Lost, CostABusySourceOneSnapshotAMonth) {
+TEST_P(Lost, CostABusySourceOneSnapshotAMonthIfNoWaitCounts) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.keep_lost_seconds.reset();
     const ObjectId directory = makeFiles(filesystem, {kRoot, "tree"}, 50);
     mount(site, GetParam());
     site.backUp();

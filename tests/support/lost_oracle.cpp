@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "browse/snapshot_reader.h"
+#include "format/lack.h"
 
 namespace sheaf {
 namespace {
@@ -21,6 +22,12 @@ bool excludesFile(const ExcludeRules& rules, ByteView path) {
 }
 
 }  // namespace
+
+// Three whole rescans that began later have passed without a blind place, and so has a month.
+bool LostOracle::isGivenUp(size_t night) const {
+  const auto isLater = [&](Time began) { return began > nights_[night].nightTime(); };
+  return secondsSince(night) >= kLeastSecondsHeld && std::ranges::count_if(clear_rescans_, isLater) >= 3;
+}
 
 std::set<ObjectId> LostOracle::directoriesOf(const SnapshotRows::LostFile& file) {
   std::set<ObjectId> all;
@@ -43,7 +50,12 @@ std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
       const SnapshotRows::LostFile& was = last_->lost.at(id);
       if (file.night != was.night || file.contents != was.contents || !std::ranges::includes(was.paths, file.paths))
         return fmt::format("lost object {} has changed", id.low);
-      if (secondsSince(lost_in_.at(id)) > 2 * kMonthSeconds)
+      if (isGivenUp(lost_in_.at(id)) && secondsSince(lost_in_.at(id)) > kMonthSeconds)
+        return fmt::format("lost object {} stays after a month and three rescans", id.low);
+      const bool rescans_end = !clear_rescans_.empty() &&
+                               (clear_rescans_.back() == nights_.back().time() ||
+                                nights_.back().nightTime().seconds - clear_rescans_.back().seconds <= kMonthSeconds);
+      if (!rescans_end && secondsSince(lost_in_.at(id)) > 2 * kMonthSeconds)
         return fmt::format("lost object {} stays after two months", id.low);
       continue;
     }
@@ -65,6 +77,7 @@ std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& nigh
     if (rows.contents.contains(id) || rows.lost.contains(id) || !night.stayedInside(id) || excused_.contains(id))
       continue;
     const bool was_lost = last_->lost.contains(id);
+    if (was_lost && isGivenUp(lost_in_.at(id))) continue;
     // The old path of a lost file tells nothing, unless the night has seen the whole tree.
     const std::set<Bytes> paths = was_lost ? last_->lost.at(id).paths : last_->pathsOf(id);
     const bool is_excluded =
@@ -85,8 +98,9 @@ std::string LostOracle::checkCopies(const SnapshotRows& rows, const Oracle& nigh
 }
 
 std::string LostOracle::checkLetGo(const SnapshotRows& rows, const Oracle& night, const std::vector<Doubt>& doubts) {
-  std::erase_if(
-      let_go_, [&](const auto& file) { return rows.contents.contains(file.first) || !night.stayedInside(file.first); });
+  std::erase_if(let_go_, [&](const auto& file) {
+    return rows.contents.contains(file.first) || !night.stayedInside(file.first) || isGivenUp(lost_in_.at(file.first));
+  });
   // A night that has seen all has found it, unless it is really excluded. The night's own oracle sees to that.
   if (nights_.back().verdict == Verdict::kComplete) let_go_.clear();
   for (const auto& [id, snapshot] : let_go_) {
@@ -105,6 +119,13 @@ std::string LostOracle::check(Repository& repository, const SnapshotInfo& info, 
   const std::vector<Doubt> doubts = repository.load(info).facts.doubts;
   const bool last_stays = last_ && std::ranges::any_of(doubts, keepsLast);
   nights_.push_back(info);
+  const auto hidesNames = [](const Note& note) {
+    const Lack lack = lackOf(note);
+    return lack.extent == Lack::kBelow && (lack.why == Lack::kError || lack.why == Lack::kOutOfReach);
+  };
+  const bool walks_all = info.mode == BackupMode::kRescan || info.mode == BackupMode::kFull;
+  if (walks_all && info.pending == 0 && std::ranges::none_of(rows.notes, hidesNames))
+    clear_rescans_.push_back(info.time());
   // Origins come first: they note when each file was lost.
   std::string flaw = checkOrigins(rows);
   if (flaw.empty()) flaw = checkCopies(rows, night, new_rules, last_stays);

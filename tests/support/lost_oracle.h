@@ -23,11 +23,13 @@ class LostOracle {
   std::string checkCopies(const SnapshotRows& rows, const Oracle& night, const ExcludeRules& new_rules,
                           bool last_stays);
   std::string checkLetGo(const SnapshotRows& rows, const Oracle& night, const std::vector<Doubt>& doubts);
+  bool isGivenUp(size_t night) const;
   int64_t secondsSince(size_t night) const {
     return nights_.back().nightTime().seconds - nights_[night].nightTime().seconds;
   }
 
   std::vector<SnapshotInfo> nights_;
+  std::vector<Time> clear_rescans_;  // when each began
   std::optional<SnapshotRows> last_;
   std::map<ObjectId, size_t> lost_in_;                                    // the night
   std::map<std::pair<Bytes, std::vector<Bytes>>, ObjectId> directories_;  // by night and path

@@ -18,7 +18,6 @@ constexpr std::string_view kNewlyLostCounter = "lost_tonight";
 constexpr std::string_view kGivenUpCounter = "lost_given_up";
 constexpr std::string_view kExpiredCounter = "lost_expired";
 constexpr std::string_view kLetGoCounter = "lost_excluded";
-constexpr int64_t kSecondsHeld = 30 * (24h / 1s);
 constexpr size_t kChunksPerTask = 16384;
 constexpr size_t kAtOnce = 32;
 
@@ -32,9 +31,11 @@ Partitioning overAll(bool carried, size_t width) {
   return {carried ? BackupTask::kCarryLost : BackupTask::kKeepDropped, 8192, kIdBytes, shareOf(width, 8)};
 }
 
+bool isGivenUp(const LostPlan& plan, const LostNight& night) { return night.since < plan.given_up_before; }
+
 // Old nights go together, since each time costs a snapshot and a question.
-bool expires(const std::vector<LostNight>& nights, const LostNight& night) {
-  return std::max(night.since, nights.front().waits_since).seconds < nights.back().since.seconds - kSecondsHeld;
+bool expires(const LostPlan& plan, const LostNight& night) {
+  return !isGivenUp(plan, night) && std::max(night.since, plan.nights.front().waits_since) < plan.expire_before;
 }
 
 // Where lost files come from: the last snapshot's catalog, or if they are `carried`, its own `~lost`.
@@ -103,6 +104,7 @@ class LostWriter {
     uint32_t names = 0;
     for (const Place& place : from.places(id, SIZE_MAX)) {
       Way& way = wayTo(place.parent);
+      if (way.is_given_up) return;
       if (way.has_expired) return step_.count(kExpiredCounter);
       // A stand-in is only for its path.
       if (!letsIn(way, place, {id, type}) || (!carried_ && isStandIn(id) && atSamePath(way, place.name))) continue;
@@ -128,6 +130,7 @@ class LostWriter {
     Bytes rules;
     ObjectId present;  // what has its path tonight
     bool is_let_in = false;
+    bool is_given_up = false;
     bool has_expired = false;
     bool is_written = false;
   };
@@ -188,15 +191,16 @@ class LostWriter {
   }
 
   Way topOf(ObjectId directory, const Bytes& night) {
-    const std::vector<LostNight>& nights = walk_.state.lost;
-    const auto found = std::ranges::find(nights, night, &LostNight::name);
+    const LostPlan& plan = walk_.state.lost;
+    const auto found = std::ranges::find(plan.nights, night, &LostNight::name);
     return {.id = idFor(directory),
             .original = directory,
             .name = night,
             .rules = walk_.filter.rules().rootState(),
             .present = walk_.catalog.root,
             .is_let_in = true,
-            .has_expired = found == nights.end() || expires(nights, *found)};
+            .is_given_up = found != plan.nights.end() && isGivenUp(plan, *found),
+            .has_expired = found == plan.nights.end() || expires(plan, *found)};
   }
 
   Way below(Way& above, ObjectId directory, const Place& place) {
@@ -208,13 +212,15 @@ class LostWriter {
             .rules = walk_.filter.rules().descend(above.rules, place.name),
             .present = present.excluded ? ObjectId{} : present.id,
             .is_let_in = letsIn(above, place, {directory, FileType::kDirectory}),
+            .is_given_up = above.is_given_up,
             .has_expired = above.has_expired};
   }
 
   Way& wayTo(ObjectId directory) {
     std::vector<std::pair<ObjectId, Place>> unknown;
     for (ObjectId id = directory; !ways_.contains(id);) {
-      const Place place = id == from.root ? Place{kLostId, walk_.state.lost.back().name} : from.places(id, 1).at(0);
+      const Place place =
+          id == from.root ? Place{kLostId, walk_.state.lost.nights.back().name} : from.places(id, 1).at(0);
       if (place.parent == kLostId) {
         ways_.try_emplace(id, topOf(id, place.name));
       } else {
@@ -238,7 +244,7 @@ class LostWriter {
   void putTop() {
     const Attributes root = walk_.catalog.record(walk_.catalog.root).value().attributes;
     Attributes attributes{.type = FileType::kDirectory, .mode = 0700, .uid = root.uid, .gid = root.gid};
-    attributes.mtime = attributes.ctime = walk_.state.lost.back().since;
+    attributes.mtime = attributes.ctime = walk_.state.lost.nights.back().since;
     Place place{walk_.catalog.root, Bytes(kLostName)};
     if (walk_.catalog.name(place)) place = placeWithIdSuffix(walk_.catalog, place, kLostId);
     putDirectory(place, kLostId, std::move(attributes));
@@ -318,8 +324,8 @@ void runChunks(Walk& walk, const LostChunks& task, Step& step) {
 
 }  // namespace
 
-void planLostFiles(Planner& run, std::vector<LostNight> nights) {
-  run.state.lost = std::move(nights);
+void planLostFiles(Planner& run, LostPlan plan) {
+  run.state.lost = std::move(plan);
   const Snapshot& last = run.context.last(run.state);
   if (!run.state.base) {
     planPartitions(run.cache, tableOf(last.tables, kObjectsTable), overAll(/*carried=*/false, run.width),
@@ -327,28 +333,30 @@ void planLostFiles(Planner& run, std::vector<LostNight> nights) {
   } else if (counter(run.stage.counters, kDroppedObjectsCounter) > 0 || !allIdsLast(last)) {
     planOverChangedObjects(run, BackupTask::kKeepDropped);
   }
-  if (run.state.lost.size() == 1) return;
+  if (run.state.lost.nights.size() == 1) return;
   planPartitions(run.cache, tableOf(last.tables, kLostObjectsTable), overAll(/*carried=*/true, run.width),
                  run.stage.tasks);
 }
 
 std::vector<LostNight> nightsInLost(const Planner& run) {
   if (!run.has(kLostObjectsTable)) return {};
-  std::vector<LostNight> nights = run.state.lost;
+  std::vector<LostNight> nights = run.state.lost.nights;
   if (counter(run.stage.counters, kNewlyLostCounter) == 0) nights.pop_back();
-  std::erase_if(nights, std::bind_front(expires, std::cref(run.state.lost)));
+  std::erase_if(nights, [&](const LostNight& night) {
+    return isGivenUp(run.state.lost, night) || expires(run.state.lost, night);
+  });
   if (counter(run.stage.counters, kExpiredCounter) == 0) return nights;
-  for (LostNight& night : nights) night.waits_since = run.state.lost.back().since;
+  for (LostNight& night : nights) night.waits_since = run.state.lost.nights.back().since;
   return nights;
 }
 
 std::optional<Time> lostFilesLetGoSince(const Planner& run) {
-  const std::vector<LostNight>& nights = run.state.lost;
+  const std::vector<LostNight>& nights = run.state.lost.nights;
   if (counter(run.stage.counters, kLetGoCounter) > 0) return nights.back().since;
   if (counter(run.stage.counters, kExpiredCounter) == 0) return std::nullopt;
   Time since = nights.front().since;
   for (const LostNight& night : nights) {
-    if (expires(nights, night)) since = std::max(since, night.since);
+    if (expires(run.state.lost, night)) since = std::max(since, night.since);
   }
   return since;
 }

@@ -2,9 +2,10 @@
 
 // What has lost its last name is dropped from the catalog. But unless the night has seen the whole tree, a file may
 // only have moved out of sight. Its copy then goes to `~lost` (format/lost.h). It leaves when it is met, known to be
-// deleted, or once a night has seen the whole tree. It is *let go* unproved if its old path is excluded, or after a
-// month. Where ids do not last, a file that has changed may be a new one at a moved one's name, and counts alike.
-// A night whose ids are all new goes by paths: it has met the files that look the same where they were.
+// deleted, or once a night has seen the whole tree. It is *given up* once three whole rescans and a month have passed
+// without finding it. It is *let go* unproved if its old path is excluded, or after a month without such rescans. Where
+// ids do not last, a file that has changed may be a new one at a moved one's name, and counts alike. A night whose ids
+// are all new goes by paths: it has met the files that look the same where they were.
 //
 // No other stage knows of it, but that its contents serve for a file that is met again. Each night writes it anew.
 
@@ -17,8 +18,8 @@ namespace sheaf {
 // Hidden objects that were dropped with their directories. Their last notes are in kBlindTable.
 constexpr std::string_view kDroppedHiddenCounter = "hidden_dropped";
 
-// Tasks that write it, of those nights alone. The last is tonight.
-void planLostFiles(Planner& run, std::vector<LostNight> nights);
+// Tasks that write it.
+void planLostFiles(Planner& run, LostPlan plan);
 // Once they have run: the nights that the snapshot hands on.
 std::vector<LostNight> nightsInLost(const Planner& run);
 // But for what its log has shown to be deleted.

@@ -35,6 +35,7 @@ struct tagged::Schema<Handover> {
     visit(optional(50), &Handover::opens);
     visit(optional(55), &Handover::capacity);
     visit(optional(56), &Handover::unlisted_above);
+    visit(optional(70), &Handover::lost_wait);
   }
 };
 

@@ -53,6 +53,7 @@ struct Handover {
   bool stores_again = false;      // and stored again, for --full
   bool rereads_when_met = false;  // all that is left of `reread_until` was out of reach, so no night seeks it
   std::vector<LostNight> lost;
+  std::optional<LostWait> lost_wait;
   // If it has read a view of known age: when that was made, and the stamp above which all records are of it.
   std::optional<Time> view_made;
   uint64_t view_since = 0;

@@ -16,4 +16,19 @@ struct LostNight {
   bool operator==(const LostNight&) const = default;
 };
 
+// What has passed over an unbroken series of nights that could not prove a deletion. Snapshots store it.
+struct LostWait {
+  Time counted_from;          // the first night of the series that kept this count
+  std::vector<Time> rescans;  // when the last few began that were whole, and had no blind place; ascending
+  bool operator==(const LostWait&) const = default;
+};
+
+// What tonight does with `~lost`. A time of zero applies to nothing.
+struct LostPlan {
+  std::vector<LostNight> nights;  // the last is tonight
+  LostWait wait;
+  Time given_up_before;  // what was missed earlier counts as deleted
+  Time expire_before;    // what has waited since earlier is let go, and leaves a doubt
+};
+
 }  // namespace sheaf

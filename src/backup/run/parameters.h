@@ -9,6 +9,7 @@
 namespace sheaf {
 
 constexpr const char* kBackupKind = "backup";
+constexpr int64_t kLeastSecondsInLost = 30 * (24h / 1s);
 
 // Fixed when the run is opened.
 struct BackupParameters {
@@ -22,7 +23,8 @@ struct BackupParameters {
   std::vector<Bytes> own_directories;  // patterns for the repository's, which are never backed up
   bool full = false;
   bool rescan = false;
-  uint64_t rescan_seconds = 0;  // the period of the rolling rescan; 0 for none
+  uint64_t rescan_seconds = 0;                                     // the period of the rolling rescan; 0 for none
+  std::optional<int64_t> keep_lost_seconds = kLeastSecondsInLost;  // none if no wait makes a file count as deleted
   std::optional<ChangeList> changes;
   std::string reader;  // the name of the change log registration
   Time started;

@@ -52,9 +52,9 @@ struct BackupState {
   Counters before_audit;
   uint32_t climbs = 0;  // stages that have passed the sums on, since the last audit
   ProjectCounts projects;
-  std::vector<LostNight> lost;  // while `~lost` is written; the last is tonight
-  SnapshotInfo result;          // in the last stage
-  bool lacks_history = false;   // the source has snapshots, but damage hides what they hold
+  LostPlan lost;
+  SnapshotInfo result;         // in the last stage
+  bool lacks_history = false;  // the source has snapshots, but damage hides what they hold
 
   bool during(RowFlag flag) const { return (cursor.flags & flag) != 0; }
   // Whether a server has not given its part of the change log (backup/catchup/silent_logs.h).

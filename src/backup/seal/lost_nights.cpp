@@ -9,8 +9,40 @@
 namespace sheaf {
 namespace {
 
+// A file that exists escapes a rescan only by moving during it.
+constexpr size_t kRescansToGiveUp = 3;
+
 Bytes nameFor(const SnapshotInfo& snapshot) {
   return fmt::format("{:%F}.{}", fmt::gmtime(snapshot.nightTime().seconds), snapshot.id);
+}
+
+// Whether it has come to the end of the tree, and lacks only a proof.
+bool endsClearRescan(const Planner& run) {
+  SnapshotInfo tonight;
+  describeLacks(run, tonight);
+  const bool walks_all = run.state.mode == BackupMode::kRescan || run.state.mode == BackupMode::kFull;
+  return walks_all && tonight.pending == 0 && !errorsHideNames(run);
+}
+
+LostWait waitAfter(const Planner& run, LostWait wait, Time now) {
+  // The clock has been set back.
+  std::erase_if(wait.rescans, [&](Time began) { return began > now; });
+  const ClosingState& closing = run.state.closing;
+  if (endsClearRescan(run)) wait.rescans.push_back(closing.goes_on ? closing.look.date : now);
+  if (wait.rescans.size() > kRescansToGiveUp) wait.rescans.erase(wait.rescans.begin());
+  return wait;
+}
+
+void setLimits(const Planner& run, Time now, LostPlan& plan) {
+  const std::optional<int64_t> keep = run.context.parameters.keep_lost_seconds;
+  const Time waited{now.seconds - keep.value_or(kLeastSecondsInLost)};
+  const std::vector<Time>& rescans = plan.wait.rescans;
+  if (keep && rescans.size() == kRescansToGiveUp && plan.wait.counted_from < waited)
+    plan.given_up_before = std::min(waited, std::ranges::min(rescans));
+  // While rescans end, however slowly, each file's turn to be given up will come.
+  const bool has_prospect =
+      keep && !errorsHideNames(run) && (endsClearRescan(run) || (!rescans.empty() && rescans.back() >= waited));
+  if (!has_prospect) plan.expire_before = waited;
 }
 
 }  // namespace
@@ -27,10 +59,12 @@ void planKeepingLost(Planner& run) {
   const Time now = parameters.date.value_or(parameters.started);
   const Snapshot& last = run.context.last(run.state);
   TableReader names(run.cache, tableOf(last.tables, kLostNamesTable));
-  std::vector<LostNight> nights = readHandover(last).lost;
-  std::erase_if(nights, [&](const LostNight& night) { return !names.get(nameKey(kLostId, night.name)); });
-  nights.push_back({nameFor(last.info), now, 0, now});
-  planLostFiles(run, std::move(nights));
+  const Handover handover = readHandover(last);
+  LostPlan plan{handover.lost, waitAfter(run, handover.lost_wait.value_or(LostWait{now}), now)};
+  std::erase_if(plan.nights, [&](const LostNight& night) { return !names.get(nameKey(kLostId, night.name)); });
+  plan.nights.push_back({nameFor(last.info), now, 0, now});
+  setLimits(run, now, plan);
+  planLostFiles(run, std::move(plan));
 }
 
 // The next night takes this one's word for the packs of `~lost` too, and a file that is met again uses them.

@@ -127,6 +127,7 @@ std::vector<Setting> withoutOwnSource(std::vector<Setting> settings) {
                                                        "exclude-if-present",
                                                        "greedy",
                                                        "jobs",
+                                                       "keep-lost",
                                                        "listen",
                                                        "max-ops",
                                                        "max-rate",

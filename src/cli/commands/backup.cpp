@@ -32,7 +32,17 @@ struct Options : BackupRequest {
   bool detailed_exit = false;
   std::string time;
   std::string rescan_every = "7d";
+  std::string keep_lost = "30d";
 };
+
+std::optional<int64_t> parseKeepLost(const std::string& text) {
+  if (text == "never") return std::nullopt;
+  int64_t seconds = 0;
+  tolerate(Fault::kUsage, [&] { seconds = static_cast<int64_t>(parsePeriod("--keep-lost", text)); });
+  if (seconds < kLeastSecondsInLost)
+    fail(Fault::kUsage, "--keep-lost takes 30d or more, in d or w, or never; not {}", sheaf::quoted(text));
+  return seconds;
+}
 
 // From the source's root, with no slash at either end.
 Bytes pathInSource(const std::string& location, const std::string& typed) {
@@ -146,6 +156,7 @@ void completeParameters(Session& session, Options& options) {
   parameters.typed_excludes = session.typed_options["exclude"];
   parameters.started = wallClock();
   parameters.rescan_seconds = parsePeriod("--rescan-every", options.rescan_every);
+  parameters.keep_lost_seconds = parseKeepLost(options.keep_lost);
   if (!options.time.empty()) parameters.date = parsePastTime(options.time);
   if (parameters.date > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
@@ -223,6 +234,11 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
                  "Look at every entry this often, a share each run, whatever the log or the list says; 0 for never")
       ->type_name("AGE")
       ->each([](const std::string& text) { parsePeriod("--rescan-every", text); })
+      ->capture_default_str();
+  app.add_option("--keep-lost", options->keep_lost,
+                 "A file in ~lost counts as deleted once three rescans and this time have not found it; or never")
+      ->type_name("AGE")
+      ->each(parseKeepLost)
       ->capture_default_str();
   CLI::Option* list = app.add_option("--changes", options->changes.file, "Look only at what this list of changes names")
                           ->type_name("FILE");
