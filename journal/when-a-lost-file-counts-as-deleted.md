@@ -18,3 +18,9 @@
 **The old expiry stays, for blind sites.** A first version left it as it was. A site that backs up every six weeks then met it before its third rescan, and got the question after all. So it now waits while rescans end and tonight has no blind place.
 
 **Result.** 20 nights over 100 days, with 4 MiB coming and going between each two and a policy of three snapshots: the store has 37 MiB, and `forget` exits with 0. With nobody busy it has 13 MiB.
+
+## Two smaller needs of such sites
+
+**A filer's snapshot folders** were stored whole each night, unnoticed: 16 MiB for an unchanged 4 MiB with three snapshots, and 4 MiB more each night. We meant to leave out a read-only `.snapshots` by default. But a backup host that mounts read-only, and any view, hides that evidence, and test tools keep real files under that name. The rules are also pure functions of the path, which `explain`, `diff` and restores apply without the source. Leaving out by the name alone would lose users' files, and storing too much loses nothing. So each backup that meets one names it, until a pattern decides.
+
+**Hard links on BeeGFS before 7.4** came back as copies, since each link went by way of the staging area, and that filesystem links only within a directory. A refused link is now tried in the destination itself. That gives up the area's fence against late walkers, so the area is looked at just before.

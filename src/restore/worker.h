@@ -136,6 +136,8 @@ class OpenDirectory {
   Staging::Slot stage(ByteView name, Staging::Tenure tenure = Staging::Tenure::kThisCall, ObjectId filled = {});
   // Right before anything in it is replaced: it may have been moved, and a local staging directory outlasts its area.
   void requireReplaceable();
+  // Right before a name is added that does not come by way of the area.
+  void requireUncleared() { context_.staging.requireUncleared(area_); }
   // Runs a call that adds `name`, and returns its errno. Throws kDirectoryFull for an ENOSPC that is this directory's
   // alone.
   int addName(ByteView name, absl::FunctionRef<int()> call);

@@ -367,6 +367,15 @@ TEST(RestoreInto, ATargetWithoutLinksGetsCopies) {
       [](Scene& scene) { scene.target->link_error = EPERM; });
 }
 
+TEST(RestoreInto, ATargetThatLinksOnlyWithinADirectoryGetsThoseLinks) {
+  withRestoredFiles(
+      [](Scene& scene) {
+        EXPECT_THAT(scene.remarks, IsEmpty());
+        scene.expectEqual();
+      },
+      [](Scene& scene) { scene.target->links_only_within_a_directory = true; });
+}
+
 TEST(RestoreInto, ATargetThatFoldsNamesIsNoSuccess) {
   for (const FileType type : {FileType::kRegular, FileType::kDirectory}) {
     simulate([&] {

@@ -95,6 +95,7 @@ class MemoryTarget final : public Target {
   bool folds_case = false;
   int write_error = 0;
   int link_error = 0;
+  bool links_only_within_a_directory = false;
 
  private:
   class Opened final : public TargetObject {
@@ -179,6 +180,8 @@ class MemoryTarget final : public Target {
       Object& self = reach();
       if (target_.link_error != 0) return target_.link_error;
       if (!target_.objects.contains(file.handle().id)) return ENOENT;
+      const auto isFile = [&](const auto& child) { return child.second == file.handle().id; };
+      if (target_.links_only_within_a_directory && std::ranges::none_of(self.children, isFile)) return EPERM;
       if (!self.children.emplace(name, file.handle().id).second) return EEXIST;
       ++target_.objects.at(file.handle().id).names;
       target_.touch(file.handle().id);

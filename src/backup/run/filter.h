@@ -44,6 +44,10 @@ constexpr size_t kCountedRules = 64;
 // The name lasts for ever, as a step needs.
 std::string_view ruleCounter(size_t rule);
 
+// Filers list their own snapshots in directories of these names. The run counts those that it takes in, each by its
+// name.
+constexpr std::array<std::string_view, 3> kSnapshotFolders{".snapshot", ".snapshots", ".zfs"};
+
 // Handover::rules.
 Bytes describeRules(const BackupParameters& parameters);
 // The patterns that only one of the two has, if each of them starts at the root, and all else is alike. An entry that

@@ -95,6 +95,19 @@ void reviewPatterns(const std::vector<Bytes>& patterns) {
   warnOfSome(messages);
 }
 
+void warnOfSnapshotFolders(const std::vector<Bytes>& patterns, const Counters& counters) {
+  for (const std::string_view folder : kSnapshotFolders) {
+    const auto names = [&](const Bytes& pattern) {
+      return pattern.ends_with(folder) || has(pattern, Bytes(folder) + '/');
+    };
+    if (counter(counters, folder) == 0 || std::ranges::any_of(patterns, names)) continue;
+    warn(fmt::format(
+        "the backup includes directories named {0}. If the filer keeps its own snapshots there, each is stored in "
+        "full: give --exclude {0}. If they hold users' files, --exclude '!{0}' ends this warning",
+        folder));
+  }
+}
+
 void warnOfIdlePatterns(const std::vector<Bytes>& patterns, const std::vector<Bytes>& earlier,
                         const Counters& counters) {
   std::vector<std::string> messages;
@@ -102,6 +115,7 @@ void warnOfIdlePatterns(const std::vector<Bytes>& patterns, const std::vector<By
     const Bytes& pattern = patterns[rule];
     if (counter(counters, ruleCounter(rule)) > 0 || std::ranges::count(earlier, pattern) > 0) continue;
     if (pattern.starts_with('!')) {
+      if (std::ranges::count(kSnapshotFolders, pattern.substr(1)) > 0) continue;
       messages.push_back(fmt::format(
           "the exclude pattern '{}' took nothing back; it has no effect below an excluded directory, nor against a "
           "later pattern",

@@ -16,5 +16,7 @@ void reviewPatterns(const std::vector<Bytes>& patterns);
 // After a run that has met every entry: those that had no effect, unless an `earlier` run has had them too.
 void warnOfIdlePatterns(const std::vector<Bytes>& patterns, const std::vector<Bytes>& earlier,
                         const Counters& counters);
+// After any run: what it has taken in that may be a filer's snapshots, unless some pattern has that name.
+void warnOfSnapshotFolders(const std::vector<Bytes>& patterns, const Counters& counters);
 
 }  // namespace sheaf

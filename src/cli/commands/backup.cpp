@@ -126,8 +126,11 @@ class NightOutput final : public NightObserver {
   void viewStays() override { warn("there was no time to release the view. The next backup does"); }
 
   void driven(const Run& opened, const RunReport& report) override {
-    if (report.run.state == Run::kClosed)
-      tellOfIdlePatterns(session_, decode<BackupParameters>(opened.parameters).excludes, report.run);
+    if (report.run.state == Run::kClosed) {
+      const std::vector<Bytes> patterns = decode<BackupParameters>(opened.parameters).excludes;
+      tellOfIdlePatterns(session_, patterns, report.run);
+      warnOfSnapshotFolders(patterns, report.run.counters);
+    }
     if (report.exit == Exit::kFailed && !session_.stop_requested)
       leaveWordOfFailure(session_, parameters_, report.failure);
   }

@@ -63,6 +63,17 @@ def test_an_idle_pattern_is_named_on_the_night_that_it_is_added(repo, tree):
     assert idle("*.o *.old *.tex *.tmp !k.o !m.o") == []
 
 
+def test_a_filers_snapshot_folder_is_named_until_a_pattern_decides(repo, tree):
+    (tree / "fileset/.snapshots/monday").mkdir(parents=True)
+    (tree / ".zfs").write_text("only a file")
+    for _ in range(2):
+        said = repo("backup", tree, "--quiet", *SMALL).stderr
+        assert "--exclude .snapshots" in said and ".zfs" not in said
+    for pattern in ("!.snapshots", ".snapshots"):
+        assert repo("backup", tree, "--quiet", "--exclude", pattern, *SMALL).stderr == ""
+        assert (b"fileset/.snapshots/monday" in repo.paths()) == pattern.startswith("!")
+
+
 @needs_root
 def test_a_pattern_that_acts_only_on_kept_files_is_not_idle(repo, owned, tree):
     repo.backup(tree, *SMALL)
