@@ -36,6 +36,7 @@ struct tagged::Schema<Handover> {
     visit(optional(55), &Handover::capacity);
     visit(optional(56), &Handover::unlisted_above);
     visit(optional(70), &Handover::lost_wait);
+    visit(optional(71), &Handover::earlier_nights);
   }
 };
 

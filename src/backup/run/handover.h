@@ -3,6 +3,7 @@
 // What one night hands to the next, beside its catalog and notes. Only this file knows how a snapshot stores that,
 // which tables it carries, and what older releases left undone.
 
+#include "backup/run/night_ends.h"
 #include "backup/run/state.h"
 
 namespace sheaf {
@@ -54,6 +55,7 @@ struct Handover {
   bool rereads_when_met = false;  // all that is left of `reread_until` was out of reach, so no night seeks it
   std::vector<LostNight> lost;
   std::optional<LostWait> lost_wait;
+  NightEnds earlier_nights;
   // If it has read a view of known age: when that was made, and the stamp above which all records are of it.
   std::optional<Time> view_made;
   uint64_t view_since = 0;

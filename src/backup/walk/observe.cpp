@@ -180,6 +180,14 @@ void capture(Walk& walk, Directory& directory, const Node& parent, const Prefetc
   }
 }
 
+// How long ago the first backup ended that saw this version, if the base has it.
+Duration ageInBase(Walk& walk, ObjectId id, uint64_t version) {
+  const Cursor rows = walk.base().objects.scan(partRange(id, ObjectPart::kRecord));
+  if (rows.row() == nullptr || decodeRecord(rows.row()->value).version != version) return {};
+  const Time seen = walk.handover().earlier_nights.writtenBy(rows.row()->stamp, *walk.state.base);
+  return std::chrono::seconds(wallClock().seconds - seen.seconds);
+}
+
 }  // namespace
 
 ObjectId mountPointId(ObjectId parent, ByteView name) {
@@ -258,10 +266,8 @@ CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, u
   const ObjectRecord& record = previous->record;
   if (record.data != ObjectRecord::kMissing) request.last_version = record.version;
   request.changed_after = std::max(request.changed_after, record.attributes.ctime);
-  if (walk.state.base && record.attributes.type == FileType::kRegular && !previous->contents_valid &&
-      walk.base().record(previous->id).value_or(ObjectRecord{}).version == record.version) {
-    request.last_version_age = std::chrono::seconds(wallClock().seconds - walk.state.base->finished.seconds);
-  }
+  if (walk.state.base && record.attributes.type == FileType::kRegular && !previous->contents_valid)
+    request.last_version_age = ageInBase(walk, previous->id, record.version);
   if (previous->contents_valid && !previous->reread) request.known_version = record.version;
   if (record.attributes.type != FileType::kDirectory) return request;
   request.known_id = previous->id;

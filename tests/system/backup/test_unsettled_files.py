@@ -163,16 +163,17 @@ def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned,
     assert saved(repo, "file") == b"new"
 
 
-def test_the_newest_file_of_a_quiet_server_is_not_read_every_night(repo, owned):
+@pytest.mark.parametrize("minutes_ago", [(2880, 1440, 0), (3000, 2997, 2994, 2986, 2985)], ids=["nights", "minutes"])
+def test_the_newest_file_of_a_quiet_server_is_not_read_every_night(repo, owned, minutes_ago):
     require("faketime", "it is in Debian's faketime")
     mock, then = owned(Quirky, "lookup-numbers"), (time.time() - 9 * 86400,) * 2
     for path in (write(mock.shown / "file", b"text"), mock.shown):
         os.utime(path, then)
     read = []
-    for days_ago in (2, 1, 0):
-        repo.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", f"-{days_ago}d"]
+    for minutes in minutes_ago:
+        repo.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", f"-{minutes}m"]
         read.append(repo.backup(mock.path, *FEW)["files_read"])
-    assert read == [1, 1, 0]
+    assert read == [1] * (len(minutes_ago) - 1) + [0]
 
 
 @pytest.mark.parametrize("changes", [1, 2])
