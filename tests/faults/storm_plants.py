@@ -150,7 +150,8 @@ def keep_an_erased_file(checker: "Checker") -> None:
 @brings("sums")
 def miscount_every_project(checker: "Checker") -> None:
     files, file = restore_of(checker, lambda asked, snapshot: snapshot["verdict"] == "complete"
-                             and checker.told_of(snapshot["id"], "skipped") == [])
+                             and checker.told_of(snapshot["id"], "skipped") == []
+                             and checker.told_of(snapshot["id"], "projects"))
     files.append(file)
     for _, row in checker.answers("projects", "project"):
         row["files"] += 1
