@@ -1,5 +1,7 @@
 #include "store/http/connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -76,6 +78,10 @@ HttpConnection::HttpConnection(const ConnectionOptions& options)
   set(CURLOPT_SEEKDATA, this);
   set(CURLOPT_PREREQFUNCTION, &beforeSending);
   set(CURLOPT_PREREQDATA, this);
+  set(CURLOPT_SOCKOPTFUNCTION, &noteSocket);
+  set(CURLOPT_SOCKOPTDATA, this);
+  set(CURLOPT_CLOSESOCKETFUNCTION, &closeSocket);
+  set(CURLOPT_CLOSESOCKETDATA, this);
   const auto setIfGiven = [this](CURLoption option, const std::string& value) {
     if (!value.empty()) set(option, value.c_str());
   };
@@ -160,6 +166,23 @@ int HttpConnection::beforeSending(void* self, char* /*to*/, char* /*from*/, int 
   return std::exchange(connection.begun_, true) && connection.once_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
 }
 
+int HttpConnection::noteSocket(void* self, curl_socket_t socket, curlsocktype /*purpose*/) {
+  static_cast<HttpConnection*>(self)->sockets_.insert(socket);
+  return CURL_SOCKOPT_OK;
+}
+
+int HttpConnection::closeSocket(void* self, curl_socket_t socket) {
+  static_cast<HttpConnection*>(self)->sockets_.erase(socket);
+  return ::close(socket);
+}
+
+// Ceph's gateway sends an answer's body only once its head is acknowledged, and Linux delays that by 40 ms. The option
+// does not last (tcp(7)), so it is set before each wait.
+void HttpConnection::acknowledgeAtOnce() {
+  const int on = 1;
+  for (const curl_socket_t socket : sockets_) ::setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+}
+
 // libcurl would look the name up for each new connection, within the time that the request is given.
 void HttpConnection::useKnownAddresses() {
   const auto [host, port] = hostAndPort(endpoint_);
@@ -205,6 +228,7 @@ bool HttpConnection::pump(Duration limit) {
     leaveSilentAddress();
     const auto left_ms = (end - std::chrono::steady_clock::now()) / 1ms;
     if (left_ms <= 0) return false;
+    acknowledgeAtOnce();
     curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(left_ms), nullptr);
   }
 }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "base/time.h"
 #include "store/http/message.h"
@@ -36,6 +37,9 @@ class HttpConnection {
   static size_t supply(char* out, size_t, size_t size, void* self);
   static int seek(void* self, curl_off_t offset, int origin);
   static int beforeSending(void* self, char*, char*, int, int);
+  static int noteSocket(void* self, curl_socket_t socket, curlsocktype);
+  static int closeSocket(void* self, curl_socket_t socket);
+  void acknowledgeAtOnce();
   void setBody(const HttpRequest& request);
   void useKnownAddresses();
   void leaveSilentAddress();
@@ -44,6 +48,7 @@ class HttpConnection {
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> known_addresses_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error_{};
+  std::set<curl_socket_t> sockets_;  // several only while it connects
   HttpResponse response_;
   std::span<const ByteView> pieces_;
   size_t supplied_ = 0;
