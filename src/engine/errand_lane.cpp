@@ -37,12 +37,12 @@ void ErrandLane::hear(Member* member) {
   if (state_ == kNone && member != nullptr && !member->slots[kErrandSlot].idle()) member->slots[kErrandSlot].drop();
 }
 
-std::vector<std::string> ErrandLane::await() {
+std::vector<ShardState> ErrandLane::await() {
   SHEAF_ASSERT(sent_ != nullptr);
   is_awaited_ = true;
   if (keeper_.scheduler() != nullptr) keeper_.scheduler()->allowCopies();
   changed_.await([this] { return areDone(); });
-  return keeper_.lastCheckpoints();
+  return keeper_.finished();
 }
 
 }  // namespace sheaf

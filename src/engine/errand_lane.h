@@ -21,7 +21,7 @@ class ErrandLane {
 
   bool areDone() const { return state_ == kDone; }
   // Returns their last checkpoints.
-  std::vector<std::string> await();
+  std::vector<ShardState> await();
   // Of those that are out; 0 if none are.
   uint64_t stamp() const { return sent_ ? sent_->plan.stage.stamp : 0; }
   const Stage& stage() const { return sent_->plan.stage; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "store/write_blocked.h"
 
 namespace sheaf {
 namespace {
@@ -33,8 +34,10 @@ void addHistory(History& history, const History& more) {
 }
 
 void saveHistory(Store& store, Sealer& sealer, const std::string& run, const RunHistory& history) {
-  const std::string key = stored::kHistories.folder(run) + randomName();
-  store.put(key, sealer.seal(key, encode(history.periods) + encode(history.costs)));
+  underNewKeys([&] {
+    const std::string key = stored::kHistories.folder(run) + randomName();
+    store.put(key, sealer.seal(key, encode(history.periods) + encode(history.costs)));
+  });
 }
 
 RunHistory loadHistory(Store& store, Sealer& sealer, const std::string& run) {

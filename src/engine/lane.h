@@ -11,14 +11,16 @@ class LaneKeeper {
   LaneKeeper(Lane lane, RunRecords& records, Membership& jobs, const Governor& governor, const std::string& lead)
       : lane_(lane), records_(records), jobs_(jobs), governor_(governor), lead_(lead) {}
 
+  // Before run(): the shards' first checkpoints, of which the small ones go with their assignments.
+  void enclose(const std::vector<std::string>& shards, const std::vector<Checkpoint>& checkpoints);
   // Returns once the plan's shards are done. `begun` is called as soon as there is a scheduler.
   void run(const StagePlan& plan, const std::string& stage_object, bool fresh, const std::function<void()>& begun);
   // During run().
   StageScheduler* scheduler() const { return scheduler_; }
   // After a member's message, or with null after one has left.
   void hear(const Member* member);
-  // The last checkpoints of the shards that run() has finished.
-  std::vector<std::string> lastCheckpoints() const;
+  // The shards that run() has finished.
+  std::vector<ShardState> finished() const;
   // Once the run is committed without that stage.
   void forgetShards() { last_shards_.reset(); }
 
@@ -34,6 +36,7 @@ class LaneKeeper {
   const Governor& governor_;
   const std::string& lead_;
   StageScheduler* scheduler_ = nullptr;
+  std::map<std::string, Bytes> enclosed_;
   std::optional<ShardTracker> last_shards_;
   // Heard of while there was no scheduler. The ledger may have lost them, and their jobs must then remove nothing.
   std::vector<ShardState> early_commits_;

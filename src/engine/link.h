@@ -74,6 +74,7 @@ struct Assignment {
   ShardState shard;
   WorkPeriod::Origin origin = WorkPeriod::kDealt;
   bool speculative = false;
+  Bytes plan;  // all that a job needs of `stage_object`, if that is little
 };
 
 struct SlotOrder {

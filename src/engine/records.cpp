@@ -1,5 +1,7 @@
 #include "engine/records.h"
 
+#include "store/write_blocked.h"
+
 namespace sheaf {
 namespace {
 
@@ -22,6 +24,14 @@ std::string leadKey(const std::string& run) { return "leads/" + run; }
 
 RunRecords::RunRecords(Workspace& workspace, const Run& run)
     : workspace_(workspace), name_(run.name), run_(run.id), epoch_(epochSuffix(run)) {}
+
+std::string RunRecords::put(ByteView record) {
+  return underNewKeys([&] {
+    std::string name = randomName();
+    workspace_.store.put(objectKey(name), workspace_.sealer.seal(objectKey(name), record));
+    return name;
+  });
+}
 
 bool RunRecords::isAt(const std::string& stage_object) {
   const std::optional<Run> run = findRun(workspace_, name_);

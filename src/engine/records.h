@@ -50,9 +50,13 @@ struct ShardState {
   std::string id;
   Ledger::Version version = Ledger::kAbsent;
   ShardRecord record;
+  Bytes checkpoint;  // a copy of the record's, if that is the shard's first or last, and small
 
   bool done() const { return record.tasks == 0; }
 };
+
+// What a message may bring of a checkpoint, so that its receiver need not wait for the store.
+inline Bytes copyToSend(Bytes checkpoint) { return checkpoint.size() <= 32 * kKiB ? std::move(checkpoint) : Bytes(); }
 
 struct LeadRecord {
   std::string job;
@@ -131,7 +135,7 @@ class RunRecords {
   Workspace& workspace() { return workspace_; }
   const std::string& run() const { return run_; }
 
-  // A put that can be repeated. `name` must be fresh from randomName().
+  // For use within underNewKeys(). `name` must be fresh from randomName().
   template <typename Record>
   auto preparePut(const std::string& name, const Record& record) {
     const std::string key = objectKey(name);
@@ -139,8 +143,12 @@ class RunRecords {
       store.put(key, bytes);
     };
   }
+  // Stores an encoded record, and returns its new name.
+  std::string put(ByteView record);
+  // `copy` is what a message has brought of it, if anything.
   template <typename Record>
-  Record get(const std::string& name) {
+  Record get(const std::string& name, ByteView copy = {}) {
+    if (!copy.empty()) return decode<Record>(copy);
     const std::string key = objectKey(name);
     return decode<Record>(workspace_.sealer.open(key, workspace_.store.get(key)));
   }

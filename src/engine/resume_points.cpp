@@ -10,6 +10,7 @@
 #include "repository/fences.h"
 #include "repository/listing.h"
 #include "store/listing_lag.h"
+#include "store/write_blocked.h"
 
 namespace sheaf {
 namespace {
@@ -154,7 +155,7 @@ struct LaneState {
     for (const auto& [id, shard] : shards->open()) plan.shards.push_back(shard.state.record.checkpoint);
     for (const auto& [id, shard] : shards->finished()) plan.shards.push_back(shard.record.checkpoint);
     plan.planned = std::max(plan.planned, time);
-    if (!object.empty()) records.preparePut(object = randomName(), plan)();
+    if (!object.empty()) object = records.put(encode(plan));
   }
 };
 
@@ -173,9 +174,7 @@ bool goBack(Workspace& workspace, Point point, const std::string& newest, Ledger
   return true;
 }
 
-}  // namespace
-
-std::optional<PointShards> storeResumePoint(Workspace& workspace, Run run, Time time) {
+std::optional<PointShards> tryStoringPoint(Workspace& workspace, Run run, Time time) {
   RunRecords records(workspace, run);
   const std::string folder = stored::kResumePoints.folder(run.name);
   const auto [newest, version] = readRecord<std::string>(workspace, records.newestPointKey());
@@ -211,11 +210,26 @@ std::optional<PointShards> storeResumePoint(Workspace& workspace, Run run, Time 
   return PointShards{std::move(*stage.shards), std::move(*errands.shards)};
 }
 
+}  // namespace
+
+std::optional<PointShards> storeResumePoint(Workspace& workspace, const Run& run, Time time) {
+  return underNewKeys([&] { return tryStoringPoint(workspace, run, time); });
+}
+
+bool hasResumePoint(Workspace& workspace, const Run& run) {
+  // The ledger names each point before the store has it.
+  const std::string key = readRecord<std::string>(workspace, RunRecords(workspace, run).newestPointKey()).record;
+  return !key.empty() && readPoint(workspace, key);
+}
+
 bool ensureResumePoint(Workspace& workspace, const Run& run) {
   // The store may sit on a key. Or a lead is in the way, which stores one itself.
   for (int attempt = 0; attempt < kAttemptsAtFirstPoint; ++attempt) {
-    const std::optional<Point> point = newestOf(workspace, pointsOf(workspace.store, run.name));
-    if (point && point->run.id == run.id) break;
+    // The ledger names each point before the store has it.
+    if (workspace.ledger.get(RunRecords(workspace, run).newestPointKey()).version != Ledger::kAbsent) {
+      const std::optional<Point> point = newestOf(workspace, pointsOf(workspace.store, run.name));
+      if (point && point->run.id == run.id) break;
+    }
     const Run latest = findRun(workspace, run.name).value_or(Run{});
     if (latest.id != run.id) return latest.showsEndOf(run.id);
     bool is_done = latest.state != Run::kOpen;
@@ -249,17 +263,17 @@ void removeVoidResumePoints(Store& store) {
   }
 }
 
-std::set<std::string> runsWithResumePoints(Workspace& workspace) {
+std::set<std::string> runsWithResumePoints(Store& store, const std::string& only) {
   const std::string folder = stored::kResumePoints.folder();
   std::set<std::string> names;
-  for (const std::string& key : keysIn(workspace.store, folder))
+  for (const std::string& key : keysIn(store, only.empty() ? folder : stored::kResumePoints.folder(only)))
     names.insert(key.substr(folder.size(), key.rfind('/') - folder.size()));
   return names;
 }
 
 std::vector<Run> runsOpenInStore(Workspace& workspace) {
   std::vector<Run> runs;
-  for (const std::string& name : runsWithResumePoints(workspace)) {
+  for (const std::string& name : runsWithResumePoints(workspace.store)) {
     const std::optional<Point> point = newestOf(workspace, pointsOf(workspace.store, name));
     if (!point) continue;
     const Run latest = findRun(workspace, name).value_or(Run{});

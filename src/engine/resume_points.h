@@ -18,7 +18,9 @@ struct PointShards {
 
 // Of an open run, at `time` by its clock. It removes all older points but the last. Returns the shards as the point has
 // them, or nothing if the run has moved on or gone back.
-std::optional<PointShards> storeResumePoint(Workspace& workspace, Run run, Time time);
+std::optional<PointShards> storeResumePoint(Workspace& workspace, const Run& run, Time time);
+// Whether the store has the one that the ledger names.
+bool hasResumePoint(Workspace& workspace, const Run& run);
 // For the command that has opened the run, before it tells anybody. False if the ledger has lost the run meanwhile.
 bool ensureResumePoint(Workspace& workspace, const Run& run);
 // Puts new caps into a new point, if the run has points.
@@ -28,8 +30,8 @@ void removeResumePoints(Workspace& workspace, const Run& latest);
 // Those that a run without the right to delete has only marked as void.
 void removeVoidResumePoints(Store& store);
 
-// The names of the runs that have any.
-std::set<std::string> runsWithResumePoints(Workspace& workspace);
+// The names of the runs that have any, among all or `only` that one.
+std::set<std::string> runsWithResumePoints(Store& store, const std::string& only = {});
 // The runs that have points, and of which nothing shows that they have ended. It changes nothing.
 std::vector<Run> runsOpenInStore(Workspace& workspace);
 // Whether it lacks the newest point of one of those.

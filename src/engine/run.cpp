@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "engine/costs.h"
 #include "engine/resume_points.h"
+#include "store/side_by_side.h"
 
 namespace sheaf {
 namespace {
@@ -63,9 +64,12 @@ RunNames listRunNames(Ledger& ledger) {
 bool swapWithLongParameters(Workspace& workspace, Run run, Ledger::Version version) {
   const std::string folder = stored::kParameters.folder(run.name);
   std::vector<std::string> older;
-  workspace.store.list(folder, [&](const Store::Entry& entry) { older.push_back(entry.key); });
-  run.parameters_object = folder + randomName();
-  workspace.store.put(run.parameters_object, workspace.sealer.seal(run.parameters_object, run.parameters));
+  const std::string& key = run.parameters_object = folder + randomName();
+  sideBySide(
+      workspace.store,
+      [&] { workspace.store.list(folder, [&](const Store::Entry& entry) { older.push_back(entry.key); }); },
+      [&] { workspace.store.put(key, workspace.sealer.seal(key, run.parameters)); });
+  std::erase(older, key);
   run.parameters.clear();
   if (!prepareSwap(workspace, runKey(run.name), version, run)()) return false;
   tolerate(Fault::kDenied, [&] { workspace.store.remove(older); });
@@ -163,7 +167,6 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
           .kind = kind,
           .parameters = std::move(parameters),
           .started = wallClock(),
-          .stage_object = plain ? "" : randomName(),
           .stamp = start.stamp,
           .revision = revisionOf(kind),
           .release = SHEAF_VERSION};
@@ -172,7 +175,7 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
   if (version != Ledger::kAbsent && latest.live()) return latest;
   follow(run, latest);
   packTraffic(run.counters, takeTraffic());
-  if (!plain) RunRecords(workspace, run).preparePut(run.stage_object, StagePlan{start})();
+  if (!plain) run.stage_object = RunRecords(workspace, run).put(encode(StagePlan{start}));
   // Those may name files, and no erasure reaches a ledger's old values.
   const bool has_names = workspace.ledger.keepsOldValues() && (kind == "backup" || kind == "extract");
   const bool opened = has_names || run.parameters.size() > kMaxBytesInLedger

@@ -1,6 +1,12 @@
 #include "engine/shard_tracker.h"
 
 namespace sheaf {
+namespace {
+
+// A long stage may have any number of shards.
+constexpr size_t kMostCopies = 1024;
+
+}  // namespace
 
 ShardTracker::ShardTracker(uint64_t stamp, const std::vector<std::string>& shards, bool fresh) : stamp_(stamp) {
   for (const std::string& id : shards) add(id, WorkPeriod::kDealt, fresh);
@@ -62,7 +68,8 @@ std::vector<std::string> ShardTracker::accept(const ShardState& state, bool fres
   entry.free = false;
   if (state.done()) {
     open_.erase(state.id);
-    finished_.emplace(state.id, state);
+    ShardState& kept = finished_.emplace(state.id, state).first->second;
+    if (finished_.size() > kMostCopies) Bytes().swap(kept.checkpoint);
   }
   return named;
 }

@@ -8,6 +8,13 @@ namespace {
 
 // Of one victim at a time. A stage then spreads to more jobs only for as long as it lasts.
 constexpr size_t kMostThieves = 3;
+// Of the copies of a plan that the lead would send if every job got a shard. The store serves more than that sooner.
+constexpr size_t kMostSentBytes = 4 * kMiB;
+
+Bytes planToSend(const Stage& stage, size_t jobs) {
+  Bytes plan = encode(StagePlan{stage});
+  return plan.size() * std::max<size_t>(jobs, 16) <= kMostSentBytes ? plan : Bytes();
+}
 
 // The quickest last.
 std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotIndex index) {
@@ -36,9 +43,14 @@ StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Gove
       governor_(governor),
       stage_(plan.stage),
       stage_object_(std::move(stage_object)),
+      plan_(fresh ? planToSend(plan.stage, jobs.members().size()) : Bytes()),
       shards_(fresh ? ShardTracker(plan.stage.stamp, plan.shards, true) : ShardTracker::load(records, plan)),
       fence_after_(now() + (fresh ? 0s : kRollCall)),
       fencer_(records, lead, [this](const Fencer::Outcome& outcome) { noteFence(outcome); }) {}
+
+void StageScheduler::enclose(std::map<std::string, Bytes> checkpoints) {
+  for (auto& [id, shard] : shards_.open()) shard.state.checkpoint = std::move(checkpoints[id]);
+}
 
 void StageScheduler::run() {
   race({[this] { fencer_.awaitFailure(); },
@@ -132,7 +144,7 @@ Holders StageScheduler::findHolders() {
 }
 
 Assignment StageScheduler::assignmentOf(const ShardTracker::Entry& shard) const {
-  return {randomNumber(), stage_object_, shard.state, shard.origin};
+  return {randomNumber(), stage_object_, shard.state, shard.origin, /*speculative=*/false, plan_};
 }
 
 void StageScheduler::assignFreeShards(std::vector<MemberSlot*>& idle, Holders& holders) {

@@ -13,6 +13,8 @@ class StageScheduler {
   StageScheduler(RunRecords& records, Membership& jobs, const Governor& governor, const std::string& lead,
                  const StagePlan& plan, std::string stage_object, bool fresh);
 
+  // Before run(): copies of the shards' first checkpoints, by name, to go with their assignments.
+  void enclose(std::map<std::string, Bytes> checkpoints);
   // Returns once every shard is done.
   void run();
   // After a member's message, or with null after one has left.
@@ -47,6 +49,7 @@ class StageScheduler {
   const SlotIndex slot_ = lane_ == Lane::kStage ? kMainSlot : kErrandSlot;
   bool allows_copies_ = lane_ == Lane::kStage;
   std::string stage_object_;
+  Bytes plan_;  // see Assignment
   ShardTracker shards_;
   Instant fence_after_;  // jobs have until then to say which shards they hold
   Speculation speculation_;

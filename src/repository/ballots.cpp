@@ -10,6 +10,7 @@
 #include "repository/fences.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
+#include "store/side_by_side.h"
 
 namespace sheaf {
 namespace {
@@ -60,8 +61,12 @@ void requireMayVote(Store& store, const std::string& manifest, const Publisher& 
   const auto isThere = [&] {
     return tolerate(Fault::kNotFound, [&] { readEither(store, manifest, [](ByteView) {}); });
   };
-  const bool is_fenced = !publisher.run.empty() && isFenced(store, publisher.run);
-  const bool is_lost = !is_fenced && !manifest.empty() && !awaitListed(store, manifest, isThere);
+  bool is_fenced = false;
+  bool is_there = false;
+  askAtOnce({[&] { is_fenced = !publisher.run.empty() && isFenced(store, publisher.run); },
+             [&] { is_there = manifest.empty() || isThere(); }, publisher.require_decided});
+  if (is_there && !is_fenced) return;
+  const bool is_lost = !is_fenced && !awaitListed(store, manifest, isThere);
   publisher.require_decided();
   if (is_fenced) failAsFenced();
   if (is_lost) fail(Fault::kDamaged, "{} is missing, and cannot be published", manifest);

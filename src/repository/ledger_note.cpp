@@ -14,11 +14,12 @@ constexpr std::string_view kMutual = ".mutual";
 
 }  // namespace
 
+std::vector<std::string> listLedgerNotes(Store& store) { return awaitKeys(store, stored::kLedgerNotes.folder()); }
+
 // Reading needs no ledger, so a lost note only leaves it unknown. What an init that came too late has left, or a
 // transfer that was cut, does not open, and is passed over.
-std::string notedLedger(Store& store, const RepositoryAccess& access) {
+std::string notedLedger(Store& store, const RepositoryAccess& access, const std::vector<std::string>& notes) {
   Sealer sealer(access.key);
-  const std::vector<std::string> notes = awaitKeys(store, stored::kLedgerNotes.folder());
   for (auto note = notes.rbegin(); note != notes.rend(); ++note) {
     try {
       return resolveLedger(access.location, getSealed<std::string>(store, sealer, *note));

@@ -14,11 +14,12 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   const std::string ledger = access.ledger.empty() ? "" : access.ledger + '/' + access.id;
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, ledger});
   if (parameters.reader.empty()) parameters.reader = logReader(access.id, parameters.name);
-  if (const auto last = caller.repository().newest(parameters.name); last && !last->extract_of.empty())
+  if (const auto last = caller.repository().newestByLedger(parameters.name); last && !last->extract_of.empty())
     fail(Fault::kUsage, "{} holds the extracts of {}: give the source another --name", last->source, last->extract_of);
   finishErasure(caller.repository(), runner, parameters.name);
   const auto prepare = [&](NewRun& run) {
-    const std::optional<SnapshotInfo> head = snapshotToBuildOn(caller.repository(), parameters);
+    const std::optional<SnapshotInfo> head = parameters.full ? snapshotToBuildOn(caller.repository(), parameters)
+                                                             : caller.repository().newestByLedger(parameters.name);
     if (head) requireKinship(caller.repository(), source, parameters, *head);
     parameters.changes = fetchChangeList(changes, caller.repository(), parameters);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.

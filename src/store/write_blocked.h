@@ -12,4 +12,22 @@ class WriteBlocked : public Error {
   explicit WriteBlocked(const std::string& message) : Error(Fault::kUnavailable, message) {}
 };
 
+// The one request that a store has risked for a plan, a checkpoint, a resume point or a history has not clearly
+// succeeded. The store takes more care with the next.
+class KeySpent : public WriteBlocked {
+ public:
+  using WriteBlocked::WriteBlocked;
+};
+
+// `write` must draw new keys each time.
+template <typename Write>
+auto underNewKeys(const Write& write) {
+  while (true) {
+    try {
+      return write();
+    } catch (const KeySpent&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+}
+
 }  // namespace sheaf

@@ -116,7 +116,8 @@ class SlowStore : public Store {
     store_->put(key, bytes);
   }
   Bytes get(const std::string& key) override {
-    if (key.starts_with("runs/") && std::exchange(denies_a_checkpoint, false)) fail(Fault::kNotFound, "no {}", key);
+    if (key == denied_once) fail(Fault::kNotFound, "no {}", std::exchange(denied_once, {}));
+    reads_of_runs += key.starts_with("runs/") ? 1 : 0;
     return store_->get(key);
   }
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
@@ -130,7 +131,8 @@ class SlowStore : public Store {
   size_t requestCostBytes() const override { return store_->requestCostBytes(); }
 
   Duration next_delay = 30ms;
-  bool denies_a_checkpoint = false;
+  std::string denied_once;
+  size_t reads_of_runs = 0;
 
  private:
   std::unique_ptr<Store> store_ = makeMemoryStore();
@@ -370,10 +372,20 @@ TEST_F(JobTest, KilledJobLeavesWhatWasAcknowledged) {
 }
 
 TEST_F(JobTest, CheckpointThatIsMissingForAMomentIsLookedForAgain) {
-  store_->denies_a_checkpoint = true;
   runFibers([&] {
+    race({[&] { makeJob(true)->run(); }, [&] { notified_.await([&] { return noticed(Notice::kCheckpoint) > 0; }); }});
+    const auto run = open();
+    store_->denied_once =
+        RunRecords(workspace_, run).objectKey(surveyRun(workspace_, run).open.at(0).record.checkpoint);
     expectEachOnce(finish(1));
     EXPECT_EQ(noticed(Notice::kWarning), 1U);
+  });
+}
+
+TEST_F(JobTest, SmallPlansAndCheckpointsAreNotReadBack) {
+  runFibers([&] {
+    expectEachOnce(finish(1));
+    EXPECT_EQ(store_->reads_of_runs, 0U);
   });
 }
 

@@ -94,7 +94,7 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
       call.repeat_paid = false;
       ++attempts;
       if (attempt(endpoint, call, is_extra, response)) return response;
-      if (request.once) throwIfUndecided(endpoint, response);
+      if (request.once) throwIfUndecided(endpoint, request, response);
       if (call.better != nullptr) continue;
       // What never reached a server costs none anything. A server that has answered is given a moment.
       call.repeat_paid |= response.unsent;
@@ -239,8 +239,9 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
   return response;
 }
 
-void HttpService::throwIfUndecided(const Endpoint& endpoint, const HttpResponse& response) const {
-  if (!response.begun || (options_.is_declined && options_.is_declined(response))) return;
+void HttpService::throwIfUndecided(const Endpoint& endpoint, const HttpRequest& request,
+                                   const HttpResponse& response) const {
+  if (!response.begun || (options_.is_declined && options_.is_declined(request, response))) return;
   throw WriteBlocked(fmt::format("{} at {}{} has left a write undecided: {}", options_.name, endpoint.url,
                                  endpoint.route, response.status == 0 ? response.failure : endpoint.failure));
 }

@@ -36,7 +36,7 @@ class HttpService {
     // The server's reason, if a response means "try again".
     std::function<std::optional<std::string>(const HttpRequest&, const HttpResponse&)> refusal;
     // Whether a refusal shows that the server has done nothing of the request. Optional.
-    std::function<bool(const HttpResponse&)> is_declined;
+    std::function<bool(const HttpRequest&, const HttpResponse&)> is_declined;
     // Whether a refusal shows that its endpoint is not of this service at all. It is then left alone for long.
     // Optional.
     std::function<bool(const HttpResponse&)> is_foreign;
@@ -113,7 +113,7 @@ class HttpService {
   // One try, and what the service learns from it. False if `response` is none to return.
   bool attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpResponse& response);
   HttpResponse exchange(Endpoint& endpoint, Call& call, Duration& longest_quiet);
-  void throwIfUndecided(const Endpoint& endpoint, const HttpResponse& response) const;
+  void throwIfUndecided(const Endpoint& endpoint, const HttpRequest& request, const HttpResponse& response) const;
   void throwIfBlocked(const Endpoint& endpoint, const Call& call);
   void probeAround(Endpoint& endpoint);
   bool shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since);

@@ -21,9 +21,6 @@ std::string regionOf(const AwsProfile& profile) {
   return region.empty() ? "us-east-1" : region;
 }
 
-// Only by a server's own word, since a balancer in front of MinIO may give any other.
-bool bearsRepeats(std::string_view server) { return server == "AmazonS3" || server.starts_with("Ceph Object Gateway"); }
-
 }  // namespace
 
 S3Client::S3Client(std::string_view location, const AwsProfile& profile)
@@ -74,7 +71,7 @@ HttpService::Ask S3Client::signing(HttpService::Ask ask) {
       fail(Fault::kExpired, "the S3 store no longer knows these keys: {} (Renew the credentials)", error.text());
     }
     bucket_seen_ |= response.status != 0 && response.status < 300;
-    if (response.status != 0 && response.status < 300) bears_repeats_ = bearsRepeats(response.header("server"));
+    if (response.status != 0 && response.status < 300) server_ = response.header("server");
     const std::string version = response.header("x-amz-version-id");
     versioned_ |= !version.empty() && version != "null";
     return response;

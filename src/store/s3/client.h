@@ -18,7 +18,9 @@ class S3Client {
   HttpService& service() { return service_; }
   bool hasSeenBucket() const { return bucket_seen_; }
   bool hasSeenVersions() const { return versioned_; }
-  bool bearsRepeatedWrites() const { return bears_repeats_; }
+  // These two go by a server's own word, since a balancer in front of MinIO may give any other.
+  bool bearsRepeatedWrites() const { return server_ == "AmazonS3" || server_.starts_with("Ceph Object Gateway"); }
+  bool speaksWithMinio() const { return server_.starts_with("MinIO"); }
   bool leavesBlockedWrites() const { return leaves_blocked_writes_; }
   void leaveBlockedWrites() { leaves_blocked_writes_ = true; }
 
@@ -39,7 +41,7 @@ class S3Client {
   AwsKeySource keys_;
   bool tls_;
   bool bucket_seen_ = false;
-  bool bears_repeats_ = false;
+  std::string server_;  // as it has last called itself
   bool versioned_ = false;
   bool leaves_blocked_writes_ = false;
   HttpService service_;

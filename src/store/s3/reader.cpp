@@ -8,6 +8,7 @@
 #include "store/s3/checksums.h"
 #include "store/s3/lister.h"
 #include "store/s3/reply.h"
+#include "store/side_by_side.h"
 
 namespace sheaf {
 namespace {
@@ -80,7 +81,14 @@ uint64_t S3Reader::size(const std::string& key) {
   // An answer to HEAD has no body, so only a read tells a missing object from a rotten one, or from no bucket.
   HttpRequest read = readRequest("GET", key);
   read.headers.emplace_back("Range: bytes=0-0");
-  const HttpResponse response = fetch(read, key, 0, 0, Patience::kFull);
+  HttpResponse response;
+  if (shown.status == 404) {
+    bool is_listed = false;
+    askAtOnce({[&] { response = askHosts(read, key, 0, 0, Patience::kFull); }, [&] { is_listed = isListed(key); }});
+    if (response.status == 404 && is_listed) response = insistOnListed(read, key, 0, 0, Patience::kFull);
+  } else {
+    response = fetch(read, key, 0, 0, Patience::kFull);
+  }
   if (response.status == 416) return 0;
   if (response.status != 200 && response.status != 206) failRead(response, key);
   return contentRange(response).value().object_size;
@@ -150,6 +158,13 @@ UnreadableObjects::Server S3Reader::singleTries() {
 
 HttpResponse S3Reader::fetch(const HttpRequest& read, const std::string& key, uint64_t first,
                              std::optional<uint64_t> last, Patience patience) {
+  HttpResponse response = askHosts(read, key, first, last, patience);
+  if (response.status != 404 || !isListed(key)) return response;
+  return insistOnListed(read, key, first, last, patience);
+}
+
+HttpResponse S3Reader::askHosts(const HttpRequest& read, const std::string& key, uint64_t first,
+                                std::optional<uint64_t> last, Patience patience) {
   const bool is_bundle = kindOfKey(key).holds_contents;
   const bool looks = stored::kLargeBundles.has(key) || (is_bundle && looks_at_all_bundles_);
   const Seen seen = looks ? lookBeforeReading(key) : Seen();
@@ -184,7 +199,7 @@ HttpResponse S3Reader::fetch(const HttpRequest& read, const std::string& key, ui
   trial.release();
   if (isOnItsWay(response) && !looks) {
     looks_at_all_bundles_ = true;
-    if (lookBeforeReading(key).other_class.empty()) return fetch(read, key, first, last, patience);
+    if (lookBeforeReading(key).other_class.empty()) return askHosts(read, key, first, last, patience);
   }
   if (isOnItsWay(response)) {
     archives_.insert(looks ? seen.other_class : seen_.at(key).other_class);
@@ -202,11 +217,15 @@ HttpResponse S3Reader::fetch(const HttpRequest& read, const std::string& key, ui
   client_.service().askEach([&](const HttpService::Ask& ask) {
     if (HttpResponse other = client_.signing(ask)(read); other.status < 300) response = std::move(other);
   });
-  if (response.status != 404 || !isListed(key)) return response;
+  return response;
+}
+
+HttpResponse S3Reader::insistOnListed(const HttpRequest& read, const std::string& key, uint64_t first,
+                                      std::optional<uint64_t> last, Patience patience) {
   // It may just have been written, and then removed.
-  response = client_.send(read);
+  HttpResponse response = client_.send(read);
   if (response.status != 404 || !isListed(key)) return response;
-  waiting.emplace();
+  const LimitedWait waiting;
   unreadable_.examine(key, first, last, patience);
   response = client_.send(read);
   if (response.status != 404 || !isListed(key)) return response;

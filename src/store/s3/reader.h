@@ -47,6 +47,12 @@ class S3Reader {
   UnreadableObjects::Server singleTries();
   HttpResponse fetch(const HttpRequest& read, const std::string& key, uint64_t first, std::optional<uint64_t> last,
                      Patience patience);
+  // Its two halves: the answer of the first host that has the object, and what becomes of a 404 for a key that is
+  // listed.
+  HttpResponse askHosts(const HttpRequest& read, const std::string& key, uint64_t first, std::optional<uint64_t> last,
+                        Patience patience);
+  HttpResponse insistOnListed(const HttpRequest& read, const std::string& key, uint64_t first,
+                              std::optional<uint64_t> last, Patience patience);
   bool isListed(const std::string& key);
   [[noreturn]] void failRead(const HttpResponse& response, const std::string& key) const;
 

@@ -48,7 +48,7 @@ bool ignoresCrc32c(const HttpResponse& response);
 // The code of the error that is the response's body. It may follow a status of 200.
 std::string errorCodeIn(const HttpResponse& response);
 // Whether the store says that it has not taken the request on. After any other refusal it may have done it all.
-bool s3Declines(const HttpResponse& response);
+bool s3Declines(const HttpRequest& request, const HttpResponse& response);
 
 // The top element of a successful answer, which AWS names `root`. Throws on any other.
 pugi::xml_node parseS3Answer(pugi::xml_document& document, const HttpResponse& response, const char* root,

@@ -15,7 +15,8 @@ class S3Writer {
 
   // A key that is written twice can be lost: while a member is down, MinIO lays the second version out in another way,
   // and cannot choose between the two once the member is back. A PUT may arrive twice, but all the requests of one
-  // upload make one version. An empty object has no layout, and the config is replaced by design.
+  // upload make one version. An empty object has no layout, and the config is replaced by design. What a run
+  // can store under any key risks one PUT, which is never sent again (journal/fixed-costs.md).
   void put(const std::string& key, ByteView bytes);
   HttpResponse putPlainly(const std::string& key, ByteView bytes, const std::vector<std::string>& headers);
   std::unique_ptr<Upload> begin(const std::string& key);
@@ -27,6 +28,8 @@ class S3Writer {
   void endUploadsOf(const std::vector<std::string>& keys);
 
  private:
+  // Throws KeySpent unless the answer is clear.
+  void putOnce(const std::string& key, ByteView bytes);
   S3Object object(const std::string& key);
   // SeaweedFS answers a second completion by freeing the parts, which are the object's bytes.
   bool completeOnce(const std::string& key, const S3Completion& completion);
@@ -43,6 +46,7 @@ class S3Writer {
   S3Client& client_;
   Store& store_;
   bool md5_;
+  Instant careful_until_;
   // The completions without a clear answer, of keys that are not a run's. A hold that it has written stays with none.
   std::map<std::string, size_t> undecided_;
   LateCompletions late_{[this](const std::string& key) { return seemsToExist(key); }};

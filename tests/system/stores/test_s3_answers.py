@@ -52,6 +52,25 @@ def test_no_key_is_written_twice_when_answers_are_lost(saved, proxy, tmp_path):
     saved("check", "--read-data")
 
 
+@pytest.mark.parametrize("folder", ["runs", "resume", "history"])
+@pytest.mark.parametrize("fault", ["lose", (503, "SlowDownWrite"), (403, "AccessDenied")])
+def test_a_single_put_is_never_repeated(saved, proxy, tmp_path, folder, fault):
+    spoilt = []
+
+    def spoil(method, path):
+        if method == "PUT" and f"/{folder}/" in path and "?" not in path:
+            spoilt.append(path)
+            return fault
+    proxy.rewrite = lambda status, headers: (status, {**headers, "server": "MinIO"})
+    proxy.spoil_path = spoil
+    proxy.requests.clear()
+    write(tmp_path / "tree" / "new", b"new")
+    assert "trying again" not in saved("backup", tmp_path / "tree", *SMALL).stderr
+    written = [path.partition("?")[0] for method, path, _ in proxy.requests if method in ("PUT", "POST")]
+    assert spoilt and all(written.count(key) == 1 for key in spoilt)
+    assert saved("dump", "latest", "new").out == b"new"
+
+
 def test_a_command_writes_again_what_the_store_has_refused_and_dropped(saved, proxy):
     refused = []
 

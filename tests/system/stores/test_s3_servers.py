@@ -156,14 +156,17 @@ def test_a_request_that_stands_still_is_blamed_on_the_member_that_answers_nothin
         restore.wait()
 
 
-@pytest.mark.parametrize("server, requests", [("AmazonS3", 1), ("Ceph Object Gateway (squid)", 1), ("nginx", 3)])
-def test_a_small_object_of_a_run_takes_one_request_where_that_is_safe(saved, proxy, tmp_path, server, requests):
+@pytest.mark.parametrize("server, requests, of_states", [
+    ("AmazonS3", 1, 1), ("Ceph Object Gateway (squid)", 1, 1), ("MinIO", 3, 1), ("nginx", 3, 3)])
+def test_a_small_object_of_a_run_takes_one_request_where_that_is_safe(
+        saved, proxy, tmp_path, server, requests, of_states):
     proxy.rewrite = lambda status, headers: (status, {**headers, "server": server})
     write(tmp_path / "tree/new", b"new")
     proxy.requests.clear()
     saved.backup(tmp_path / "tree", *SMALL)
     writes = [path.split("?")[0] for method, path, _ in proxy.requests if method in ("PUT", "POST")]
     assert {writes.count(path) for path in writes if path.endswith(".bundle")} == {requests}
+    assert {writes.count(path) for path in writes if "/runs/" in path} == {of_states}
     assert {writes.count(path) for path in writes if "/snapshots/" in path} == {3}
     assert saved("dump", "latest", "new").out == b"new"
 
