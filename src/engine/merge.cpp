@@ -36,6 +36,12 @@ size_t layersToMerge(std::span<const Layer> layers, const Depths& depths, size_t
   return enough;
 }
 
+uint64_t workOf(std::span<const Layer> layers) {
+  uint64_t work = 0;
+  for (const Layer& layer : layers) work += layer.work;
+  return work;
+}
+
 // How many of the smallest layers this pass takes.
 size_t chooseLayers(std::span<const Layer> layers, const Depths& depths, size_t depth, size_t fan_in) {
   // A layer that is no larger than all below it goes along. Sizes then grow geometrically, and a row
@@ -47,9 +53,9 @@ size_t chooseLayers(std::span<const Layer> layers, const Depths& depths, size_t 
   }
   if (depths.of(0, count) <= fan_in) return count;
   // With two passes to go, the first rewrites only as much as makes the second fit. If that is most
-  // of the layers it takes all of their size, since each one less saves the second pass requests.
+  // of the work it takes all of their size, since each one less saves the second pass requests.
   const size_t needed = layersToMerge(layers.first(count), depths, fan_in, fan_in);
-  if (2 * needed < count) count = needed;
+  if (2 * workOf(layers.first(needed)) < workOf(layers.first(count))) count = needed;
   while (layers[count - 1].workOfOne() / kLargestBystander > layers[needed - 1].workOfOne()) --count;
   return count;
 }

@@ -160,6 +160,23 @@ void walk(Model& model, int shards, int layers, int rows) {
   model.table = all;
 }
 
+// What walkers leave that have merged most of their own layers.
+TEST(Merge, TheFirstOfTwoPassesLeavesTheLargeLayersThoughTheSmallAreMore) {
+  simulate(1, [] {
+    Model model(1);
+    for (int layer = 0; layer < 140; ++layer) {
+      for (int rows = layer < 40 ? 400 : 40; rows > 0; --rows)
+        model.add({Model::numberKey(model.random()), randomBytes(40), 1});
+      model.drain();
+    }
+    model.store.bytes_written = 0;
+    Merger merger;
+    merger.run(model);
+    EXPECT_EQ(merger.passes, 2);
+    EXPECT_LT(model.store.bytes_written, storedBytes(model.table) * 5 / 4);
+  });
+}
+
 TEST(Merge, APlanFollowsListsAndALookupReadsOne) {
   simulate(1, [] {
     const SmallTables small({.segment_bytes = 96, .list_length = 32});
