@@ -10,7 +10,11 @@ constexpr size_t kFewRowBytes = kMiB;
 }  // namespace
 
 Output::Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers)
-    : services_(services), buffers_(buffers), stamp_(stage.stamp), worker_(program.makeWorker(stage, *this)) {}
+    : services_(services),
+      buffers_(buffers),
+      stamp_(stage.stamp),
+      own_layers_(services.cache, stage),
+      worker_(program.makeWorker(stage, *this)) {}
 
 size_t Output::weight(const Task& task) const {
   const size_t width = worker_->width();
@@ -52,7 +56,9 @@ Results Output::seal(PackedRows* few) {
     if (few != nullptr && rows.memoryBytes() < kFewRowBytes) {
       few->emplace(table, rows.takePacked());
     } else {
-      addTables(results_.tables, {{table, rows.drain(services_.sealer, *this)}});
+      const Table layer = rows.drain(services_.sealer, *this);
+      if (layer.size() == 1 && !layer[0].object.empty()) own_layers_.keep(table, layer[0], objects_.back().bytes);
+      addTables(results_.tables, {{table, layer}});
     }
   }
   row_bytes_ = 0;

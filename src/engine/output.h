@@ -2,6 +2,7 @@
 
 #include "base/fiber.h"
 #include "base/shared_memory.h"
+#include "engine/own_layers.h"
 #include "engine/program.h"
 
 namespace sheaf {
@@ -65,6 +66,7 @@ class Output : public ObjectSink {
   std::map<TableId, RowBuffer> rows_;
   size_t row_bytes_ = 0;
   Results results_;
+  OwnLayers own_layers_;
   Signal filled_;
   std::unique_ptr<Worker> worker_;
 };
