@@ -128,8 +128,8 @@ AuditedObject audited(const ObjectRows& object) {
 
 AuditTotals auditTotals(const Counters& counters, const Counters& before) {
   const auto added = [&](std::string_view name) { return counter(counters, name) - counter(before, name); };
-  return {added(kFiles), added(kDirectories),  {added(kBytes), added(kBytesHigh)},
-          added(kRoots), added(kNameSum) == 0, added(kCutOffCounter) == 0};
+  return {added(kFiles),        added(kDirectories),        {added(kBytes), added(kBytesHigh)}, added(kRoots),
+          added(kNameSum) == 0, added(kCutOffCounter) == 0, added(kStrayEntriesCounter) == 0};
 }
 
 Auditor::Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const Snapshot& base, uint32_t weight,
@@ -191,6 +191,10 @@ void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& ho
     const ObjectId parent = keyId(row.key);
     // A directory of the base that is gone is checked for entries where its object is.
     if (std::exchange(checked, parent) == parent || old.directory_has_names) continue;
+    if (hooks.defers_directories && parent != catalog_.root) {
+      noteHasEntries(step, parent);
+      continue;
+    }
     lookups.add([&, parent] {
       const std::optional<ObjectRecord> record = catalog_.record(parent);
       if (!record || record->attributes.type != FileType::kDirectory) {

@@ -29,6 +29,8 @@ struct AuditHooks {
   std::function<void(ObjectId)> unused_chunks;
   // Optional: for each object that is audited, as the base has it and as it is now.
   std::function<void(const AuditedObject&, const AuditedObject&)> changed;
+  // Without a base: whether each name lies in a directory is left to planReach(), which cannot tell which does not.
+  bool defers_directories = false;
 };
 
 // What the tasks of an audit add up to, modulo 2^64. With a base, the difference from it.
@@ -41,6 +43,8 @@ struct AuditTotals {
   bool names_match = false;
   // It means something only if nothing else is wrong, and once planReach() is over.
   bool all_reached = false;
+  // Likewise. Without AuditHooks::defers_directories it is true, and the hook for defects is told instead.
+  bool all_in_directories = false;
 };
 
 // `before` is the counters as they were when the audit's stage began.

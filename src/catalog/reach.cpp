@@ -9,10 +9,12 @@ constexpr size_t kMostRemembered = 250'000;
 // Dropping leaves is a scan, but following parents looks single rows up, each in every layer.
 constexpr size_t kFollowedDepth = 4;
 constexpr uint64_t kRowsPerTask = 65536;
+constexpr char kHasEntries = '\2';
 
 // The keys of kParentsTable. A row of the second kind holds the id's own parent.
 Bytes isParentKey(ObjectId id) { return idKey(id) + '\0'; }
 Bytes parentKey(ObjectId id) { return idKey(id) + '\1'; }
+Bytes hasEntriesKey(ObjectId id) { return idKey(id) + kHasEntries; }
 
 }  // namespace
 
@@ -39,6 +41,8 @@ void noteParent(Step& step, ObjectId directory, ObjectId parent) {
   step.put(kParentsTable, parentKey(directory), idKey(parent));
   step.put(kParentsTable, isParentKey(parent), {});
 }
+
+void noteHasEntries(Step& step, ObjectId directory) { step.put(kParentsTable, hasEntriesKey(directory), {}); }
 
 bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_followed) {
   const uint64_t before = rowCount(tableOf(stage.tables, kParentsInput));
@@ -71,9 +75,13 @@ void Reach::run(const Task& task, Step& step) {
   const auto range = decode<KeyRange>(task.state);
   if (spawnPartitions(parents_, range, reachPartitioning(kind), step)) return;
   std::optional<ObjectId> last_parent;
+  std::optional<ObjectId> last_directory;
   for (Cursor rows = parents_.scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
-    if (rows.row()->value.empty()) {
+    if (!rows.row()->value.empty()) last_directory = id;
+    if (rows.row()->key.ends_with(kHasEntries)) {
+      if (id != last_directory) step.count(kStrayEntriesCounter);
+    } else if (rows.row()->value.empty()) {
       last_parent = id;
     } else if (id == last_parent && kind == AuditTask::kDropLeaves) {
       noteParent(step, id, keyId(rows.row()->value));

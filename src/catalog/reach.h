@@ -16,6 +16,7 @@ constexpr TableId kParentsTable = 29;
 constexpr TableId kParentsInput = 30;
 
 constexpr std::string_view kCutOffCounter = "audit_cut_off";
+constexpr std::string_view kStrayEntriesCounter = "audit_stray_entries";
 
 // Follows directories upwards, and remembers some of those from which the way is known to end.
 class CycleFinder {
@@ -38,6 +39,9 @@ std::optional<ObjectId> onlyParent(TableReader& objects, ObjectId directory);
 // each one's parent into a small table. A cycle holds only directories that are parents, so stages
 // drop the leaves, in key order, until what is left fits into a cache.
 void noteParent(Step& step, ObjectId directory, ObjectId parent);
+// To look up the directory of every name would be to read the objects again. If it is noted here instead, the first of
+// those stages adds to kStrayEntriesCounter unless it has a parent too.
+void noteHasEntries(Step& step, ObjectId directory);
 
 // For advance(), after the audit's stage and after each that this plans. False when it is over.
 bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_followed = 1'000'000);

@@ -113,7 +113,7 @@ TEST(EndOfWalk, WhatChangedMeanwhileIsNotLookedUpInTheCatalog) {
     ASSERT_GT(night.changes, 100);
     EXPECT_LT(bytes.from("catch-up/objects") + bytes.from("catch-up/names"), catalog / 4);
     EXPECT_LT(bytes.from("walk/flatten"), catalog * 3 / 2);
-    EXPECT_LT(bytes.from("seal/audit"), catalog * 3 / 2);
+    EXPECT_LT(bytes.from("seal/audit"), catalog * 5 / 4);
   });
 }
 

@@ -68,7 +68,7 @@ BackupRows auditing(const Chores& chores) {
      .drains = {kPostingsTable}, .writes = {kNewSumsTable, kPostingsTable}, .plan = planSumsAndCycleCheck,
      .repeats = true},
     {.id = "seal/reach", .shown = "seal", .consults = {kParentsInput}, .plan = planCycleCheck, .repeats = true,
-     .finish = endCycleCheck, .jumps = {{sealFailed, "open/after the seal"}}},
+     .finish = endCycleCheck, .jumps = {{sealFailed, "open/after the seal"}, {hasStrayNames, "seal/merge"}}},
     {.id = "seal/links", .shown = "seal", .due = hasBlindPlaces, .consults = {kCatalog, kFormerObjectsTable},
      .plan = planFindingLinkedDrops},
   };
