@@ -73,9 +73,12 @@ def test_the_stages_of_a_backup_sum_to_what_the_store_was_asked(proxied, simfs_u
         stages = {stage["name"]: stage for stage in summary["stages"]}
         assert len(stages) == len(summary["stages"])
         assert stages[row]["written_bytes"] > summary["bytes_read"] / 4
-        assert stages["seal/audit"]["read_bytes"] > 10 * stages["seal/audit"]["written_bytes"]
-        twins = seen(request for request in proxy.requests if "/twin/segments/" in request[1])
-        assert stages["concluding"]["written_bytes"] > twins["written_bytes"] * least_share > 0
+        twins = seen(request for request in proxy.requests if "/twin/segments/" in request[1])["written_bytes"]
+        audit = stages["seal/audit"]
+        # A first backup's audit writes the twins of its catalog.
+        is_first = row == "walk/tree"
+        assert audit["read_bytes"] > 10 * (audit["written_bytes"] - (twins if is_first else 0))
+        assert stages["seal/audit" if is_first else "concluding"]["written_bytes"] > twins * least_share > 0
 
 
 def test_a_resumed_run_keeps_what_its_checkpoints_had_counted(repo, simfs_up):
