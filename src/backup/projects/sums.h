@@ -6,6 +6,7 @@
 // climb the new tree. A directory that has moved takes its old sums from its old parent to its new one, so nothing
 // below it is read. Tonight's notes climb along as marks, and so find their project.
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 
 #include "backup/run/planner.h"
@@ -80,7 +81,7 @@ class Postings {
   void addSide(const AuditedObject& object, bool is_new);
 
   ObjectId root_;
-  std::unordered_map<ObjectId, Posting, IdHash> postings_;
+  boost::unordered_flat_map<ObjectId, Posting, IdHash> postings_;
 };
 
 struct WantedSums {
