@@ -8,6 +8,10 @@ namespace {
 
 // Of one victim at a time. A stage then spreads to more jobs only for as long as it lasts.
 constexpr size_t kMostThieves = 3;
+// Where writes are dear, a stage starts with so many steals and one for every second job, and each job earns it another
+// in that time.
+constexpr size_t kFreeSteals = 16;
+constexpr Duration kTimeForASteal = 4s;
 // Of the copies of a plan that the lead would send if every job got a shard. The store serves more than that sooner.
 constexpr size_t kMostSentBytes = 4 * kMiB;
 
@@ -45,6 +49,7 @@ StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Gove
       stage_object_(std::move(stage_object)),
       plan_(fresh ? planToSend(plan.stage, jobs.members().size()) : Bytes()),
       shards_(fresh ? ShardTracker(plan.stage.stamp, plan.shards, true) : ShardTracker::load(records, plan)),
+      are_writes_dear_(records.workspace().store.requestCostBytes() >= kMiB),
       fence_after_(now() + (fresh ? 0s : kRollCall)),
       fencer_(records, lead, [this](const Fencer::Outcome& outcome) { noteFence(outcome); }) {}
 
@@ -78,10 +83,20 @@ void StageScheduler::schedule() {
   if (allows_copies_)
     speculation_.update(holders, jobs_.members().size(), !idle.empty() && !governor_.holdsBack(lane_));
   startCopies(idle, holders);
-  // A steal costs about a dozen writes, and gains nothing while those at work take all that the source gives.
-  const bool has_enough = std::ssize(holders) >= kJobsAtUsualPace && governor_.isSaturated(lane_) &&
-                          std::ranges::all_of(holders, [](const auto& each) { return each.second->job().healthy(); });
-  arrangeSteals(has_enough ? 0 : idle.size(), holders);
+  arrangeSteals(std::min(idle.size(), allowedThieves(holders)), holders);
+}
+
+// A steal costs about a dozen writes, and later stages read what it leaves.
+size_t StageScheduler::allowedThieves(const Holders& holders) const {
+  if (!std::ranges::all_of(holders, [](const auto& each) { return each.second->job().healthy(); })) return SIZE_MAX;
+  // It gains nothing while those at work take all that the source gives.
+  if (std::ssize(holders) >= kJobsAtUsualPace && governor_.isSaturated(lane_)) return 0;
+  if (!are_writes_dear_) return SIZE_MAX;
+  // A short stage would else spend most of its requests on its last moments. A long one has saved up for those.
+  const size_t jobs = jobs_.members().size();
+  const size_t earned = kFreeSteals + jobs / 2 + jobs * (now() - began_) / kTimeForASteal;
+  const size_t spent = shards_.open().size() + shards_.finished().size() - first_shards_;
+  return earned - std::min(earned, spent);
 }
 
 void StageScheduler::hear(const Member* member) {

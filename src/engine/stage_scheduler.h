@@ -40,6 +40,8 @@ class StageScheduler {
   // Each takes the slots that it uses out of `idle`.
   void assignFreeShards(std::vector<MemberSlot*>& idle, Holders& holders);
   void startCopies(std::vector<MemberSlot*>& idle, const Holders& holders);
+  // How many idle jobs may steal now.
+  size_t allowedThieves(const Holders& holders) const;
   void arrangeSteals(size_t idle, const Holders& holders);
 
   Membership& jobs_;
@@ -51,6 +53,9 @@ class StageScheduler {
   std::string stage_object_;
   Bytes plan_;  // see Assignment
   ShardTracker shards_;
+  Instant began_ = now();
+  size_t first_shards_ = shards_.open().size() + shards_.finished().size();
+  bool are_writes_dear_;
   Instant fence_after_;  // jobs have until then to say which shards they hold
   Speculation speculation_;
   bool dirty_ = false;
