@@ -3,3 +3,66 @@
 **The problem.** A night with no change took 3.5 s at 20 ms a request, nearly all of it in 144 round trips that followed each other: about 50 before the first task, 9 for each stage, and 65 after the last. It listed `snapshots/` ten times and `ledgers/` six, and read the last manifest four times. Each object of a few hundred bytes was an upload of three requests.
 
 The figures are from 100,000 tiny files on simfs, MinIO behind a relay that adds 20 ms, and etcd at 1 ms. The machine was crowded, so go by the round trips.
+
+| Change, each on top of the last | Round trips in a row | Seconds | Requests that write |
+|---|---|---|---|
+| 0.6.0 | 143 | 3.55 | 60 |
+| One PUT for a run's states; small plans and checkpoints travel in messages | 127 | 3.27 | 38 |
+| Opening and concluding ask side by side and once; the lead's first resume point is stored beside the first stage | 95 | 2.4 to 2.7 | 38 |
+| A segment and its twin are looked for side by side | 92 | 2.51 | 38 |
+
+That is 0.71 of 0.6.0's time, and the goal was 0.5. A night with 100 changes takes 3.7 s for 4.9. About 15 of the 92 are the rolling rescan's reads.
+
+## One PUT
+
+MinIO can [lose a key that is written twice](bugs/one-version-of-a-key.md), so everything was an upload. A plan, a checkpoint, a resume point and a history can take any key. They now risk one PUT that is never sent again.
+
+- The first design kept the rule for completions, which are repeated after `SlowDown`. That is wrong for a PUT: MinIO also says so when it has written to too few drives. Any answer but success spends the key.
+- To give PUTs their own handling of full stores, lost folders and throttling would have doubled that code. After one doubt the process simply goes back to uploads for five minutes, and the writer tries a new key at once.
+- A balancer may repeat a PUT by itself, as nginx does by default. It also replaces the `Server` header, so only a server that calls itself MinIO gets PUTs. SeaweedFS was not tried, and keeps uploads.
+- A run's parameters stay an upload. No resume point can make up for their loss.
+
+## A stage: three round trips for nine
+
+A stage put its plan and shards (3), asked for the last plan (1), read the new ones (1), put a checkpoint (3), and read that (1). The reads are gone, since the messages bring copies. The lead sends at most 4 MiB of plans for a stage, so with 1,000 jobs they come from the store as before. The question for the last plan stays after the put: a prune on a full store fences a run by deleting its plans.
+
+## Opening and concluding
+
+`askAtOnce` runs reads together, and throws the failure of the first in its list, so each error message is the one that it was.
+
+- The gate reads the config, the snapshots, the ledger's notes and the resume points at once. Ballots are still listed after the runs are read.
+- The command then goes by the ledger's head, since the lead checks that against the store again.
+- The lead's first resume point took 15 round trips before any task. The command has stored one already, so the lead now only reads that, and adds its own beside the stage. Until then a lost ledger also loses the deadline, which the repeated command gives again.
+- The order of publishing is as it was: the call, the ballot, a listing, the checks, the vote, a listing. Only the three checks run together. The fence is still looked for after the manifest is stored.
+- That a key is absent took a HEAD, a GET and a listing. The last two now go together.
+
+**What is left.** The manifest and the entry are two uploads each, one after the other (12). Their twins could send their parts early, and only complete in order, which would save 4. The ballots take 9, and cleaning up 12. None of that was built.
+
+## The guard's second
+
+[The first cut waits](true-rights-and-one-guard.md#the-first-second) until the backup is a second old. That was counted from the lead's first plan. Whatever is written after the command has started is written during the run, so it now counts from there, unless more than 3 s lie between the two, which may be a difference of clocks. At 20 ms that hides 0.6 s: the night with 100 changes went from 4.3 s to 3.7. On a local store a night of 10 files went from 1.24 s to 1.10, where 0.6.0 took 0.28. To hide the rest, the day's changes would have to be refreshed before the cuts, or the cuts be taken again if late records turn up. Neither was built.
+
+## Delayed acknowledgements
+
+Ceph's gateway sends a body only once its head is acknowledged, and Linux delays that by 40 ms. `TCP_QUICKACK` does not last, so it is set before each wait. Without it, 136 of the 176 answers in `test_the_head_of_an_answer_is_acknowledged_at_once` waited.
+
+## Many jobs, little work
+
+3 million tiny files into MinIO, on four crowded cores. A run was guessed to take six times as long there as on 32, so the checkpoint interval and the time for a steal were stretched by as much. `./dev bench requests` itself needs the idle machine.
+
+| | Requests | Steals in the walk | Over 8 walkers' 1,928 |
+|---|---|---|---|
+| 256 walkers | 8,455 | 142 | 4.4 |
+| A task checks 4,096 packs, not 256: 980 fewer probes of bundles. The two were run together. | | | |
+| And a stage earns its steals: 4 and one for each job, and one more for each job every 4 s | 4,971 | 69 | 2.6 |
+| Or 8, and one for each job every 2 s | 4,977 | 64 | 2.6 |
+
+The rule that was kept lies between the two: 16, one for every second job, and one for each job every 4 s. With 32 jobs it is about the first, and it leaves a machine of four jobs more. Behind a proxy that hides MinIO's name the ratio is 2.7.
+
+The first guess was to deal a stage to few jobs by its input's bytes. But the stages after the walk already got few jobs, by their tasks. Most requests came from the walk's last moments, when every idle job stole a crumb and sealed four segments for it. And an input's bytes say little: two megabytes of changed ids are a whole night's calls to the source.
+
+What is left above 8 walkers' count is two segments from each walker, a second merge pass for those, and the sums, where each walker seems to read all the small inputs.
+
+## A local backup
+
+100,000 files and 1.5 GB on a tmpfs take 8 s of CPU: zstd 40%, and the kernel 29%. A tenth is the [look for shared mappings](torn-copies.md), and about 7% is reading and hashing each file again. Both are what keeps copies from a tmpfs whole, and they stay. `strace` showed no timer that the run waits for. Each process spends 13 ms on loading its libraries, and the password takes 90 ms.

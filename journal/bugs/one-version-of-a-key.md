@@ -22,3 +22,5 @@ either, because libcurl and load balancers send again by themselves.
 
 **Tests.** `test_no_key_is_written_twice_when_answers_are_lost` and
 `test_a_command_waits_for_a_store_that_holds_its_write`.
+
+**Later.** What a run can store under any key [risks one PUT](../fixed-costs.md#one-put), where no balancer hides the server.

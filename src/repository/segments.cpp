@@ -19,13 +19,9 @@ void completeSegments(Store& store, Sealer& sealer, const Snapshot& snapshot) {
   Roll roll(store);
   Budget copies(kCopiesAtOnce);
   const Table entries = allEntries(snapshot.tables);
-  // So that a large folder is listed beside that of its twins.
+  // So that a folder is listed beside that of its twins.
   Group ahead;
-  ahead.spawn([&] {
-    parallelFor(entries.size(), kCopiesAtOnce, [&](size_t i) {
-      if (entries[i].isList()) roll.shows(entries[i].object, 0);
-    });
-  });
+  ahead.spawn([&] { parallelFor(entries.size(), kCopiesAtOnce, [&](size_t i) { roll.shows(entries[i].object, 0); }); });
   forEachObject(store, sealer, entries, [&](const Segment& segment) {
     const uint64_t size = segment.objectSize();
     if (roll.shows(twinKey(segment.object), size) && roll.shows(segment.object, size)) return;

@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "store/side_by_side.h"
 
 namespace sheaf {
 namespace {
@@ -79,8 +80,7 @@ void completePair(Store& store, const std::string& key, uint64_t size) {
   bool has_first = false;
   bool has_twin = false;
   try {
-    has_first = isWhole(store, key, size);
-    has_twin = isWhole(store, twin, size);
+    askAtOnce({[&] { has_first = isWhole(store, key, size); }, [&] { has_twin = isWhole(store, twin, size); }});
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreadable || !(has_first || isWhole(store, twin, size))) throw;
     return warnUser(error.what());
