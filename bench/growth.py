@@ -46,7 +46,7 @@ def rolling(bench: Bench) -> Figures:
                   "default": costs(site.night(changes))}
         with site.delayed():
             summary = site.night(changes)
-        assert "catch-up/share" in [stage["name"] for stage in summary["stages"]], summary
+        assert "sweep" in [stage["name"] for stage in summary["stages"]], summary
         scenes["default_20ms"] = costs(summary)
         site.judge()
     for figures in scenes.values():

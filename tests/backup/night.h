@@ -26,7 +26,7 @@ class Night final : public Program {
     parameters.has_deadline = plan_.begin != UINT64_MAX;
     if (parameters.has_deadline)
       parameters.stops_at = Time{parameters.started.seconds + static_cast<int64_t>(plan_.begin) * plan_.call_time / 1s};
-    with_source_ = makeBackup(site_.repository, *source, parameters, services);
+    with_source_ = makeBackup(site_.repository, *source, parameters, services, site_.omitted_rule);
     parameters.without_source = true;
     without_source_ = openBackup(site_.repository, encode(parameters), services);
     site_.filesystem.before_call = [&](std::string_view /*call*/) {

@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "backup/night.h"
+#include "backup/rolling/sweep.h"
+#include "support/misses.h"
 
 namespace sheaf {
 namespace {
@@ -84,11 +86,27 @@ TEST(Rota, AShareIsBoundedAtBothEnds) {
   EXPECT_TRUE(rota.owesShare(kWeek, {0}));
 }
 
-// Does it behind the back of the logs.
-void unlogged(MemoryFilesystem& filesystem, const std::function<void()>& change) {
-  const std::vector<MemoryFilesystem::Log> logs = filesystem.logs;
-  change();
-  filesystem.logs = logs;
+TEST(Rota, OneLookInFourIsExactAndNoneIsOlderThanFourPeriods) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    std::mt19937_64 random(seed);
+    Time now{1000 * kHour};
+    RollingState state{evenRota(now)};
+    std::vector<ObjectId> cuts;
+    for (const Rota::Stretch& stretch : state.rota.stretches | std::views::drop(1)) cuts.push_back(stretch.from);
+    size_t looks = 0;
+    size_t by_status = 0;
+    for (int night = 0; night < 100; ++night) {
+      now.seconds += (20 + random() % 9) * kHour;
+      state.recut(cuts);
+      state.due = state.rota.due(kWeek, now);
+      state.chooseByStatus(kWeek, now);
+      state.advance(state.due, now);
+      looks += state.due.size();
+      by_status += state.by_status.size();
+      ASSERT_LE(now.seconds + 28 * kHour - std::ranges::min(state.exact_looks).seconds, 4 * 168 * kHour) << seed;
+    }
+    EXPECT_GT(by_status, looks * 70 / 100) << seed;
+  }
 }
 
 TEST(Rolling, FindsAndCountsWhatTheLogLeftOutWithinThePeriod) {
@@ -179,12 +197,178 @@ TEST(Rolling, StoresNothingUnderANameThatAFileHasLeft) {
   });
 }
 
+// As a mapped write does.
+TEST(Rolling, FindsAWriteThatMovesNoTimeWithinFourPeriods) {
+  onSite(1, {.page_entries = 64, .misses_opens = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = 168 * kHour;
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 100);
+    // After that the logs have been cleared, and have shown every open file.
+    for (const auto& [name, id] : filesystem.find(directory)->children) filesystem.chgrp(id);
+    for (int start = 0; start < 3; ++start) {
+      for (MemoryFilesystem::Log& log : filesystem.logs) ++log.life;
+      sleepFor(1h);
+      backUp(site);
+    }
+    for (const auto& [name, id] : filesystem.find(directory)->children)
+      ++const_cast<MemoryFilesystem::Object*>(filesystem.find(id))->version;
+    uint64_t missed = 0;
+    for (int day = 1; day <= 27; ++day) {
+      sleepFor(24h);
+      missed += counter(site.backUp().counters, kMissedChangesCounter);
+      EXPECT_TRUE(day != 6 || missed < 60) << missed;
+    }
+    EXPECT_EQ(missed, 100);
+  });
+}
+
+// The rows of the next runs' stages.
+std::shared_ptr<std::multiset<std::string>> watchRows(MemorySite& site) {
+  auto rows = std::make_shared<std::multiset<std::string>>();
+  site.before_stage = [rows](const Stage& stage) { rows->insert(decode<BackupState>(stage.state).cursor.row); };
+  return rows;
+}
+
+TEST(Rolling, ALoggedNameHidesNoOtherOfItsDirectory) {
+  for (const char* row : {"sweep", "catch-up/read"}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.rescan_seconds = kHour;
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "hot"}, 3);
+      backUp(site);
+      unlogged(filesystem, [&] { filesystem.make({directory, "unlogged"}, FileType::kRegular); });
+      filesystem.make({directory, "early"}, FileType::kRegular);
+      sleepFor(1h);
+      beforeRow(site, row, [&] { filesystem.make({directory, "late"}, FileType::kRegular); });
+      EXPECT_EQ(backUp(site).info.mode, BackupMode::kRescan);
+    });
+  }
+}
+
+// The last night has seen the link go, and tonight reads that record.
+TEST(Rolling, TheRecordOfALostLinkHidesNoChange) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = kHour;
+    const ObjectId file = filesystem.make({kRoot, "file"}, FileType::kRegular);
+    filesystem.link(file, {kRoot, "link"});
+    backUp(site);
+    filesystem.write(file);
+    beforeRow(site, "catch-up/objects", [&] { filesystem.remove({kRoot, "link"}); });
+    backUp(site);
+    unlogged(filesystem, [&] { filesystem.write(file); });
+    sleepFor(1h);
+    EXPECT_EQ(counter(backUp(site).counters, kMissedChangesCounter), 1);
+  });
+}
+
+TEST(Rolling, ALargeDirectoryIsReviewedBeforeTheSeal) {
+  onSite(1, {.cookies = Cookies::kSaved, .page_entries = kMostSweptNames}, [](MemorySite& site, MemoryFilesystem& fs) {
+    site.parameters.rescan_seconds = kHour;
+    const ObjectId directory = fs.make({kRoot, "large"}, FileType::kDirectory);
+    // Stubs are the cheapest of names.
+    site.parameters.excludes = {"x*"};
+    const ObjectId file = fs.make({kRoot, "file"}, FileType::kRegular);
+    auto& children = const_cast<MemoryFilesystem::Object*>(fs.find(directory))->children;
+    for (uint64_t i = 0; i <= kMostSweptNames; ++i) children[fmt::format("x{}", i)] = file;
+    ForwardingProgram().run(site);
+    sleepFor(1h);
+    Night night(site, {});
+    std::set<std::string> rows;
+    night.after_stage = [&] { rows.insert(night.row); };
+    const SnapshotInfo info = night.run([] {});
+    EXPECT_TRUE(rows.contains("catch-up/large directories"));
+    EXPECT_FALSE(rows.contains("catch-up/findings"));
+    EXPECT_EQ(site.repository.load(info).facts.oldest_review->seconds, info.started.seconds);
+    unlogged(fs, [&] { fs.make({directory, "unlogged"}, FileType::kRegular); });
+    sleepFor(1h);
+    EXPECT_EQ(ForwardingProgram().run(site).mode, BackupMode::kRescan);
+  });
+}
+
+TEST(Rolling, AfterADeadlineHasCutTheSweepTheNextShareGoesInParts) {
+  onSite(1, {.width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeFiles(filesystem, {kRoot, "a"}, 40);
+    site.parameters.rescan_seconds = 168 * kHour;
+    backUp(site);
+    for (const auto& [closes, wanted] :
+         {std::pair(true, "sweep"), std::pair(false, "catch-up/share"), std::pair(false, "sweep")}) {
+      sleepFor(24h);
+      Night night(site, {.begin = 1'000'000});
+      std::set<std::string> rows;
+      night.run([&] {
+        rows.insert(night.row);
+        if (closes && night.row == "sweep") night.beginClosing();
+      });
+      EXPECT_TRUE(rows.contains(wanted)) << wanted;
+    }
+  });
+}
+
+TEST(Rolling, FindsANameInADirectoryThatTheLastNightLeftPending) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = 24 * kHour;
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "a"}, 2);
+    backUp(site);
+    filesystem.remove({directory, "0"});
+    Night night(site, {.begin = 0, .hurry = 0});
+    EXPECT_EQ(night.run([] {}).verdict, Verdict::kIncomplete);
+    unlogged(filesystem, [&] { filesystem.make({directory, "unlogged"}, FileType::kRegular); });
+    // So the refresh takes it before it is owed a listing.
+    filesystem.chgrp(directory);
+    sleepFor(24h);
+    EXPECT_GT(counter(site.backUp().counters, kMissedChangesCounter), 0);
+  });
+}
+
+// Describes the first broken promise of some nights that each owe all of the tree, or a part of it.
+std::string nightsWithMisses(uint64_t seed, ChurnRule omitted, uint64_t& mended) {
+  std::string broken;
+  onSite(seed, {.large_share = 0.05, .tells_open_files = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::mt19937_64& random = filesystem.random;
+    site.parameters.rescan_seconds = (seed % 3 == 0 ? 72 : 24) * kHour;
+    site.omitted_rule = omitted;
+    change(filesystem, kGrowingMix, 80);
+    SnapshotInfo last = backUp(site).info;
+    for (int day = 0; day < 4 && broken.empty(); ++day) {
+      change(filesystem, kEvenMix, 10);
+      sleepFor(23h);
+      const Oracle oracle(filesystem);
+      Misses misses(filesystem, random() % 4);
+      Night night(site, random() % 3 == 0 ? Night::Plan{.begin = 30 + random() % 150} : Night::Plan{});
+      uint64_t changes_left = random() % 30;
+      const SnapshotInfo info = night.run([&] {
+        if (changes_left > 0 && random() % 8 == 0) --changes_left, filesystem.change(kEvenMix);
+      });
+      broken = oracle.check(site.repository, info);
+      const Rota earlier = readHandover(site.repository.load(std::exchange(last, info))).rota;
+      if (broken.empty()) broken = misses.check(site.repository, earlier, info, oracle);
+      mended += misses.mended();
+    }
+  });
+  return broken;
+}
+
+TEST(Rolling, NoStretchHasItsTurnAndKeepsAMiss) {
+  uint64_t mended = 0;
+  for (const uint64_t seed : seeds(100)) EXPECT_EQ(nightsWithMisses(seed, ChurnRule::kNone, mended), "") << seed;
+  EXPECT_GT(mended, 0);
+}
+
+TEST(Rolling, ThoseSeedsNoticeASweepWhoseFindingsAreLost) {
+  for (const ChurnRule rule : {ChurnRule::kReviewWhatIsLeft, ChurnRule::kKeepUnsweptDue}) {
+    uint64_t mended = 0;
+    const auto fails = [&](uint64_t seed) {
+      return nightsWithMisses(seed, rule, mended).ends_with("an unlogged change");
+    };
+    EXPECT_TRUE(std::ranges::any_of(std::views::iota(uint64_t{0}, uint64_t{2000}), fails)) << static_cast<int>(rule);
+  }
+}
+
 TEST(Rolling, BlamesNoLogThatItCouldNotReadToItsEnd) {
   onSite(1, {.width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId directory = makeFiles(filesystem, {kRoot, "a"}, 2);
     site.parameters.rescan_seconds = kHour;
     backUp(site);
-    sleepFor(1h);
+    // So late, the share is a stage.
+    sleepFor(3h);
     Night night(site, {.loses_source = true});
     bool has_changed = false;
     night.after_stage = [&] {
@@ -201,21 +385,27 @@ TEST(Rolling, BlamesNoLogThatItCouldNotReadToItsEnd) {
   });
 }
 
+// A share that is late is a stage. Any other costs no second seal.
 TEST(Rolling, TakesNoLoggedChangeForAMiss) {
-  for (uint64_t seed = 0; seed < 100; ++seed) {
-    onSite(seed, {.large_share = 0.1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+  for (const uint64_t seed : seeds(200)) {
+    onSite(seed, {.large_share = 0.1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const bool is_late = seed % 2 == 0;
       site.parameters.rescan_seconds = 30;
       change(filesystem, kGrowingMix, 80);
       backUp(site);
       ChurnMix mix = kEvenMix;
       mix.hold = 0;
+      change(filesystem, mix, 20);
       filesystem.before_call = [&](std::string_view) {
         if (filesystem.random() % 4 == 0) filesystem.change(mix);
       };
-      sleepFor(1min);
+      sleepFor(is_late ? 2min : 30s);
+      const auto rows = watchRows(site);
       const auto night = backUp(site);
-      EXPECT_THAT(night.stages, testing::Contains("rolling rescan"));
+      EXPECT_TRUE(rows->contains(is_late ? "catch-up/share" : "sweep"));
+      EXPECT_FALSE(rows->contains("catch-up/findings"));
       EXPECT_EQ(counter(night.counters, kMissedChangesCounter), 0);
+      EXPECT_GE(site.repository.load(night.info).facts.oldest_review, night.info.started);
     });
   }
 }

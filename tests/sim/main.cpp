@@ -116,7 +116,9 @@ int main(int argc, char** argv) {
                                                {"prune-overlooks-copy", Plant::kPruneOverlooksCopy},
                                                {"prune-overlooks-restore", Plant::kPruneOverlooksRestore},
                                                {"erasure-beside-backup", Plant::kErasureBesideBackup},
-                                               {"prune-overlooks-erasure", Plant::kPruneOverlooksErasure}};
+                                               {"prune-overlooks-erasure", Plant::kPruneOverlooksErasure},
+                                               {"sweep-forgets-findings", Plant::kSweepForgetsFindings},
+                                               {"cut-sweep-counts", Plant::kCutSweepCounts}};
   Options options;
   CLI::App app("Runs Sheaf's real code under simulated faults.");
   app.add_option("workload", options.workload)->required()->check(CLI::IsMember(kWorkloads));

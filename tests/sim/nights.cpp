@@ -17,6 +17,7 @@
 #include "support/dropped_names.h"
 #include "support/lost_oracle.h"
 #include "support/memory_source.h"
+#include "support/misses.h"
 #include "table/lists.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"
@@ -84,6 +85,7 @@ class Site {
       nemesis_.harass([this] { archive_.upgrade(); });
     }
     for (uint64_t nights = world_.between(1, 5); nights > 0; --nights) {
+      if (sweeps_) sleepFor(23h);
       harass([this] { backUp(); });
       // A copy is pulled before its origin's bundles go.
       (copies_ ? cluster_.mirror : cluster_).store.tape().archive(0.7);
@@ -245,6 +247,10 @@ class Site {
                                 .started = wallClock()};
     parameters.excludes = excludes_;
     if (filesystem_.options.misses_opens) parameters.rescan_seconds = 7 * 86400;
+    // All of the tree is due, or a part.
+    if (sweeps_) parameters.rescan_seconds = world_.pick(std::array{1, 1, 3}) * 86400;
+    Misses misses(filesystem_, sweeps_ && !snapshots_.empty() ? world_.below(4) : 0);
+    may_miss_name_ = misses.hasNames();
     parameters.full = !parameters.rescan && world_.chance(0.1);
     parameters.has_deadline = world_.chance(0.2);
     Group abort;
@@ -255,15 +261,36 @@ class Site {
     const Run run = cluster_.drive(
         jobs_, kBackupKind, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
           sources_.push_back(makeMemorySource(filesystem_));
-          return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services);
+          return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services, omittedRule());
         });
     abort.wait();
     changes_left_ = 0;
     is_slow_ = false;
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
-    if (run.state == Run::kClosed) accept(decode<BackupState>(run.result).result, parameters, oracle);
+    if (run.state == Run::kClosed) {
+      const SnapshotInfo info = decode<BackupState>(run.result).result;
+      if (sweeps_ && last_rota_) checkSweep(run, info, misses, oracle);
+      accept(info, parameters, oracle);
+      last_rota_ = readHandover(cluster_.truth.load(info)).rota;
+    }
     filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
     silent_names_.clear();
+  }
+
+  ChurnRule omittedRule() const {
+    if (world_.plant == Plant::kSweepForgetsFindings) return ChurnRule::kReviewWhatIsLeft;
+    return world_.plant == Plant::kCutSweepCounts ? ChurnRule::kKeepUnsweptDue : ChurnRule::kNone;
+  }
+
+  void checkSweep(const Run& run, const SnapshotInfo& info, Misses& misses, const Oracle& oracle) {
+    if (const std::string flaw = misses.check(cluster_.truth, *last_rota_, info, oracle); !flaw.empty())
+      fail(Fault::kFailed, "{}", flaw);
+    Counters counters = run.counters;
+    for (const StageCost& cost : unpackCosts(counters)) {
+      if (cost.name == "sweep/strike") ++world_.seen["sweep beside a night"];
+      if (cost.name == "catch-up/findings" && misses.mended() > 0) ++world_.seen["miss mended by a second seal"];
+    }
+    if (readHandover(cluster_.truth.load(info)).share_was_cut) ++world_.seen["sweep cut short"];
   }
 
   // For the whole night.
@@ -307,7 +334,12 @@ class Site {
     archive_.note(info);
     archive_.requireTwins(info);
     // Where opens are missed, a night owes every file a look.
-    const bool may_be_late = filesystem_.options.misses_opens && (was_closed_ || parameters.patience_ms > 0);
+    const auto is_overdue = [&](const Rota::Stretch& stretch) {
+      return info.finished.seconds - stretch.looked.seconds > 2 * static_cast<int64_t>(parameters.rescan_seconds);
+    };
+    const bool owes_look = filesystem_.options.misses_opens ||
+                           (sweeps_ && last_rota_ && std::ranges::any_of(last_rota_->stretches, is_overdue));
+    const bool may_be_late = owes_look && (was_closed_ || parameters.patience_ms > 0);
     const bool is_late = may_be_late && std::ranges::any_of(archive_.rowsOf(info).notes, [](const Note& note) {
                            return note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno;
                          });
@@ -336,7 +368,7 @@ class Site {
     if (!archive_.rowsOf(info).lost.empty()) ++world_.seen["lost files"];
     const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
                           world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete ||
-                          lacks_log_;
+                          lacks_log_ || may_miss_name_;
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
     if (hasList(allEntries(cluster_.truth.load(info).tables))) ++world_.seen["lists"];
@@ -512,6 +544,10 @@ class Site {
   std::set<ObjectId> once_silenced_;       // since the last complete night
   bool rescan_lacked_log_ = false;         // on any of its nights
   std::set<Place> silent_names_;           // that have led to the server that is down tonight
+  // It takes no draw. Days pass between the nights of such a site, and its logs miss changes.
+  const bool sweeps_ = filesystem_.options.names % 2 == 0;
+  bool may_miss_name_ = false;  // tonight
+  std::optional<Rota> last_rota_;
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;
   int pruning_ = 0;

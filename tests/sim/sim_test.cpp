@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "sim/retention.h"
 #include "sim/simulation.h"
 #include "upkeep/site.h"
@@ -146,6 +148,9 @@ TEST(Simulator, NightsKeepThePromises) {
                             "source server down",
                             "slow source server",
                             "forget beside a restore",
+                            "sweep beside a night",
+                            "errands taken over",
+                            "miss mended by a second seal",
                             "excludes",
                             "new excludes",
                             "upgrade",
@@ -209,6 +214,13 @@ TEST(Simulator, FindsEachPlantedBug) {
     EXPECT_LT(seed, kMostSeeds) << static_cast<int>(plant);
     EXPECT_EQ(simulate(tallyWorkload, seed).failure, "");
   }
+}
+
+TEST(Simulator, FindsASweepWhoseFindingsAreLost) {
+  const auto keepsAMiss = [](uint64_t seed) {
+    return simulate(nightsWorkload, seed, Plant::kSweepForgetsFindings).failure.ends_with("an unlogged change");
+  };
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(uint64_t{0}, uint64_t{1000}), keepsAMiss));
 }
 
 TEST(Simulator, FindsAPruneThatTakesAnothersBundle) {

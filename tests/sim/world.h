@@ -32,7 +32,9 @@ enum class Plant : uint8_t {
   kPruneOverlooksCopy,
   kPruneOverlooksRestore,
   kErasureBesideBackup,
-  kPruneOverlooksErasure
+  kPruneOverlooksErasure,
+  kSweepForgetsFindings,
+  kCutSweepCounts
 };
 
 class World;

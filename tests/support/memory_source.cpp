@@ -117,6 +117,11 @@ class MemorySource : public Source {
     const Outcome outcome = reach("capture", handle.id, object);
     if (object == nullptr) return outcome;
     capture = {.handle = handle, .attributes = object->attributes, .version = object->version};
+    if (request.status_will_do && filesystem.options.misses_opens) {
+      capture.version = 0;
+      capture.is_status = true;
+      return outcome;
+    }
     const Attributes& attributes = capture.attributes;
     const auto [first, is_new] = filesystem.captured.try_emplace({handle.id, object->version}, attributes);
     if (first->second != attributes) first->second.reset();

@@ -18,6 +18,28 @@ struct ReviewTask {
   std::vector<Entry> entries;
 };
 
+// How an object differs from what the catalog has, as far as its id can tell.
+struct Finding {
+  enum Object : uint8_t { kSame, kChanged, kGone, kUnread, kSalvaged };
+  enum Names : uint8_t {
+    kSameNames,
+    kSomeNames,
+    kTooMany,  // for the sweep to compare
+    kUnlisted,
+  };
+  ObjectId id;
+  FileType type = FileType::kUnknown;
+  Object object = kSame;
+  Names names = kSameNames;
+  bool is_linked = false;           // by its record, it outlives the loss of a name
+  std::vector<uint32_t> differing;  // with kSomeNames: their hashOfName(), in ascending order
+
+  bool isEmpty() const { return object == kSame && names == kSameNames; }
+};
+
+uint32_t hashOfName(ByteView name);
+void reviewFindings(Walk& walk, const std::vector<Finding>& findings, Step& step);
+
 // If not, the catalog's names in it may be out of date. Every run tries such a directory again.
 bool isReviewable(Walk& walk, ObjectId directory);
 

@@ -19,8 +19,15 @@ void planShare(Planner& run);
 void endShare(Planner& run);
 void planJudgingShare(Planner& run);
 bool missedAName(Planner& run);
+// When the run starts over.
+void giveUpShare(Planner& run);
 // For the new snapshot.
 Rota rotaAfter(const BackupState& state);
+void handOnRota(const BackupState& state, Handover& next);
+
+// Sets what is due tonight, and what of that goes by status.
+void chooseShare(Planner& run);
+Duration periodOf(const Planner& run);
 
 void addShareTasks(TaskKinds& kinds, Walk& walk);
 

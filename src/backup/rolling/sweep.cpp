@@ -3,10 +3,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "backup/rolling/review.h"
-#include "backup/walk/visit.h"
-#include "backup/walk/write.h"
+#include "backup/run/stand_ins.h"
 
 namespace sheaf {
 namespace {
@@ -14,41 +14,51 @@ namespace {
 // Of the objects table, for one task: worth its requests, and few enough that all walkers get some.
 constexpr uint64_t kRowsPerSweep = 65536;
 constexpr uint64_t kMostHeldBytes = 4 * kMiB;
-// One task lists no more, and a larger directory is left to the walk, which divides it.
-constexpr uint64_t kMostNames = 65536;
-constexpr size_t kMostStubs = 1024;
 constexpr size_t kPage = 2048;
-// Of a file that has changed. One name that still leads to it is enough.
-constexpr size_t kMostPlaces = 8;
 
-// The entries of a directory, in any order.
-struct NameSum {
-  uint64_t count = 0;
-  uint64_t sum = 0;
-  std::vector<Bytes> stubs;  // sorted. They are left out.
+uint64_t hashOfBytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-  void add(ByteView name, uint64_t object) {
-    ++count;
-    sum += XXH3_64bits_withSeed(name.data(), name.size(), object);
-  }
+// Its upper half is hashOfName().
+uint64_t hashOfEntry(uint64_t of_name, ObjectId object) {
+  return (of_name & ~uint64_t{UINT32_MAX}) | (XXH3_64bits_withSeed(&object, sizeof object, of_name) & UINT32_MAX);
+}
+
+uint64_t hashOfStatus(const Attributes& of) {
+  const uint64_t fields[] = {static_cast<uint64_t>(of.type),
+                             of.mode,
+                             of.uid,
+                             of.gid,
+                             of.links,
+                             of.size,
+                             of.device,
+                             static_cast<uint64_t>(of.mtime.seconds),
+                             of.mtime.nanoseconds,
+                             static_cast<uint64_t>(of.ctime.seconds),
+                             of.ctime.nanoseconds};
+  return XXH3_64bits(fields, sizeof fields);
+}
+
+// A directory's names, as hashes in ascending order.
+struct Names {
+  std::vector<uint64_t> entries;
+  std::vector<uint64_t> stubs;  // of the names alone
+
+  size_t size() const { return entries.size() + stubs.size(); }
 };
 
 // What the catalog has of an object: enough to compare, and little enough for a task's state.
 struct Expected {
   ObjectId id;
   FileType type = FileType::kUnknown;
-  uint64_t attributes = 0;  // a hash
+  uint64_t attributes = 0;         // a hash
+  std::optional<uint64_t> status;  // likewise, if that will do tonight
   uint64_t version = 0;
   bool settled = false;
-  std::optional<NameSum> names;
+  bool is_linked = false;
+  std::optional<Names> names;  // a directory without has too many
 };
 
 Partitioning sweeping(size_t width) { return {BackupTask::kSweepShare, kRowsPerSweep, kIdBytes, shareOf(width, 4)}; }
-
-uint64_t hashOf(const auto& value) {
-  const Bytes bytes = encode(value);
-  return XXH3_64bits(bytes.data(), bytes.size());
-}
 
 // It reads no byte of a large layer beyond the range, if that can be held.
 Cursor scanOnce(Walk& walk, TableId id, const KeyRange& range) {
@@ -59,6 +69,18 @@ Cursor scanOnce(Walk& walk, TableId id, const KeyRange& range) {
   TableReader& table = id == kNamesTable ? walk.catalog.names : walk.catalog.objects;
   const bool fits = table.divideWork(range, kMostHeldBytes, 2).size() == 1;
   return fits ? table.scanWhole(range, Deletions::kHide) : table.scan(range);
+}
+
+// True if the run is closing. The stretch of that id then stays due.
+bool leavesUnswept(Walk& walk, ObjectId id, Step& step) {
+  if (walk.source.allows(ClosingSource::Calls::kAll)) return false;
+  if (walk.state.during(kSweepBeside)) step.put(kFindingsTable, idKey(id), {});
+  return true;
+}
+
+void report(Walk& walk, const std::vector<Finding>& findings, Step& step) {
+  if (!walk.state.during(kSweepBeside)) return reviewFindings(walk, findings, step);
+  for (const Finding& finding : findings) step.put(kFindingsTable, idKey(finding.id), encode(finding));
 }
 
 class Sweep {
@@ -97,33 +119,34 @@ class Sweep {
     // Every run tries those again that could not be read.
     if (record.old || record.data == ObjectRecord::kMissing || (is_directory && !listed.whole())) return;
     if (isStandIn(id) || walk_.source.isMountPoint(id)) return;
-    Expected expected{id, type, hashOf(record.attributes), record.version, record.settled};
-    if (is_directory && !walk_.hasUnseenEntries(id)) {
-      expected.names = namesOf(id);
-      if (!expected.names) spawnReview({id, ReviewTask::kNames}, step_);
-    } else if (!is_seen || is_directory) {
-      return;
-    }
-    names_in_batch_ += expected.names ? expected.names->count : 0;
+    if (is_directory ? walk_.hasUnseenEntries(id) : !is_seen) return;
+    Expected expected{id, type, hashOfBytes(encode(record.attributes)), {}, record.version, record.settled};
+    if (by_status_ && record.settled) expected.status = hashOfStatus(record.attributes);
+    expected.is_linked = !is_directory && record.attributes.links > 1;
+    if (is_directory) expected.names = namesOf(id);
+    names_in_batch_ += expected.names ? expected.names->size() : 0;
     batch_.push_back(std::move(expected));
-    if (batch_.size() == kBatchEntries || names_in_batch_ >= kMostNames) spawnChecks();
+    if (batch_.size() == kBatchEntries || names_in_batch_ >= kMostSweptNames) spawnChecks();
   }
 
   // Nothing if there are too many.
-  std::optional<NameSum> namesOf(ObjectId directory) {
+  std::optional<Names> namesOf(ObjectId directory) {
     if (!names_) names_ = scanOnce(walk_, kNamesTable, {idKey(directory), range_.to});
     const Bytes prefix = idKey(directory);
-    NameSum names;
+    Names names;
     for (names_->seek(prefix); names_->row() && names_->row()->key.starts_with(prefix); names_->next()) {
-      if (names.count == kMostNames || names.stubs.size() == kMostStubs) return std::nullopt;
-      const ByteView name = names_->row()->key.substr(kIdBytes);
+      if (names.size() == kMostSweptNames) return std::nullopt;
+      const uint64_t name = hashOfBytes(names_->row()->key.substr(kIdBytes));
       const NameRow row = decodeName(names_->row()->value);
       if (row.excluded) {
-        names.stubs.emplace_back(name);
+        names.stubs.push_back(name);
       } else {
-        names.add(name, walk_.source.info().lists_ids ? hashOf(row.id) : walk_.source.numberOf(row.id));
+        const bool by_id = walk_.source.info().lists_ids;
+        names.entries.push_back(hashOfEntry(name, by_id ? row.id : ObjectId{0, walk_.source.numberOf(row.id)}));
       }
     }
+    std::ranges::sort(names.entries);
+    std::ranges::sort(names.stubs);
     return names;
   }
 
@@ -137,105 +160,133 @@ class Sweep {
   Walk& walk_;
   const KeyRange& range_;
   Step& step_;
+  const bool by_status_ =
+      std::ranges::binary_search(walk_.state.rolling.by_status, walk_.state.rolling.rota.placeOf(keyId(range_.from)));
   std::optional<Cursor> names_;
   std::vector<Expected> batch_;
   uint64_t names_in_batch_ = 0;
 };
 
 void runSweep(Walk& walk, const KeyRange& range, Step& step) {
+  if (leavesUnswept(walk, keyId(range.from), step)) return;
   if (!spawnPartitions(walk.catalog.objects, range, sweeping(walk.source.info().width), step))
     Sweep(walk, range, step).run();
 }
 
-enum class Finding : uint8_t { kSame, kChanged, kUnread };
+ObjectCapture askFor(const Expected& expected) {
+  ObjectCapture asked{expected.id, expected.type, {.status_will_do = expected.status.has_value()}};
+  if (expected.type == FileType::kRegular && expected.settled) asked.request.known_version = expected.version;
+  return asked;
+}
 
-Finding compare(Walk& walk, const Expected& expected) {
-  CaptureRequest request;
-  if (expected.type == FileType::kRegular && expected.settled) request.known_version = expected.version;
-  Capture now;
-  if (!walk.source.capture({expected.id}, expected.type, request, now).ok()) return Finding::kUnread;
-  const bool is_same = hashOf(now.attributes) == expected.attributes &&
-                       (expected.type != FileType::kRegular || now.version == expected.version);
+Finding::Object compare(const Expected& expected, const ObjectCapture& asked) {
+  if (!asked.outcome.ok()) return asked.outcome.gone() ? Finding::kGone : Finding::kUnread;
+  const Capture& now = asked.capture;
+  const bool is_same = now.is_status ? hashOfStatus(now.attributes) == expected.status
+                                     : hashOfBytes(encode(now.attributes)) == expected.attributes &&
+                                           (expected.type != FileType::kRegular || now.version == expected.version);
   return is_same ? Finding::kSame : Finding::kChanged;
 }
 
-bool hasNames(Walk& walk, ObjectId id, const NameSum& expected) {
-  std::unique_ptr<Directory> directory;
-  if (!walk.source.openDirectory({id}, directory).ok()) return false;
-  const size_t most = std::min<size_t>(kPage, expected.count + expected.stubs.size() + 1);
-  NameSum found;
-  for (std::optional<uint64_t> cookie = 0; cookie;) {
+// Those at `places`.
+void compareObjects(Walk& walk, const std::vector<Expected>& batch, std::span<const size_t> places,
+                    std::vector<Finding>& findings) {
+  const size_t width = walk.weighRequests(kBatchConcurrency);
+  for (std::vector<ObjectCapture> run; !places.empty(); run.clear()) {
+    for (const size_t i : places | std::views::take(width)) run.push_back(askFor(batch[i]));
+    if (!walk.source.captureAll(run)) break;
+    for (size_t k = 0; k < run.size(); ++k) findings[places[k]].object = compare(batch[places[k]], run[k]);
+    places = places.subspan(run.size());
+  }
+  parallelFor(places.size(), width, [&](size_t k) {
+    ObjectCapture asked = askFor(batch[places[k]]);
+    asked.outcome = walk.source.capture({asked.id}, asked.type, asked.request, asked.capture);
+    findings[places[k]].object = compare(batch[places[k]], asked);
+  });
+}
+
+// Nothing if the directory is gone.
+std::optional<Finding::Names> compareNames(Walk& walk, Directory& directory, const Names& expected,
+                                           std::vector<uint32_t>& differing) {
+  std::vector<uint64_t> found;
+  size_t most = std::min(kPage, expected.size() + 1);
+  for (std::optional<uint64_t> cookie = 0; cookie; most = kPage) {
+    if (found.size() > kMostSweptNames) return Finding::kTooMany;
     DirectoryPage page;
-    if (found.count > expected.count || !directory->list(*cookie, most, page).ok()) return false;
+    if (const Outcome outcome = directory.list(*cookie, most, page); !outcome.ok())
+      return outcome.gone() ? std::nullopt : std::optional(Finding::kUnlisted);
     cookie = page.resume;
     for (const DirectoryEntry& entry : page.entries) {
-      if (std::ranges::binary_search(expected.stubs, entry.name)) continue;
-      if (!entry.id && entry.number == 0) return false;
-      found.add(entry.name, walk.source.info().lists_ids ? hashOf(entry.id) : entry.number);
+      const uint64_t name = hashOfBytes(entry.name);
+      if (std::ranges::binary_search(expected.stubs, name)) continue;
+      if (!entry.id && entry.number == 0) return Finding::kUnlisted;
+      found.push_back(hashOfEntry(name, walk.source.info().lists_ids ? entry.id : ObjectId{0, entry.number}));
     }
   }
-  return found.count == expected.count && found.sum == expected.sum;
+  std::ranges::sort(found);
+  std::vector<uint64_t> entries;
+  std::ranges::set_symmetric_difference(expected.entries, found, std::back_inserter(entries));
+  for (const uint64_t entry : entries) differing.push_back(entry >> 32);
+  return differing.empty() ? Finding::kSameNames : Finding::kSomeNames;
 }
 
-// Only the objects' own rows are read, which lie together.
-void reviewObjects(Walk& walk, const std::map<ObjectId, FileType>& objects, Step& step) {
-  std::map<ObjectId, std::vector<Entry>> directories;
-  for (const auto& [id, type] : objects) {
-    if (id == walk.catalog.root) spawnReviewOfRoot(step);
-    for (Place& place : walk.catalog.places(id, kMostPlaces)) {
-      if (!walk.hasUnseenEntries(place.parent))
-        directories[place.parent].push_back({{std::move(place.name), type}, NameRow{id, type}, /*shown=*/false});
-    }
-  }
-  for (auto& [id, entries] : directories) spawnReview({id, ReviewTask::kEntries, std::move(entries)}, step);
-}
-
-// Where any file may have been written unseen. One that has left its name since the cuts is still saved under that.
-void refreshById(Walk& walk, ObjectId id, Finding finding, Step& step) {
-  const std::optional<ObjectRecord> record = walk.catalog.record(id);
-  if (!record || walk.catalog.places(id, 1).empty()) return;
-  const FileType type = record->attributes.type;
-  if (visitObject(walk, {.id = id, .type = type, .known = &*record, .listed = true}, step)) {
-    if (finding == Finding::kChanged) step.put(kDifferencesTable, idKey(id), {});
-  } else if (type == FileType::kRegular) {
-    skipObject(walk, {.node = {{id}}, .type = type}, {Outcome::kAbsent}, {}, step);
-  }
+// True if that has also shown the directory itself to be the same.
+bool compareDirectory(Walk& walk, const Expected& expected, Finding& finding) {
+  std::unique_ptr<Directory> directory;
+  const Outcome outcome = walk.source.openDirectory({expected.id}, directory);
+  if (!outcome.ok() && !outcome.gone()) finding.names = Finding::kUnlisted;
+  if (!outcome.ok()) return false;
+  const std::optional<Finding::Names> names = compareNames(walk, *directory, *expected.names, finding.differing);
+  finding.names = names.value_or(Finding::kSameNames);
+  const std::optional<Attributes> status = directory->status();
+  return names && status && hashOfStatus(*status) == expected.status;
 }
 
 void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
-  std::map<ObjectId, FileType> changed;
-  std::vector<std::pair<ObjectId, Finding>> written;
-  std::vector<ObjectId> renamed;
+  if (leavesUnswept(walk, batch[0].id, step)) return;
+  std::vector<Finding> findings;
+  std::vector<size_t> directories;
+  for (const Expected& expected : batch) {
+    if (expected.names) directories.push_back(findings.size());
+    Finding& finding = findings.emplace_back(expected.id, expected.type);
+    finding.is_linked = expected.is_linked;
+    if (expected.type == FileType::kDirectory && !expected.names) finding.names = Finding::kTooMany;
+  }
   {
     const Budget::Lease requests = walk.requests.take(walk.weighRequests(std::min(batch.size(), kBatchConcurrency)));
-    parallelFor(batch.size(), walk.weighRequests(kBatchConcurrency), [&](size_t i) {
-      const Expected& expected = batch[i];
-      const Finding finding = compare(walk, expected);
-      const bool goes_by_id = walk.state.rolling.owes_all && expected.id != walk.catalog.root;
-      if (finding != Finding::kSame && goes_by_id) written.emplace_back(expected.id, finding);
-      if (finding != Finding::kSame && !goes_by_id) changed.emplace(expected.id, expected.type);
-      if (expected.names && !hasNames(walk, expected.id, *expected.names)) renamed.push_back(expected.id);
+    // The names come first, so that a directory which goes meanwhile is missed as an object.
+    std::vector<bool> is_same(batch.size());
+    parallelFor(directories.size(), walk.weighRequests(kBatchConcurrency), [&](size_t k) {
+      is_same[directories[k]] = compareDirectory(walk, batch[directories[k]], findings[directories[k]]);
     });
+    std::vector<size_t> places;
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (!is_same[i]) places.push_back(i);
+    }
+    compareObjects(walk, batch, places, findings);
   }
-  // The share stays due.
-  if (!walk.source.allows(ClosingSource::Calls::kAll)) return;
-  parallelFor(written.size(), kBatchConcurrency,
-              [&](size_t i) { refreshById(walk, written[i].first, written[i].second, step); });
-  reviewObjects(walk, changed, step);
-  for (const ObjectId id : renamed) spawnReview({id, ReviewTask::kNames}, step);
+  std::erase_if(findings, std::mem_fn(&Finding::isEmpty));
+  if (!leavesUnswept(walk, batch[0].id, step)) report(walk, findings, step);
 }
 
 // The walk can tell which entry kills its walkers.
 void salvageChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
-  std::map<ObjectId, FileType> all;
+  std::vector<Finding> all;
+  all.reserve(batch.size());
   for (const Expected& expected : batch) {
-    all.emplace(expected.id, expected.type);
-    if (expected.names) spawnReview({expected.id, ReviewTask::kNames}, step);
+    const bool is_directory = expected.type == FileType::kDirectory;
+    all.emplace_back(expected.id, expected.type, Finding::kSalvaged,
+                     is_directory ? Finding::kUnlisted : Finding::kSameNames);
   }
-  reviewObjects(walk, all, step);
+  report(walk, all, step);
 }
 
 }  // namespace
+
+KeyRange keysOf(const Rota& rota, uint32_t place) {
+  const bool is_last = place + 1 == rota.stretches.size();
+  return {idKey(rota.stretches[place].from), is_last ? Bytes() : idKey(rota.stretches[place + 1].from)};
+}
 
 Task makeSweepTask(const KeyRange& ids, size_t width) {
   const Partitioning how = sweeping(width);

@@ -35,6 +35,8 @@ struct tagged::Schema<Handover> {
     visit(optional(50), &Handover::opens);
     visit(optional(55), &Handover::capacity);
     visit(optional(56), &Handover::unlisted_above);
+    visit(optional(65), &Handover::exact_looks);
+    visit(optional(66), &Handover::share_was_cut);
     visit(optional(70), &Handover::lost_wait);
     visit(optional(71), &Handover::earlier_nights);
   }

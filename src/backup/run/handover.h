@@ -44,6 +44,8 @@ struct Handover {
   bool full_goes_on = false;        // the run was a --full one, and has left work for the next
   uint64_t entries_in_a_night = 0;  // that the turns of a look get through; zero while all fit
   Rota rota;
+  std::vector<Time> exact_looks;  // as RollingState's
+  bool share_was_cut = false;     // by the deadline
   KnownOpens opens;
   uint64_t capacity = 0;                   // the source's, when no part of it was last known to be missing
   std::optional<uint64_t> unlisted_above;  // a directory's record with a higher stamp may be younger than its names

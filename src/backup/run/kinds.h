@@ -147,6 +147,9 @@ enum class BackupTask : uint8_t {
   kReview,
   kJudgeShare,
   kCheckShare,
+  kFindLarge,
+  kStrikeFindings,
+  kReviewFindings,
 
   // projects/
   kPostMarks,

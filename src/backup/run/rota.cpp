@@ -105,4 +105,39 @@ void Rota::advance(const Share& share, Time now) {
   for (const uint32_t place : share) stretches.at(place).looked = moved = now;
 }
 
+uint32_t Rota::placeOf(ObjectId id) const {
+  return std::ranges::upper_bound(stretches, id, {}, &Stretch::from) - stretches.begin() - 1;
+}
+
+void RollingState::recut(const std::vector<ObjectId>& cuts) {
+  Rota exact = rota;
+  if (exact_looks.size() == exact.stretches.size()) {
+    for (size_t i = 0; i < exact_looks.size(); ++i) exact.stretches[i].looked = exact_looks[i];
+  }
+  rota.recut(cuts);
+  exact.recut(cuts);
+  exact_looks.clear();
+  for (const Rota::Stretch& stretch : exact.stretches) exact_looks.push_back(stretch.looked);
+}
+
+void RollingState::advance(const Rota::Share& share, Time now) {
+  rota.advance(share, now);
+  for (const uint32_t place : share) {
+    if (!std::ranges::binary_search(by_status, place)) exact_looks.at(place) = now;
+  }
+}
+
+void RollingState::chooseByStatus(Duration period, Time now) {
+  by_status = due;
+  std::ranges::sort(by_status, std::greater(),
+                    [&](uint32_t place) { return std::pair(exact_looks[place], place * kSpread); });
+  // Each night takes its part of the exact looks, so that they do not all fall into one lap.
+  by_status.resize(due.size() - due.size() / kLapsOfExactLook);
+  std::erase_if(by_status, [&](uint32_t place) {
+    const double age = secondsBetween(exact_looks[place], now);
+    return age < 0 || age > (kLapsOfExactLook - 1) * toSeconds(period);
+  });
+  std::ranges::sort(by_status);
+}
+
 }  // namespace sheaf

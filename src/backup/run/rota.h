@@ -3,6 +3,8 @@
 // What the rolling rescan reviews when. The ids are cut into stretches of about equal size, and each run that follows a
 // log or a list takes those that have waited longest. No rename changes an id, so none gets anything past its turn.
 
+#include <map>
+
 #include "model/attributes.h"
 
 namespace sheaf {
@@ -11,6 +13,9 @@ namespace sheaf {
 constexpr size_t kStretches = 1024;
 // A smaller part of the tree is not worth a stage, and waits for a later run.
 constexpr size_t kSmallestShare = 256;
+
+// While the log is trusted, one look in so many is exact, and the others go by status.
+constexpr size_t kLapsOfExactLook = 4;
 
 // Snapshots store it (Handover), so only the looks of a published run count.
 struct Rota {
@@ -39,6 +44,8 @@ struct Rota {
   // How many have gone without a look for over twice the period.
   size_t late(Duration period, Time now) const;
   void advance(const Share& share, Time now);
+  // Of the stretch that has the id.
+  uint32_t placeOf(ObjectId id) const;
   bool operator==(const Rota&) const = default;
 };
 
@@ -51,8 +58,17 @@ struct KnownOpens {
   bool operator==(const KnownOpens&) const = default;
 };
 
+// The run as it was between two stages.
+struct WayBack {
+  Bytes state;
+  std::map<uint8_t, uint64_t> entries;  // how many each table had, in the order of kWayBackEntries
+};
+
 struct RollingState {
   Rota rota;
+  // When each stretch last had more than its statuses compared. Empty if that was at its last look.
+  std::vector<Time> exact_looks;
+  Rota::Share by_status;    // tonight, in ascending order
   bool owes_share = false;  // and has yet to choose it
   Rota::Share due;          // what is left of tonight's share
   Rota::Share reviewing;    // the part before it, which the present stage reviews
@@ -61,7 +77,15 @@ struct RollingState {
   // Some files may have been written without a record since their last look, and all of those are due.
   bool owes_all = false;
   KnownOpens opens;
+  Rota::Share beside;  // what errands are sweeping
+  std::optional<WayBack> way_back;
+  bool was_cut = false;  // the last share that was begun, by a deadline
 
+  // Rota::recut() and Rota::advance(), with the exact looks.
+  void recut(const std::vector<ObjectId>& cuts);
+  void advance(const Rota::Share& share, Time now);
+  // Sets `by_status` to those of `due` whose exact look can wait for their next turn.
+  void chooseByStatus(Duration period, Time now);
   void dropShare() {
     owes_share = false;
     due = reviewing = {};

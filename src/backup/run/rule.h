@@ -14,6 +14,8 @@ enum class ChurnRule : uint8_t {
   kFollowDepartures,
   kKeepDeadParents,
   kDoubtMovedDirectories,
+  kReviewWhatIsLeft,
+  kKeepUnsweptDue,
 };
 
 }  // namespace sheaf

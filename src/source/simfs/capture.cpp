@@ -210,6 +210,32 @@ Errno readInWindows(SimfsConnection& connection, const simfs::File& file, Span r
   return error;
 }
 
+// `askOf` gives the id, the type and the request of each.
+template <typename Each>
+void captureTogether(SimfsConnection& connection, std::span<Each> all, const auto& askOf) {
+  if (connection.throttle().caps(kByteMeter)) {
+    // On one fiber, each wait for credit would lie between the looks of the other captures.
+    return parallelFor(all.size(), all.size(), [&](size_t i) {
+      const auto& [id, type, request] = askOf(all[i]);
+      all[i].outcome = captureSimfsObject(connection, connection.localId(id), type, request, all[i].capture);
+    });
+  }
+  std::vector<std::optional<Capturer>> capturers(all.size());
+  for (size_t i = 0; i < all.size(); ++i) {
+    const auto& [id, type, request] = askOf(all[i]);
+    capturers[i].emplace(connection, connection.localId(id), type, request, all[i].capture, all[i].outcome);
+  }
+  for (bool more = true; std::exchange(more, false);) {
+    for (size_t i = 0; i < all.size(); ++i) {
+      if (i + 1 < all.size()) {
+        prefetch(&capturers[i + 1]);
+        prefetch(&all[i + 1]);
+      }
+      more |= capturers[i]->advance();
+    }
+  }
+}
+
 }  // namespace
 
 Outcome captureSimfsObject(SimfsConnection& connection, simfs::Id id, FileType type, const CaptureRequest& request,
@@ -222,27 +248,13 @@ Outcome captureSimfsObject(SimfsConnection& connection, simfs::Id id, FileType t
 }
 
 void captureSimfsEntries(SimfsConnection& connection, const CaptureRequest& request, std::span<EntryCapture> entries) {
-  if (connection.throttle().caps(kByteMeter)) {
-    // On one fiber, each wait for credit would lie between the looks of the other captures.
-    return parallelFor(entries.size(), entries.size(), [&](size_t i) {
-      auto& [entry, outcome, capture] = entries[i];
-      outcome = captureSimfsObject(connection, connection.localId(entry->id), entry->type, request, capture);
-    });
-  }
-  std::vector<std::optional<Capturer>> capturers(entries.size());
-  for (size_t i = 0; i < entries.size(); ++i) {
-    auto& [entry, outcome, capture] = entries[i];
-    capturers[i].emplace(connection, connection.localId(entry->id), entry->type, request, capture, outcome);
-  }
-  for (bool more = true; std::exchange(more, false);) {
-    for (size_t i = 0; i < entries.size(); ++i) {
-      if (i + 1 < entries.size()) {
-        prefetch(&capturers[i + 1]);
-        prefetch(&entries[i + 1]);
-      }
-      more |= capturers[i]->advance();
-    }
-  }
+  captureTogether(connection, entries,
+                  [&](const EntryCapture& each) { return std::tie(each.entry->id, each.entry->type, request); });
+}
+
+void captureSimfsObjects(SimfsConnection& connection, std::span<ObjectCapture> objects) {
+  captureTogether(connection, objects,
+                  [](const ObjectCapture& each) { return std::tie(each.id, each.type, each.request); });
 }
 
 // The capture saw `version` before this began, and a version never comes back: one look suffices.

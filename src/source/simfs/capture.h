@@ -8,10 +8,11 @@
 
 namespace sheaf {
 
-// As Source::capture(), Directory::captureAll() and Source::read().
+// As Source::capture(), both kinds of captureAll(), and Source::read().
 Outcome captureSimfsObject(SimfsConnection& connection, simfs::Id id, FileType type, const CaptureRequest& request,
                            Capture& capture);
 void captureSimfsEntries(SimfsConnection& connection, const CaptureRequest& request, std::span<EntryCapture> entries);
+void captureSimfsObjects(SimfsConnection& connection, std::span<ObjectCapture> objects);
 Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, std::optional<uint64_t> version, Span range,
                        Contents& contents, uint64_t& next_data);
 

@@ -28,7 +28,7 @@ def test_the_rolling_rescan_reads_its_share_once(repo, source):
     simfs("churn", source, "--files", 500)
     night = repo.backup(source, *WALKERS, "--rescan-every", "1s")
     assert (night["mode"], night["missed_changes"]) == ("log", 0)
-    assert 0.8 * catalog < read_by(night, "catch-up/share") < 2.5 * catalog
+    assert 0.8 * catalog < read_by(night, "sweep", "catch-up/share") < 2.5 * catalog
 
 
 def test_the_audit_does_not_read_again_what_the_refresh_has_read(repo, source):

@@ -1,0 +1,259 @@
+#include "backup/rolling/beside.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "backup/catchup/catch_up.h"
+#include "backup/night/closing.h"
+#include "backup/night/reread.h"
+#include "backup/rolling/review.h"
+#include "backup/rolling/rolling.h"
+#include "backup/rolling/sweep.h"
+
+namespace sheaf {
+namespace {
+
+// The names are cut evenly by their indexes. A directory with so many cuts may have too many for the sweep.
+constexpr uint64_t kNamesBetweenCuts = kMostSweptNames / 8;
+constexpr size_t kCutsInLargeDirectory = 5;
+// Each is read once, by few walkers.
+constexpr size_t kDeepestForStriking = 64;
+
+Partitioning striking(size_t width) { return {BackupTask::kStrikeFindings, 8192, kIdBytes, shareOf(width, 4)}; }
+Partitioning reviewing(size_t width) { return {BackupTask::kReviewFindings, 512, kIdBytes, shareOf(width, 8)}; }
+
+// The sweep's findings would be of no use, or there is no time to judge them.
+bool isInVain(const Planner& run) {
+  return run.state.missesRecords() || windDownOf(run.stage.counters) == WindDown::kAtOnce;
+}
+
+void findLarge(Walk& walk, const KeyRange& range, Step& step) {
+  std::map<ObjectId, size_t> cuts;
+  for (const KeyRange& part : walk.catalog.names.divide(range, kNamesBetweenCuts, SIZE_MAX, 0)) {
+    const ObjectId id = keyId(part.from);
+    if (++cuts[id] != kCutsInLargeDirectory) continue;
+    spawnReview({id, ReviewTask::kNames}, step);
+    step.put(kRefreshedPlaces, idKey(id), {});
+  }
+}
+
+// What this night has taken from the logs, and what the next will. It is asked in the order of the ids.
+class Explanations {
+ public:
+  Explanations(Walk& walk, const KeyRange& range)
+      : objects_{walk.table(kRefreshedObjects).scan(range), walk.table(kDirtyObjects).scan(range)},
+        places_{walk.table(kRefreshedPlaces).scan(range), walk.table(kDirtyPlaces).scan(range)} {}
+
+  void strike(Finding& finding) {
+    const Bytes id = idKey(finding.id);
+    const auto isAtId = [&](const Cursor& rows) { return rows.row() != nullptr && rows.row()->key.starts_with(id); };
+    for (Cursor& rows : objects_) {
+      ObjectChanges changes;
+      for (rows.seek(id); isAtId(rows); rows.next()) changes.add(rows.row()->key, rows.row()->value);
+      // The catch-up does not ask for what seems to have lost its only name.
+      const bool is_passed_over =
+          changes.flags == ObjectChanges::kLostName && !finding.is_linked && finding.object != Finding::kGone;
+      if (changes.flags != 0 && !is_passed_over) finding.object = Finding::kSame;
+    }
+    if (finding.names == Finding::kSameNames) return;
+    std::vector<uint32_t> logged;
+    for (Cursor& rows : places_) {
+      for (rows.seek(id); isAtId(rows); rows.next()) {
+        if (rows.row()->key == id) {
+          finding.names = Finding::kSameNames;
+        } else if (finding.names == Finding::kSomeNames) {
+          logged.push_back(hashOfName(parsePlaceKey(rows.row()->key).first.name));
+        }
+      }
+    }
+    std::ranges::sort(logged);
+    if (finding.names == Finding::kSomeNames &&
+        std::ranges::all_of(finding.differing, [&](uint32_t name) { return std::ranges::binary_search(logged, name); }))
+      finding.names = Finding::kSameNames;
+  }
+
+ private:
+  std::array<Cursor, 2> objects_;
+  std::array<Cursor, 2> places_;
+};
+
+// What has left the snapshot needs no look, and every run tries again what could not be read.
+void strikeUnsaved(Walk& walk, Finding& finding) {
+  const std::optional<ObjectRecord> record = walk.catalog.record(finding.id);
+  if (!record || record->old || record->data == ObjectRecord::kMissing) finding.object = Finding::kSame;
+  if (finding.names != Finding::kSameNames && !isReviewable(walk, finding.id)) finding.names = Finding::kSameNames;
+}
+
+void strikeFindings(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& findings = walk.table(inputOf(kFindingsTable));
+  if (spawnPartitions(findings, range, striking(walk.source.info().width), step)) return;
+  Explanations explanations(walk, range);
+  std::vector<Finding> left;
+  for (Cursor rows = findings.scanWhole(range, Deletions::kHide); rows.row(); rows.next()) {
+    if (rows.row()->value.empty()) {
+      step.put(kFindingsTable, rows.row()->key, {});
+      continue;
+    }
+    auto finding = decode<Finding>(rows.row()->value);
+    explanations.strike(finding);
+    if (!finding.isEmpty()) left.push_back(std::move(finding));
+  }
+  parallelFor(left.size(), kBatchConcurrency, [&](size_t i) {
+    strikeUnsaved(walk, left[i]);
+    if (!left[i].isEmpty()) step.put(kFindingsTable, idKey(left[i].id), encode(left[i]));
+  });
+}
+
+void reviewLeftFindings(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& table = walk.table(inputOf(kFindingsTable));
+  if (spawnPartitions(table, range, reviewing(walk.source.info().width), step)) return;
+  std::vector<Finding> findings;
+  for (Cursor rows = table.scan(range); rows.row(); rows.next()) findings.push_back(decode<Finding>(rows.row()->value));
+  reviewFindings(walk, findings, step);
+}
+
+Rota::Share stretchesWithFindings(Planner& run) {
+  const Rota& rota = run.state.rolling.rota;
+  Rota::Share places;
+  TableReader findings(run.cache, tableOf(run.stage.tables, kFindingsTable));
+  for (Cursor rows = findings.scan({}); rows.row();) {
+    places.push_back(rota.placeOf(keyId(rows.row()->key)));
+    const Bytes end = keysOf(rota, places.back()).to;
+    if (end.empty()) break;
+    rows.seek(end);
+  }
+  return places;
+}
+
+void goBack(Planner& run) {
+  const WayBack way = *run.state.rolling.way_back;
+  Tables& tables = run.stage.tables;
+  Tables earlier;
+  auto entries = tables[kWayBackEntries].begin();
+  for (const auto& [id, count] : way.entries) {
+    earlier[id].assign(entries, entries + static_cast<ptrdiff_t>(count));
+    entries += static_cast<ptrdiff_t>(count);
+  }
+  for (const TableId id : std::initializer_list<TableId>{kFindingsTable, kPackPlacesTable})
+    earlier[id] = tableOf(tables, id);
+  tables = std::move(earlier);
+  auto state = decode<BackupState>(way.state);
+  state.cursor = run.state.cursor;
+  state.stage_began = run.state.stage_began;
+  state.rolling = std::move(run.state.rolling);
+  run.state = std::move(state);
+  // They are judged again.
+  run.stage.counters.erase(std::string(kMissedChangesCounter));
+}
+
+}  // namespace
+
+bool sweepsBeside(Planner& run) {
+  const RollingState& state = run.state.rolling;
+  if (run.state.mode != BackupMode::kLog || !hasShare(run)) return false;
+  // The seal must know whether a share has ended, if the verdict rests on that.
+  if (state.owes_all || state.rota.late(periodOf(run), run.state.walk_began) > 0) return false;
+  // The sweep passes over a pending directory, which the night may finish without listing it.
+  if (run.state.base->pending > 0) return false;
+  // Errands take all stretches at once, so a deadline may leave none finished. And going back would lose the rereading.
+  return !(state.was_cut && run.context.parameters.has_deadline) && !owesRereads(run);
+}
+
+void planSweepBeside(Planner& run) {
+  RollingState& state = run.state.rolling;
+  chooseShare(run);
+  state.beside = std::exchange(state.due, {});
+  for (const uint32_t place : state.beside | std::views::reverse)
+    run.stage.tasks.push_back(makeSweepTask(keysOf(state.rota, place), run.width));
+}
+
+bool mayHaveLargeDirectories(Planner& run) {
+  const RollingState& state = run.state.rolling;
+  return !state.beside.empty() && !state.way_back && !isClosing(run) && !isInVain(run) &&
+         rowCount(tableOf(run.stage.tables, kNamesTable)) > kMostSweptNames;
+}
+
+void planLargeDirectories(Planner& run) {
+  const RollingState& state = run.state.rolling;
+  for (const uint32_t place : state.beside)
+    run.stage.tasks.push_back(makeTask(BackupTask::kFindLarge, keysOf(state.rota, place), shareOf(run.width, 16)));
+}
+
+void keepWayBack(Planner& run) {
+  RollingState& rolling = run.state.rolling;
+  if (rolling.beside.empty() || rolling.way_back) return;
+  if (isClosing(run) || isInVain(run)) return giveUpSweep(run);
+  BackupState state = run.state;
+  state.rolling = {};
+  WayBack& way = rolling.way_back.emplace(encode(state));
+  Table entries;
+  for (const auto& [id, table] : run.stage.tables) {
+    if (id == kRefreshedObjects || id == kRefreshedPlaces) continue;
+    way.entries[id] = table.size();
+    entries.insert(entries.end(), table.begin(), table.end());
+  }
+  run.stage.tables[kWayBackEntries] = std::move(entries);
+}
+
+void giveUpSweepIfInVain(Planner& run) {
+  if (isInVain(run)) giveUpSweep(run);
+}
+
+// The snapshot is sealed without these records, so trouble with the logs only means that they explain nothing.
+void readSinceFirstCut(Planner& run) {
+  CatchUpState& state = run.state.catch_up;
+  CatchUpState own = state;
+  const std::optional<Cut> end = Logs::noting(run.context, own).cut(state.to_check.back());
+  if (!end) return;
+  // If the logs lose any of them, the next night must rescan.
+  state.to_check.push_back(*end);
+  for (const Stretch& stretch : stretchesBetween(state.first, *end)) {
+    for (Task& task : logReadTasks(run.context, {stretch, LogRead::kChanges}))
+      run.stage.tasks.push_back(std::move(task));
+  }
+}
+
+// Planner::merge() would take sealed tables along.
+void mergeForStriking(Planner& run) {
+  planMerges(run.stage, {kFindingsTable, kRefreshedObjects, kRefreshedPlaces, kDirtyObjects, kDirtyPlaces},
+             kDeepestForStriking);
+}
+
+void planStriking(Planner& run) {
+  moveTable(run.stage.tables, kFindingsTable, inputOf(kFindingsTable));
+  run.partition(inputOf(kFindingsTable), striking(run.width));
+}
+
+void endSweepBeside(Planner& run) {
+  if (run.state.rolling.beside.empty()) return;
+  const bool heeds = run.context.obeys(isClosing(run) ? ChurnRule::kKeepUnsweptDue : ChurnRule::kReviewWhatIsLeft);
+  const Rota::Share left = heeds ? stretchesWithFindings(run) : Rota::Share();
+  Rota::Share done = std::exchange(run.state.rolling.beside, {});
+  std::erase_if(done, [&](uint32_t place) { return std::ranges::binary_search(left, place); });
+  run.state.rolling.advance(done, run.state.walk_began);
+  run.state.rolling.was_cut = !left.empty() && isClosing(run);
+  if (left.empty() || isClosing(run)) return giveUpSweep(run);
+  goBack(run);
+  run.state.rolling.way_back.reset();
+  run.state.rolling.reviewing = left;
+}
+
+void planReviewingFindings(Planner& run) { run.partition(inputOf(kFindingsTable), reviewing(run.width)); }
+
+void giveUpSweep(Planner& run) {
+  RollingState& state = run.state.rolling;
+  state.was_cut |= !state.beside.empty() && isClosing(run);
+  state.beside.clear();
+  state.way_back.reset();
+  run.stage.errands = Errands::kNone;
+  for (const TableId id : {kFindingsTable, kRefreshedObjects, kRefreshedPlaces, kWayBackEntries})
+    run.stage.tables.erase(id);
+}
+
+void addBesideTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(BackupTask::kFindLarge, walk, findLarge);
+  kinds.add(BackupTask::kStrikeFindings, walk, strikeFindings);
+  kinds.add(BackupTask::kReviewFindings, walk, reviewLeftFindings);
+}
+
+}  // namespace sheaf
