@@ -15,27 +15,32 @@ constexpr std::string_view kBytesHigh = "audit_bytes_high";
 constexpr std::string_view kRoots = "audit_roots";
 constexpr std::string_view kNameSum = "audit_name_sum";
 
-// The slices of one incremental task that wait for the store side by side.
-constexpr size_t kSlicesAtOnce = 4;
+// A task of a night has the base's rows in copies, or plans its few reads. Smaller ones would only have more walkers
+// fetch the night's small segments.
+constexpr uint64_t kRowsWithCopies = 16384;
+constexpr size_t kMostUncopiedNames = 32768;
 
 // A scan of all rows takes long steps, each worth a request to the store.
-Partitioning partitioning(SegmentCache& cache, AuditTask kind, const Table& changed, const Table& base,
+Partitioning partitioning(SegmentCache& cache, AuditTask kind, const Table& changed, const Table& base, bool has_copies,
                           uint32_t weight) {
-  const uint64_t rows =
-      base.empty() ? joinRows(cache, changed, changed, 16384, 524288) : joinRows(cache, changed, base, 512, 131072);
+  const uint64_t rows = base.empty() ? joinRows(cache, changed, changed, 16384, 524288)
+                                     : joinRows(cache, changed, base, has_copies ? kRowsWithCopies : 512, 131072);
   return {kind, rows, kind == AuditTask::kObjects ? kIdBytes : 0, weight};
 }
 
 // The rows of this run, deletions included. Merges put older ones beside them.
 class Changes {
  public:
+  Changes(Cursor rows, uint64_t base_stamp) : rows_(std::move(rows)), base_stamp_(base_stamp) { skipOld(); }
   Changes(TableReader& table, const KeyRange& range, uint64_t base_stamp)
-      : rows_(table.scan(range, Deletions::kShow)), base_stamp_(base_stamp) {
-    skipOld();
-  }
+      : Changes(table.scan(range, Deletions::kShow), base_stamp) {}
   const Row* row() const { return rows_.row(); }
   void next() {
     rows_.next();
+    skipOld();
+  }
+  void seek(ByteView key) {
+    rows_.seek(key);
     skipOld();
   }
 
@@ -63,35 +68,18 @@ class Lookups {
 
  private:
   static constexpr size_t kMostWaiting = 1024;
-  static constexpr size_t kAtOnce = 8;
+  static constexpr size_t kAtOnce = 32;
 
   std::vector<std::function<void()>> waiting_;
 };
 
-// Cuts the range into slices with equal shares of the changes, and no more of the catalog than they span.
-std::vector<KeyRange> sliceChanges(Changes changes, size_t group_bytes) {
-  std::vector<Bytes> keys;
-  for (; changes.row(); changes.next()) {
-    const ByteView key = changes.row()->key.substr(0, group_bytes == 0 ? ByteView::npos : group_bytes);
-    if (keys.empty() || keys.back() != key) keys.emplace_back(key);
-  }
-  std::vector<KeyRange> slices;
-  const size_t count = std::min(kSlicesAtOnce, keys.size());
-  for (size_t i = 0; i < count; ++i) {
-    const Bytes& last = keys[keys.size() * (i + 1) / count - 1];
-    slices.push_back({keys[keys.size() * i / count], group_bytes == 0 ? last + '\0' : prefixRange(last).to});
-  }
-  return slices;
-}
-
 // The next changed object as the base has it, and with the changes laid over that. Reading the latter
 // from the catalog would fetch the base's pages a second time.
-std::pair<ObjectRows, ObjectRows> readChanged(Changes& changes, BaseRowReader& before, const AuditHooks& hooks) {
+std::pair<ObjectRows, ObjectRows> readChanged(Changes& changes, Cursor& base, const AuditHooks& hooks) {
   const ObjectId id = keyId(changes.row()->key);
   const Bytes prefix = idKey(id);
   const auto own = [&](const Row* row) { return row && row->key.starts_with(prefix) ? row : nullptr; };
   std::pair<ObjectRows, ObjectRows> objects{{id}, {id}};
-  Cursor& base = before.object(id);
   while (own(changes.row()) || own(base.row())) {
     const Row* changed = own(changes.row());
     const Row* old = own(base.row());
@@ -140,15 +128,20 @@ Auditor::Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const
       notes_(cache, tableOf(tables, kNotesTable)),
       copied_names_(cache, copied.names),
       copied_objects_(cache, copied.objects),
-      has_copies_(!copied.objects.empty()),
       base_stamp_(base.stamp),
       new_names_(newerThan(tableOf(tables, kNamesTable), base.stamp)),
       new_objects_(newerThan(tableOf(tables, kObjectsTable), base.stamp)),
       changed_names_(cache, new_names_),
       changed_objects_(cache, new_objects_),
-      name_tasks_(partitioning(cache, AuditTask::kNames, new_names_, tableOf(base.tables, kNamesTable), weight)),
-      object_tasks_(
-          partitioning(cache, AuditTask::kObjects, new_objects_, tableOf(base.tables, kObjectsTable), weight)) {}
+      name_tasks_(partitioning(cache, AuditTask::kNames, new_names_, tableOf(base.tables, kNamesTable),
+                               !copied.objects.empty(), weight)),
+      object_tasks_(partitioning(cache, AuditTask::kObjects, new_objects_, tableOf(base.tables, kObjectsTable),
+                                 !copied.objects.empty(), weight)) {
+  if (base_stamp_ == 0) return;
+  catalog_.expectScatteredLookups();
+  for (TableReader* table : {&copied_names_, &copied_objects_, &changed_names_, &changed_objects_})
+    table->expectScatteredLookups();
+}
 
 std::vector<Task> Auditor::tasks() {
   std::vector<Task> tasks;
@@ -169,39 +162,49 @@ void Auditor::run(const Task& task, Step& step, const AuditHooks& hooks) {
   const Partitioning& how = names ? name_tasks_ : object_tasks_;
   TableReader& changed = names ? changed_names_ : changed_objects_;
   if (spawnPartitions(changed, range, how, step)) return;
-  const std::vector<KeyRange> slices = base_stamp_ == 0 || has_copies_
-                                           ? std::vector{range}
-                                           : sliceChanges({changed, range, base_stamp_}, how.group_bytes);
-  parallelFor(slices.size(), kSlicesAtOnce,
-              [&](size_t i) { names ? auditNames(slices[i], step, hooks) : auditObjects(slices[i], step, hooks); });
+  names ? auditNames(range, step, hooks) : auditObjects(range, step, hooks);
 }
 
 void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks) {
   uint64_t sum = 0;
   std::optional<ObjectId> checked;
   Lookups lookups;
-  BaseRowReader before(base_.names, copied_names_, range);
-  // A row of this run beats every row of the base, so the winner among them is the catalog's.
-  for (Changes changes(changed_names_, range, base_stamp_); changes.row(); changes.next()) {
-    const Row& row = *changes.row();
-    const BaseName old = before.name(row.key);
-    if (old.value) sum -= hashName(row.key, *old.value);
-    if (row.deleted) continue;
-    sum += hashName(row.key, row.value);
-    const ObjectId parent = keyId(row.key);
+  const auto compare = [&](ByteView key, bool deleted, const BaseName& old) {
+    if (old.value) sum -= hashName(key, *old.value);
+    if (deleted) return;
+    const ObjectId parent = keyId(key);
     // A directory of the base that is gone is checked for entries where its object is.
-    if (std::exchange(checked, parent) == parent || old.directory_has_names) continue;
-    if (hooks.defers_directories && parent != catalog_.root) {
-      noteHasEntries(step, parent);
-      continue;
-    }
+    if (std::exchange(checked, parent) == parent || old.directory_has_names) return;
+    if (hooks.defers_directories && parent != catalog_.root) return noteHasEntries(step, parent);
     lookups.add([&, parent] {
       const std::optional<ObjectRecord> record = catalog_.record(parent);
       if (!record || record->attributes.type != FileType::kDirectory) {
         hooks.defect({parent, kIsNoDirectory});
       }
     });
+  };
+  std::vector<Bytes> uncopied;
+  std::vector<bool> deleted;
+  const auto compareUncopied = [&] {
+    Cursor base = base_.names.scanKeys(uncopied);
+    for (size_t i = 0; i < uncopied.size(); ++i) compare(uncopied[i], deleted[i], seekBaseName(base, uncopied[i]));
+    uncopied.clear();
+    deleted.clear();
+  };
+  Cursor copied = copied_names_.scan(range);
+  // A row of this run beats every row of the base, so the winner among them is the catalog's.
+  for (Changes changes(changed_names_, range, base_stamp_); changes.row(); changes.next()) {
+    const Row& row = *changes.row();
+    if (!row.deleted) sum += hashName(row.key, row.value);
+    if (const std::optional<BaseName> old = base_stamp_ == 0 ? BaseName{} : seekCopiedName(copied, row.key)) {
+      compare(row.key, row.deleted, *old);
+      continue;
+    }
+    uncopied.emplace_back(row.key);
+    deleted.push_back(row.deleted);
+    if (uncopied.size() == kMostUncopiedNames) compareUncopied();
   }
+  compareUncopied();
   lookups.finish();
   step.count(kNameSum, sum);
 }
@@ -218,8 +221,7 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
   ObjectSums now;
   ObjectSums then;
   Lookups lookups;
-  BaseRowReader base(base_.objects, copied_objects_, range);
-  for (Changes changes(changed_objects_, range, base_stamp_); changes.row();) {
+  const auto auditNext = [&](Changes& changes, Cursor& base) {
     const auto [old, object] = readChanged(changes, base, hooks);
     then.add(old, catalog_.root);
     now.add(object, catalog_.root);
@@ -238,10 +240,28 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
       }
     }
     const bool was_directory = old.type() == FileType::kDirectory && object.type() != FileType::kDirectory;
-    if (!was_directory) continue;
+    if (!was_directory) return;
     lookups.add([&, id = object.id] {
       if (catalog_.names.scan(prefixRange(idKey(id))).row()) hooks.defect({id, "is gone but has entries"});
     });
+  };
+  std::vector<Bytes> uncopied;
+  Cursor copied = copied_objects_.scan(range);
+  for (Changes changes(changed_objects_, range, base_stamp_); changes.row();) {
+    const ByteView id = changes.row()->key.substr(0, kIdBytes);
+    if (base_stamp_ == 0 || seekCopiedObject(copied, id)) {
+      auditNext(changes, copied);
+      continue;
+    }
+    uncopied.emplace_back(id);
+    while (changes.row() && changes.row()->key.starts_with(uncopied.back())) changes.next();
+  }
+  Cursor base = base_.objects.scanKeys(uncopied);
+  Changes changes(changed_objects_.scanKeys(uncopied, Deletions::kShow), base_stamp_);
+  for (const Bytes& id : uncopied) {
+    base.seek(id);
+    changes.seek(id);
+    auditNext(changes, base);
   }
   lookups.finish();
   step.count(kFiles, now.files - then.files);

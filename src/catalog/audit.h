@@ -81,7 +81,6 @@ class Auditor {
   TableReader notes_;
   TableReader copied_names_;
   TableReader copied_objects_;
-  bool has_copies_;
   uint64_t base_stamp_;
   Table new_names_;
   Table new_objects_;

@@ -10,9 +10,12 @@ bool isAt(const Cursor& rows, ByteView key) { return rows.row() != nullptr && ro
 
 }  // namespace
 
-BaseRowWriter::BaseRowWriter(TableReader& written, const KeyRange& range, uint64_t base_stamp, TableId output,
+BaseRowWriter::BaseRowWriter(TableReader& written, std::vector<Bytes> ids, uint64_t base_stamp, TableId output,
                              Step& step)
-    : written_(written.scan(range, Deletions::kShow)), base_stamp_(base_stamp), output_(output), step_(step) {}
+    : written_(written.scanKeys(std::move(ids), Deletions::kShow)),
+      base_stamp_(base_stamp),
+      output_(output),
+      step_(step) {}
 
 bool BaseRowWriter::begin(ObjectId id) {
   if (!written_) return false;
@@ -39,27 +42,20 @@ void BaseRowWriter::endObject() {
   if (copies_) step_.put(output_, prefix_, {});
 }
 
-BaseRowReader::BaseRowReader(TableReader& base, TableReader& copied, const KeyRange& range)
-    : table_(base), end_(range.to), copied_(copied.scan(range)) {}
-
-Cursor& BaseRowReader::baseAt(ByteView key) {
-  if (!base_) base_ = table_.scan({Bytes(key), end_});
-  base_->seek(key);
-  return *base_;
+bool seekCopiedObject(Cursor& copied, ByteView id_key) {
+  copied.seek(id_key);
+  if (!isAt(copied, id_key)) return false;
+  copied.next();
+  return true;
 }
 
-Cursor& BaseRowReader::object(ObjectId id) {
-  const Bytes prefix = idKey(id);
-  copied_.seek(prefix);
-  if (!isAt(copied_, prefix)) return baseAt(prefix);
-  copied_.next();
-  return copied_;
+std::optional<BaseName> seekCopiedName(Cursor& copied, ByteView key) {
+  copied.seek(key);
+  return isAt(copied, key) ? std::optional(decode<BaseName>(copied.row()->value)) : std::nullopt;
 }
 
-BaseName BaseRowReader::name(ByteView key) {
-  copied_.seek(key);
-  if (isAt(copied_, key)) return decode<BaseName>(copied_.row()->value);
-  const Cursor& base = baseAt(key);
+BaseName seekBaseName(Cursor& base, ByteView key) {
+  base.seek(key);
   return {isAt(base, key) ? std::optional(Bytes(base.row()->value)) : std::nullopt,
           base.row() != nullptr && keyId(base.row()->key) == keyId(key)};
 }

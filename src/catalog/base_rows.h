@@ -19,8 +19,8 @@ struct BaseName {
 // For a task that reads a catalog in key order. A row is the base's unless the run has written one with the same id.
 class BaseRowWriter {
  public:
-  // `written` is the segments of the catalog's table that are newer than the base.
-  BaseRowWriter(TableReader& written, const KeyRange& range, uint64_t base_stamp, TableId output, Step& step);
+  // `written` is the segments of the catalog's table that are newer than the base. `ids` are the keys of those to come.
+  BaseRowWriter(TableReader& written, std::vector<Bytes> ids, uint64_t base_stamp, TableId output, Step& step);
   // One that copies nothing.
   explicit BaseRowWriter(Step& step) : step_(step) {}
 
@@ -42,23 +42,12 @@ class BaseRowWriter {
   size_t rows_ = 0;
 };
 
-// One table of the base, for one fiber, which asks for ascending keys.
-class BaseRowReader {
- public:
-  BaseRowReader(TableReader& base, TableReader& copied, const KeyRange& range);
-
-  // A cursor that stands on the id's first row, if it has any. It is good for that id alone.
-  Cursor& object(ObjectId id);
-  // `directory_has_names` may be false though it has.
-  BaseName name(ByteView key);
-
- private:
-  Cursor& baseAt(ByteView key);
-
-  TableReader& table_;
-  Bytes end_;
-  Cursor copied_;
-  std::optional<Cursor> base_;
-};
+// These two move a cursor of the copies forward.
+// Whether it has the id's rows. It then stands on the first, if there is any.
+bool seekCopiedObject(Cursor& copied, ByteView id_key);
+// `directory_has_names` may be false though it has.
+std::optional<BaseName> seekCopiedName(Cursor& copied, ByteView key);
+// The same from the base's own table.
+BaseName seekBaseName(Cursor& base, ByteView key);
 
 }  // namespace sheaf

@@ -16,6 +16,28 @@ constexpr size_t kMostWays = 1024;
 CatalogView::CatalogView(SegmentCache& cache, const Tables& tables, ObjectId root)
     : names(cache, tableOf(tables, kNamesTable)), objects(cache, tableOf(tables, kObjectsTable)), root(root) {}
 
+void CatalogView::expectScatteredLookups() {
+  names.expectScatteredLookups();
+  objects.expectScatteredLookups();
+}
+
+void CatalogView::prefetchWaysUp(std::vector<ObjectId> ids) {
+  std::set<ObjectId> passed{root};
+  while (!ids.empty()) {
+    std::vector<Bytes> level;
+    for (const ObjectId id : std::exchange(ids, {})) {
+      if (passed.insert(id).second) level.push_back(idKey(id));
+    }
+    std::ranges::sort(level);
+    Cursor rows = objects.scanKeys(level);
+    for (const Bytes& id : level) {
+      const Bytes backlinks = partRange(keyId(id), ObjectPart::kBacklink).from;
+      rows.seek(backlinks);
+      if (rows.row() && rows.row()->key.starts_with(backlinks)) ids.push_back(parseObjectKey(rows.row()->key).parent);
+    }
+  }
+}
+
 std::optional<ObjectRecord> findRecord(TableReader& objects, ObjectId id) {
   const auto value = objects.get(recordKey(id));
   return value ? std::optional(decodeRecord(*value)) : std::nullopt;

@@ -13,6 +13,12 @@ class CatalogView {
  public:
   CatalogView(SegmentCache& cache, const Tables& tables, ObjectId root);
 
+  void expectScatteredLookups();
+  // Fetches the rows of these objects and of all directories above them, a level at a time, for lookups that follow.
+  // The cache has room for those of `kMostPrefetched`.
+  void prefetchWaysUp(std::vector<ObjectId> ids);
+  static constexpr size_t kMostPrefetched = 512;
+
   std::optional<ObjectRecord> record(ObjectId id);
   std::optional<NameRow> name(const Place& place);
   // By its backlinks; at most `most`.

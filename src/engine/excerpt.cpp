@@ -19,6 +19,17 @@ Table rowsNow(const Tables& stage, const ExcerptTables& tables) {
   return rows;
 }
 
+// Leaves the other keys.
+std::vector<Bytes> takeCovered(TableReader& covered, std::vector<Bytes>& keys) {
+  std::vector<Bytes> taken;
+  Cursor rows = covered.scanKeys(keys);
+  for (Bytes& key : std::exchange(keys, {})) {
+    rows.seek(key);
+    (rows.row() != nullptr && rows.row()->key == key ? taken : keys).push_back(std::move(key));
+  }
+  return taken;
+}
+
 }  // namespace
 
 void addExcerpt(std::vector<Task>& tasks, const ExcerptTables& tables, const Table& wanted) {
@@ -58,16 +69,15 @@ void ExcerptWriter::pass(const Row& row) {
 Excerpt::Excerpt(SegmentCache& cache, const Tables& stage, const ExcerptTables& tables)
     : covered(cache, tableOf(stage, tables.covered)), rows(cache, rowsNow(stage, tables)) {}
 
-ExcerptJoin::ExcerptJoin(TableReader& table, Excerpt& excerpt, KeyRange range)
-    : table_(table), excerpt_(excerpt), range_(std::move(range)), covered_(excerpt.covered.scan(range_)) {}
+ExcerptJoin::ExcerptJoin(TableReader& table, Excerpt& excerpt, std::vector<Bytes> keys)
+    : covered_(takeCovered(excerpt.covered, keys)),
+      in_excerpt_(excerpt.rows.scanKeys(covered_)),
+      in_table_(table.scanKeys(std::move(keys))) {}
 
 Cursor& ExcerptJoin::seek(ByteView key) {
-  covered_.seek(key);
-  const bool is_covered = covered_.row() != nullptr && covered_.row()->key == key;
-  std::optional<Cursor>& cursor = is_covered ? in_excerpt_ : in_table_;
-  if (!cursor) cursor = (is_covered ? excerpt_.rows : table_).scan({Bytes(key), range_.to});
-  cursor->seek(key);
-  return *cursor;
+  Cursor& cursor = std::ranges::binary_search(covered_, key) ? in_excerpt_ : in_table_;
+  cursor.seek(key);
+  return cursor;
 }
 
 }  // namespace sheaf

@@ -49,22 +49,19 @@ class Excerpt {
   TableReader rows;
 };
 
-// For one fiber, which asks for ascending keys of a range.
+// For one fiber, which asks for these ascending keys in turn. Their reads are planned.
 class ExcerptJoin {
  public:
-  ExcerptJoin(TableReader& table, Excerpt& excerpt, KeyRange range);
+  ExcerptJoin(TableReader& table, Excerpt& excerpt, std::vector<Bytes> keys);
 
   // A cursor that stands on the key's first row, if it has any, and is good for that key alone. Otherwise it stands on
   // some later row, or at its end.
   Cursor& seek(ByteView key);
 
  private:
-  TableReader& table_;
-  Excerpt& excerpt_;
-  KeyRange range_;
-  Cursor covered_;
-  std::optional<Cursor> in_table_;
-  std::optional<Cursor> in_excerpt_;
+  std::vector<Bytes> covered_;
+  Cursor in_excerpt_;
+  Cursor in_table_;
 };
 
 }  // namespace sheaf

@@ -100,7 +100,9 @@ void ChainCursor::shed() {
 void ChainCursor::enterSegment(const Segment& segment) {
   if (segment_ == &segment) return;
   const bool covered = bound_ <= segment.first_key && (plan_->to.empty() || plan_->to > segment.last_key);
-  index_ = segment.object.empty() ? nullptr : plan_->cache.index(segment, covered || !plan_->whole);
+  const bool with_data = plan_->fetching == Fetching::kPages || (covered && plan_->fetching != Fetching::kPlanned) ||
+                         (plan_->fetching != Fetching::kWhole && plan_->cache.isTiny(segment));
+  index_ = segment.object.empty() ? nullptr : plan_->cache.index(segment, with_data);
   // A scan that ran off the end of one segment keeps its pace in the next.
   const bool continues = segment_ != nullptr && read_until_ == segment_->size - segment_->index_size;
   read_until_ = continues ? std::optional<uint64_t>(0) : std::nullopt;
@@ -128,33 +130,47 @@ BlockHandle ChainCursor::readBlock(const BlockPointer& pointer) {
   const auto open = [&] {
     const bool held =
         pointer.offset >= window_offset_ && pointer.offset + pointer.size <= window_offset_ + window_.size();
-    if (!held) fillWindow(pointer);
+    if (!held) {
+      window_ = fetchWindow(pointer);
+      window_offset_ = pointer.offset;
+    }
     return plan_->cache.openBlock(*segment_, pointer.offset,
                                   ByteView(window_).substr(pointer.offset - window_offset_, pointer.size));
   };
   // A long scan would only push out what lookups need.
-  const bool streaming = plan_->whole || readahead_ >= plan_->most_readahead;
+  const bool streaming = plan_->fetching >= Fetching::kPlanned || readahead_ >= plan_->most_readahead;
   BlockHandle block =
       streaming ? open() : plan_->cache.blocks.get(blockContext(segment_->object, pointer.offset), open);
   read_until_ = pointer.offset + pointer.size;
   return block;
 }
 
-void ChainCursor::fillWindow(const BlockPointer& pointer) {
+Bytes ChainCursor::fetchWindow(const BlockPointer& pointer) {
   SegmentCache::State& cache = plan_->cache;
-  const uint64_t page = cache.pageBytes();
-  const bool near = read_until_ && pointer.offset - *read_until_ <= cache.store.requestCostBytes();
-  readahead_ = near ? std::min(std::max(readahead_, page) * kReadaheadGrowth, plan_->most_readahead) : 0;
+  const Fetching how = plan_->fetching;
+  const bool is_small = cache.isSmall(*segment_);
+  if (how == Fetching::kScattered || how == Fetching::kPlanned) {
+    if (const auto block = cache.kept(*segment_, pointer.offset)) return block->bytes;
+  }
   const uint64_t rest = std::max(endOfRange(), pointer.offset) - pointer.offset;
   const auto upTo = [&](uint64_t most) { return std::max(pointer.size, std::min(rest, most)); };
-  if (plan_->whole) {
-    window_ = cache.fetchOnce(*segment_, pointer.offset, upTo(rest));
-  } else if (upTo(readahead_) > page && !cache.isSmall(*segment_)) {
-    window_ = cache.fetch(*segment_, pointer.offset, upTo(readahead_));
-  } else {
-    window_ = cache.fetchPaged(*segment_, pointer.offset, pointer.size, upTo(plan_->most_readahead));
+  if (how == Fetching::kWhole) return cache.fetchOnce(*segment_, pointer.offset, upTo(rest));
+  if (how == Fetching::kPlanned && !(is_small && cache.wantsPage(*segment_, pointer.offset))) {
+    // The rows of one key may go on for long.
+    const bool goes_on = pointer.offset <= window_offset_ + window_.size();
+    const uint64_t ahead = goes_on ? std::min(window_.size() * kReadaheadGrowth, plan_->most_readahead) : 0;
+    return cache.fetch(*segment_, pointer.offset, upTo(ahead));
   }
-  window_offset_ = pointer.offset;
+  const uint64_t page = cache.pageBytes();
+  if (how == Fetching::kScattered && rest <= page && !cache.wantsPage(*segment_, pointer.offset)) {
+    Bytes blocks = cache.fetch(*segment_, pointer.offset, upTo(rest));
+    cache.keep(*segment_, pointer.offset, ByteView(blocks).substr(0, pointer.size));
+    return blocks;
+  }
+  const bool near = read_until_ && pointer.offset - *read_until_ <= cache.store.requestCostBytes();
+  readahead_ = near ? std::min(std::max(readahead_, page) * kReadaheadGrowth, plan_->most_readahead) : 0;
+  if (upTo(readahead_) > page && !is_small) return cache.fetch(*segment_, pointer.offset, upTo(readahead_));
+  return cache.fetchPaged(*segment_, pointer.offset, pointer.size, upTo(plan_->most_readahead));
 }
 
 uint64_t ChainCursor::endOfRange() {

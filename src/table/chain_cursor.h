@@ -4,11 +4,19 @@
 
 namespace sheaf {
 
+// What a cursor fetches for a block that the cache lacks.
+enum class Fetching : uint8_t {
+  kPages,      // its page, and more as the cursor goes on
+  kScattered,  // the same, but of a short range only the blocks, unless lookups keep coming to that page
+  kPlanned,    // little: a ReadPlan has fetched the rest
+  kWhole,      // the rest of the range
+};
+
 // What the chain cursors of one Cursor share.
 struct ScanPlan {
   SegmentCache::State& cache;
   Bytes to;
-  bool whole = false;
+  Fetching fetching = Fetching::kPages;
   uint64_t most_readahead = 0;
 };
 
@@ -48,7 +56,7 @@ class ChainCursor {
   void enterSegment(const Segment& segment);
   BlockHandle findBlock(ByteView key);
   BlockHandle readBlock(const BlockPointer& pointer);
-  void fillWindow(const BlockPointer& pointer);
+  Bytes fetchWindow(const BlockPointer& pointer);
   uint64_t endOfRange();
 
   const ScanPlan* plan_;

@@ -4,6 +4,7 @@
 
 #include "table/chain_cursor.h"
 #include "table/divide.h"
+#include "table/read_plan.h"
 
 namespace sheaf {
 namespace {
@@ -33,15 +34,18 @@ struct Contender {
 }  // namespace
 
 struct Cursor::State {
+  // One that is at its end.
+  explicit State(SegmentCache::State& cache) : plan{cache} {}
   State(SegmentCache::State& cache, const std::vector<Chain>& table, const KeyRange& range, Deletions deletions,
-        bool whole)
-      : plan{cache, range.to, whole}, deletions(deletions) {
+        Fetching fetching)
+      : plan{cache, range.to, fetching}, deletions(deletions) {
     const uint64_t share =
         std::min<uint64_t>(kCursorReadahead / (table.size() + 1), 4 * cache.store.requestCostBytes());
     plan.most_readahead = std::clamp(share, kLeastReadahead, kMostReadahead);
     chains.reserve(table.size());
     for (const Chain& chain : table) chains.emplace_back(plan, chain).skipTo(range.from);
     // A night's tables have many small layers, each of which would wait for the one before.
+    const bool whole = fetching == Fetching::kWhole;
     loadTogether([&](const ChainCursor& chain) { return whole || chain.isBeforeSmallSegment(); });
     advance();
   }
@@ -117,6 +121,7 @@ struct Cursor::State {
 
   void seek(ByteView key) {
     if (!valid || row.key >= key) return;
+    if (reads) reads->reach(key);
     size_t guesses = 0;
     while (!heap.empty() && heap[0].chain->key() < key) {
       ChainCursor& first = *heap[0].chain;
@@ -129,7 +134,8 @@ struct Cursor::State {
   }
 
   ScanPlan plan;
-  Deletions deletions;
+  std::unique_ptr<ReadPlan> reads;
+  Deletions deletions = Deletions::kHide;
   std::vector<ChainCursor> chains;
   std::vector<Contender> heap;
   std::vector<ChainCursor*> heavy;
@@ -147,15 +153,20 @@ void Cursor::next() { state_->advance(); }
 void Cursor::seek(ByteView key) { state_->seek(key); }
 
 struct TableReader::State {
-  Cursor scan(const KeyRange& range, Deletions deletions, bool whole) {
-    if (cache.watcher && !std::exchange(was_scanned, true)) std::ranges::for_each(table, cache.watcher);
-    return Cursor(std::make_unique<Cursor::State>(cache, chains, range, deletions, whole));
+  std::unique_ptr<Cursor::State> scan(const KeyRange& range, Deletions deletions, Fetching fetching) {
+    noteRead();
+    return std::make_unique<Cursor::State>(cache, chains, range, deletions, fetching);
+  }
+
+  void noteRead() {
+    if (cache.watcher && !std::exchange(was_read, true)) std::ranges::for_each(table, cache.watcher);
   }
 
   SegmentCache::State& cache;
   Table table;
   std::vector<Chain> chains = splitIntoChains(table);
-  bool was_scanned = false;
+  Fetching usual = Fetching::kPages;
+  bool was_read = false;
 };
 
 TableReader::TableReader(SegmentCache& cache, Table table) : state_(new State{cache.state(), std::move(table)}) {}
@@ -167,10 +178,32 @@ std::optional<Bytes> TableReader::get(ByteView key) {
   return Bytes(cursor.row()->value);
 }
 
-Cursor TableReader::scan(const KeyRange& range, Deletions deletions) { return state_->scan(range, deletions, false); }
+void TableReader::expectScatteredLookups() { state_->usual = Fetching::kScattered; }
+
+Cursor TableReader::scan(const KeyRange& range, Deletions deletions) {
+  return Cursor(state_->scan(range, deletions, state_->usual));
+}
 
 Cursor TableReader::scanWhole(const KeyRange& range, Deletions deletions) {
-  return state_->scan(range, deletions, true);
+  return Cursor(state_->scan(range, deletions, Fetching::kWhole));
+}
+
+Cursor TableReader::scanKeys(std::vector<Bytes> keys, Deletions deletions) {
+  if (keys.empty()) return Cursor(std::make_unique<Cursor::State>(state_->cache));
+  const auto widest = std::ranges::find_if(keys, [&](const Bytes& key) { return keys.back().starts_with(key); });
+  const KeyRange range{keys.front(), prefixRange(*widest).to};
+  auto reads = std::make_unique<ReadPlan>(state_->cache, state_->table, std::move(keys));
+  reads->reach(range.from);
+  auto cursor = state_->scan(range, deletions, Fetching::kPlanned);
+  cursor->reads = std::move(reads);
+  return Cursor(std::move(cursor));
+}
+
+void TableReader::prefetch(std::vector<Bytes> keys) {
+  if (keys.empty()) return;
+  std::ranges::sort(keys);
+  const Bytes last = keys.back();
+  ReadPlan(state_->cache, state_->table, std::move(keys)).reach(last);
 }
 
 std::vector<KeyRange> TableReader::divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes) {

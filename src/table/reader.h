@@ -77,12 +77,22 @@ class TableReader {
   TableReader(SegmentCache& cache, Table table);
   ~TableReader();
 
+  // A lookup fetches a whole page, since the next is likely to be near. After this it fetches its blocks alone, until
+  // several have come to one page.
+  void expectScatteredLookups();
+
   std::optional<Bytes> get(ByteView key);
   Cursor scan(const KeyRange& range, Deletions deletions = Deletions::kHide);
 
   // For a range that will be read to its end, and is small enough to hold: one request for each
   // segment's data.
   Cursor scanWhole(const KeyRange& range, Deletions deletions);
+
+  // A scan of the least range that has all rows which begin with any of these keys, for a join that will seek each in
+  // turn. They ascend. It fetches little but their blocks, ahead of the cursor, with many requests in flight.
+  Cursor scanKeys(std::vector<Bytes> keys, Deletions deletions = Deletions::kHide);
+  // Fetches the same blocks at once, for scattered lookups that follow. The cache has room for some thousand.
+  void prefetch(std::vector<Bytes> keys);
 
   // Cuts `range` into at most `most` ranges that cover it, of about equal rows and no fewer than
   // about `rows` each. Keys that share their first `group_bytes` stay together (0: any cut will do).

@@ -62,6 +62,26 @@ void playEach(const Changes& changes, const std::function<void(Project&, const S
   }
 }
 
+TEST(Guard, FilesThatTheNightHasNotReadAreNotLookedUpInTheCatalog) {
+  play([](Scene& scene, MemoryFilesystem& filesystem) {
+    const std::vector<ObjectId> files = scene.fill(kRoot, 4000);
+    sleepFor(1h);
+    const Snapshot base = scene.repository.load(scene.night(BackupMode::kFull).info);
+    filesystem.write(files[0]);
+    sleepFor(1h);
+    std::string last;
+    std::optional<uint64_t> read;
+    scene.before_stage = [&](const Stage& stage) {
+      const std::string row = decode<BackupState>(stage.state).cursor.row;
+      const uint64_t bytes = takeTraffic().bytes_read;
+      if (std::exchange(last, row) == "catch-up/guard") read = bytes;
+      for (size_t i = 20; row == "catch-up/objects" && i < files.size(); i += 20) filesystem.write(files[i]);
+    };
+    scene.night(BackupMode::kLog);
+    EXPECT_LT(read.value(), storedBytes(base.tables.at(kObjectsTable)) / 10);
+  });
+}
+
 TEST(Guard, AFileThatIsWrittenBehindAPrivateDirectoryKeepsItsLastVersion) {
   const Changes hiding{{"an ancestor moves", [](Project& p) { p.moveTo(p.closed); }},
                        {"into a newborn", [](Project& p) { p.moveTo(p.scene.mkdir(p.closed, "new")); }},

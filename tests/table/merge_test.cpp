@@ -127,7 +127,7 @@ TEST(Merge, AnExcerptAnswersAsTheTableDoesAlsoAfterLaterWrites) {
 
       TableReader table(model.cache, model.table);
       Excerpt excerpt(model.cache, merger.last.tables, merger.excerpt);
-      ExcerptJoin join(table, excerpt, {});
+      ExcerptJoin join(table, excerpt, {keys.begin(), keys.end()});
       for (const Bytes& key : keys) {
         std::map<Bytes, Bytes> found;
         for (Cursor& rows = join.seek(key); rows.row() && rows.row()->key.starts_with(key); rows.next())

@@ -15,9 +15,13 @@ KeyRange randomRange(Model& model, uint64_t keys) {
           model.random() % 3 == 0 ? Bytes() : model.randomKey(keys)};
 }
 
-void expectSeeksAgree(Model& model, Cursor cursor, const Model::Cells& expected, uint64_t keys) {
-  std::set<Bytes> targets;
-  for (uint64_t count = 2 << model.random() % 10; count > 0; --count) targets.insert(model.randomKey(keys));
+std::vector<Bytes> randomKeys(Model& model, uint64_t keys) {
+  std::set<Bytes> drawn;
+  for (uint64_t count = 2 << model.random() % 10; count > 0; --count) drawn.insert(model.randomKey(keys));
+  return {drawn.begin(), drawn.end()};
+}
+
+void expectSeeksAgree(Model& model, Cursor cursor, const Model::Cells& expected, const std::vector<Bytes>& targets) {
   auto place = expected.begin();
   for (const Bytes& target : targets) {
     cursor.seek(target);
@@ -33,6 +37,19 @@ void expectSeeksAgree(Model& model, Cursor cursor, const Model::Cells& expected,
   }
 }
 
+void expectJoinAgrees(Model& model, TableReader& reader, Deletions deletions, uint64_t keys) {
+  const std::vector<Bytes> planned = randomKeys(model, keys);
+  KeyRange range = prefixRange(planned[0]);
+  for (const Bytes& key : planned) {
+    const Bytes end = prefixRange(key).to;
+    if (!range.to.empty()) range.to = end.empty() ? end : std::max(range.to, end);
+  }
+  const Model::Cells expected = model.expected(range, deletions);
+  expectSeeksAgree(model, reader.scanKeys(planned, deletions), expected, planned);
+  // The plan only saves requests.
+  expectSeeksAgree(model, reader.scanKeys(planned, deletions), expected, randomKeys(model, keys));
+}
+
 void expectAgreement(Model& model, uint64_t keys) {
   TableReader reader(model.cache, model.table);
   parallelFor(6, 6, [&](size_t i) {
@@ -40,7 +57,9 @@ void expectAgreement(Model& model, uint64_t keys) {
     const KeyRange range = randomRange(model, keys);
     const Model::Cells expected = model.expected(range, deletions);
     EXPECT_TRUE(Model::readAll(i < 3 ? reader.scan(range, deletions) : reader.scanWhole(range, deletions)) == expected);
-    expectSeeksAgree(model, reader.scan(range, deletions), expected, keys);
+    expectSeeksAgree(model, reader.scan(range, deletions), expected, randomKeys(model, keys));
+    expectJoinAgrees(model, reader, deletions, keys);
+    if (i == 3) reader.expectScatteredLookups();
     const Bytes key = model.randomKey(keys);
     const auto cell = model.cells.find(key);
     const bool present = cell != model.cells.end() && cell->second.present;
@@ -128,6 +147,87 @@ TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
       EXPECT_EQ(Model::readAll(reader.scan({Model::numberKey(2 * i), Model::numberKey(2 * i + 2000)})).size(), 1000);
     }
     EXPECT_LT(store.reads, 90);
+  });
+}
+
+// 45 MB in a store whose requests are dear and take 20 ms, and nothing of it in the cache.
+struct FarTable {
+  static constexpr uint64_t kRows = 400000;
+
+  FarTable() {
+    model.store.request_cost = kMiB;
+    model.store.before = [](auto, auto&) { sleepFor(20ms); };
+  }
+
+  // Returns how many requests waited for each other.
+  int64_t join(uint64_t from, uint64_t to, uint64_t stride) {
+    SegmentCache cache(model.store, model.sealer);
+    TableReader reader(cache, table);
+    std::vector<Bytes> keys;
+    for (uint64_t i = from; i < to; i += stride) keys.push_back(Model::numberKey(2 * i));
+    model.store.reads = model.store.bytes_read = 0;
+    const Instant began = now();
+    Cursor cursor = reader.scanKeys(keys);
+    for (const Bytes& key : keys) {
+      cursor.seek(key);
+      EXPECT_EQ(cursor.row()->key, key);
+    }
+    return (now() - began) / 20ms;
+  }
+
+  Model model{1};
+  Table table = writeLarge(model, kRows);
+};
+
+TEST(Table, AJoinFetchesItsBlocksSideBySideAndNearOnesTogether) {
+  simulate(1, [] {
+    FarTable far;
+    const WatchedStore& store = far.model.store;
+    // Six indexes and a hundred blocks.
+    EXPECT_LE(far.join(0, FarTable::kRows, 4000), 6);
+    EXPECT_LE(store.reads, 106);
+    EXPECT_LT(store.bytes_read, 2 * kMiB);
+    // Every third block of a twentieth.
+    EXPECT_EQ(far.join(0, FarTable::kRows / 20, 450), 2);
+    EXPECT_EQ(store.reads, 2);
+    EXPECT_LT(store.bytes_read, storedBytes(far.table) / 19);
+    far.join(0, FarTable::kRows, 10);
+    EXPECT_LT(store.reads, 40);
+    EXPECT_LE(store.bytes_read, storedBytes(far.table));
+  });
+}
+
+TEST(Table, AJoinReadsAheadWhereTheRowsOfOneKeyGoOn) {
+  simulate(1, [] {
+    FarTable far;
+    SegmentCache cache(far.model.store, far.model.sealer);
+    TableReader reader(cache, far.table);
+    // Those that differ in their last two bytes.
+    EXPECT_EQ(Model::readAll(reader.scanKeys({Model::numberKey(0).substr(0, 6)})).size(), 32768);
+    EXPECT_LT(far.model.store.reads, 10);
+  });
+}
+
+TEST(Table, ScatteredLookupsFetchTheirBlocksUntilSeveralComeToOnePage) {
+  simulate(1, [] {
+    FarTable far;
+    WatchedStore& store = far.model.store;
+    SegmentCache cache(store, far.model.sealer);
+    TableReader reader(cache, far.table);
+    reader.expectScatteredLookups();
+    for (uint64_t i = 0; i < FarTable::kRows; i += 8000) EXPECT_TRUE(reader.get(Model::numberKey(2 * i)));
+    EXPECT_LE(store.reads, 56);
+    EXPECT_LT(store.bytes_read, kMiB);
+    store.reads = 0;
+    for (uint64_t i = 0; i < 40000; i += 50) EXPECT_TRUE(reader.get(Model::numberKey(2 * i)));
+    EXPECT_LE(store.reads, 4 * 9);
+
+    std::vector<Bytes> keys;
+    for (uint64_t i = 100500; i < FarTable::kRows; i += 3000) keys.push_back(Model::numberKey(2 * i));
+    reader.prefetch(keys);
+    store.reads = 0;
+    for (const Bytes& key : keys) EXPECT_TRUE(reader.get(key));
+    EXPECT_EQ(store.reads, 0);
   });
 }
 

@@ -117,6 +117,19 @@ void arbitrateFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& st
   if (moved.unsure && moved.names > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
 }
 
+// The names that the rows' keys begin with, and the ways up from them.
+void prefetchPlaces(CatchUpTools& tools, Rows rows) {
+  std::vector<Bytes> names;
+  std::vector<ObjectId> parents;
+  for (const BatchRow& row : rows) {
+    const Place place = parsePlaceKey(row.key).first;
+    names.push_back(nameKey(place.parent, place.name));
+    parents.push_back(place.parent);
+  }
+  tools.catalog.names.prefetch(std::move(names));
+  tools.catalog.prefetchWaysUp(std::move(parents));
+}
+
 }  // namespace
 
 // These are the choices that arbitrateDirectories() would grant first.
@@ -161,6 +174,7 @@ void placeHanging(CatchUpTools& tools, const KeyRange& range, Step& step) {
 }
 
 void checkPlaces(CatchUpTools& tools, Rows rows, Step& step) {
+  prefetchPlaces(tools, rows);
   tools.fanOut(rows.size(), [&](size_t i) {
     auto moved = decode<MovedObject>(rows[i].value);
     moved.statuses.resize(moved.choices.size());
@@ -210,6 +224,7 @@ void arbitrateDirectories(CatchUpTools& tools, Step& step) {
 }
 
 void arbitrateFiles(CatchUpTools& tools, Rows rows, Step& step) {
+  prefetchPlaces(tools, rows);
   tools.fanOut(rows.size(), [&](size_t i) {
     arbitrateFile(tools, parsePlaceKey(rows[i].key).second, decode<MovedObject>(rows[i].value), step);
   });

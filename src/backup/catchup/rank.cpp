@@ -212,18 +212,21 @@ void contest(CatchUpTools& tools, const LateObject& object, Step& step) {
 }  // namespace
 
 void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
-  Summaries::Scan summaries(tools.summaries, idSpan(rows));
-  std::optional<Cursor> objects;
+  const std::vector<Rows> groups = groupById(rows);
+  const std::vector<Bytes> ids = idKeys(rows);
+  std::vector<std::optional<ObjectSummary>> summaries = tools.summaries.of(ids);
+  std::vector<Bytes> sought;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    if (!summaries[i]) sought.push_back(ids[i]);
+  }
+  Cursor objects = tools.catalog.objects.scanKeys(std::move(sought));
   std::vector<LateObject> contested;
-  for (const Rows group : groupById(rows)) {
-    const ObjectId id = keyId(group[0].key);
-    std::optional<ObjectSummary> summary = summaries.seek(id);
-    if (!summary) {
-      if (!objects) objects = tools.catalog.objects.scan({idKey(id), idSpan(rows).to});
-      if (const std::optional<ObjectRecord> record = seekRecord(*objects, id)) summary = readSummary(*objects, *record);
-    }
+  for (size_t i = 0; i < groups.size(); ++i) {
+    const ObjectId id = keyId(ids[i]);
+    std::optional<ObjectSummary>& summary = summaries[i];
+    if (const auto record = summary ? std::nullopt : seekRecord(objects, id)) summary = readSummary(objects, *record);
     if (!summary || id == tools.catalog.root) continue;
-    LateObject object{std::move(*summary), id, Moves(group)};
+    LateObject object{std::move(*summary), id, Moves(groups[i])};
     std::ranges::sort(object.places);
     dropLostNames(tools.catalog, object, step);
     if (object.linked() || countCannotDecide(tools, object)) object.moves.doubted.clear();

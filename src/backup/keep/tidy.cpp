@@ -28,7 +28,7 @@ struct DropTask {
 };
 
 Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
-  const uint64_t rows = joinRows(cache, tableOf(tables, inputOf(kOrphanTable)), tableOf(tables, kObjectsTable), 256);
+  const uint64_t rows = joinRows(cache, tableOf(tables, inputOf(kOrphanTable)), tableOf(tables, kObjectsTable), 2048);
   return {BackupTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
 }
 
@@ -84,43 +84,56 @@ void Tidier::addTasks(TaskKinds& kinds) {
 void Tidier::tidy(const KeyRange& range, Step& step) {
   if (spawnPartitions(orphans_, range, tidying_, step)) return;
   std::vector<Bytes> keys;
-  Summaries::Scan summaries(summaries_, range);
+  std::vector<Bytes> nameless;
   for (Cursor rows = orphans_.scan(range); rows.row(); rows.next()) {
     if (!rows.row()->value.empty()) continue;  // it has a name again
     const ByteView key = rows.row()->key;
-    if (key.substr(kIdBytes) == OrphanRow::kDead) {
+    if (key.substr(kIdBytes) != OrphanRow::kDead) {
+      (key.size() == kIdBytes ? nameless : keys).emplace_back(key);
+    } else if (isCutShort(walk_)) {
       // Any other run can ask.
-      if (isCutShort(walk_)) step.put(kDeletedTable, key.substr(0, kIdBytes), {});
-      continue;
-    }
-    const std::optional<ObjectSummary> summary = key.size() == kIdBytes ? summaries.seek(keyId(key)) : std::nullopt;
-    if (!tidyBySummary(keyId(key), summary, step)) {
-      keys.emplace_back(key);
-    } else if (summary->places.empty() && !summary->missing) {
-      countDropped(keyId(key), step);
+      step.put(kDeletedTable, key.substr(0, kIdBytes), {});
     }
   }
-  parallelFor(keys.size(), kAtOnce, [&](size_t i) {
-    const ObjectId id = keyId(keys[i]);
-    const ByteView what = ByteView(keys[i]).substr(kIdBytes);
-    if (what == OrphanRow::kSurplusNames) {
-      trimNames(id, step);
-    } else if (what == OrphanRow::kEntries) {
-      dropFormerEntries(id, step);
-    } else if (what == OrphanRow::kBroken) {
-      salvage(id, step);
-    } else if (what == OrphanRow::kTooFewLinks) {
-      raiseCount(id, *catalog_.record(id), catalog_.places(id, SIZE_MAX).size(), step);
-    } else if (what == OrphanRow::kChunks) {
-      const std::optional<ObjectRecord> record = catalog_.record(id);
-      std::vector<uint64_t> used;
-      if (record && record->data == ObjectRecord::kChunked) used.push_back(record->attempt);
-      if (record && record->unfinished) used.push_back(record->unfinished->attempt);
-      dropRows(id, partRange(id, ObjectPart::kChunk), used, step);
-    } else if (id != catalog_.root) {
-      dropIfDetached(id, step);
+  const std::vector<std::optional<ObjectSummary>> summaries = summaries_.of(nameless);
+  for (size_t i = 0; i < nameless.size(); ++i) {
+    if (!tidyBySummary(keyId(nameless[i]), summaries[i], step)) {
+      keys.push_back(nameless[i]);
+    } else if (summaries[i]->places.empty() && !summaries[i]->missing) {
+      countDropped(keyId(nameless[i]), step);
     }
-  });
+  }
+  std::ranges::sort(keys);
+  for (std::span<const Bytes> rest(keys); !rest.empty();) {
+    const std::span<const Bytes> some = rest.first(std::min(rest.size(), CatalogView::kMostPrefetched));
+    std::vector<ObjectId> ids(some.size());
+    std::ranges::transform(some, ids.begin(), keyId);
+    catalog_.prefetchWaysUp(std::move(ids));
+    parallelFor(some.size(), kAtOnce, [&](size_t i) { tidyOne(some[i], step); });
+    rest = rest.subspan(some.size());
+  }
+}
+
+void Tidier::tidyOne(ByteView key, Step& step) {
+  const ObjectId id = keyId(key);
+  const ByteView what = key.substr(kIdBytes);
+  if (what == OrphanRow::kSurplusNames) {
+    trimNames(id, step);
+  } else if (what == OrphanRow::kEntries) {
+    dropFormerEntries(id, step);
+  } else if (what == OrphanRow::kBroken) {
+    salvage(id, step);
+  } else if (what == OrphanRow::kTooFewLinks) {
+    raiseCount(id, *catalog_.record(id), catalog_.places(id, SIZE_MAX).size(), step);
+  } else if (what == OrphanRow::kChunks) {
+    const std::optional<ObjectRecord> record = catalog_.record(id);
+    std::vector<uint64_t> used;
+    if (record && record->data == ObjectRecord::kChunked) used.push_back(record->attempt);
+    if (record && record->unfinished) used.push_back(record->unfinished->attempt);
+    dropRows(id, partRange(id, ObjectPart::kChunk), used, step);
+  } else if (id != catalog_.root) {
+    dropIfDetached(id, step);
+  }
 }
 
 bool Tidier::mayPassOn(ObjectId directory) {

@@ -31,6 +31,7 @@ class Tidier {
 
  private:
   void tidy(const KeyRange& range, Step& step);
+  void tidyOne(ByteView key, Step& step);
   void drop(ByteView task, Step& step);
   void mendBacklinks(const KeyRange& range, Step& step);
   void dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step);

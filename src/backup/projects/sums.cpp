@@ -9,8 +9,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kCursorsAtOnce = 16;
-
 // Zero if it is no directory of that catalog.
 ObjectId parentAsDirectory(const AuditedObject& object, ObjectId root) {
   if (!object.record || object.record->attributes.type != FileType::kDirectory) return {};
@@ -21,17 +19,13 @@ ObjectId parentAsDirectory(const AuditedObject& object, ObjectId root) {
 // Leaves the ids of which the table has neither a row nor a deletion.
 void lookUp(TableReader& table, std::vector<ObjectId>& ids, const std::function<void(ObjectId, const Row&)>& take) {
   if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
-  const size_t cursors = std::min(kCursorsAtOnce, ids.size());
-  parallelFor(cursors, kCursorsAtOnce, [&](size_t cursor) {
-    const size_t first = ids.size() * cursor / cursors;
-    const size_t end = ids.size() * (cursor + 1) / cursors;
-    Cursor rows = table.scan({idKey(ids[first]), idKey(ids[end - 1]) + '\0'}, Deletions::kShow);
-    for (size_t i = first; i < end && rows.row(); ++i, yieldIfBusy()) {
-      const Bytes key = idKey(ids[i]);
-      rows.seek(key);
-      if (rows.row() && rows.row()->key == key) take(std::exchange(ids[i], {}), *rows.row());
-    }
-  });
+  std::vector<Bytes> keys(ids.size());
+  std::ranges::transform(ids, keys.begin(), idKey);
+  Cursor rows = table.scanKeys(keys, Deletions::kShow);
+  for (size_t i = 0; i < ids.size() && rows.row(); ++i, yieldIfBusy()) {
+    rows.seek(keys[i]);
+    if (rows.row() && rows.row()->key == keys[i]) take(std::exchange(ids[i], {}), *rows.row());
+  }
   std::erase(ids, ObjectId{});
 }
 

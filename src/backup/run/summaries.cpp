@@ -22,6 +22,29 @@ Table writtenSinceSummaries(const Tables& tables) {
   return newerThan(tableOf(tables, kObjectsTable), first - 1);
 }
 
+std::optional<ObjectSummary> bringUpToDate(const Row& noted, Cursor& recent) {
+  auto summary = decode<ObjectSummary>(noted.value);
+  for (recent.seek(noted.key); recent.row() != nullptr && recent.row()->key.starts_with(noted.key); recent.next()) {
+    const Row& row = *recent.row();
+    // A stage does not see its own rows.
+    if (row.stamp < noted.stamp) continue;
+    const ObjectKey key = parseObjectKey(row.key);
+    if (key.part == ObjectPart::kRecord) {
+      if (row.deleted) return std::nullopt;
+      describe(summary, decodeRecord(row.value));
+    } else if (key.part == ObjectPart::kBacklink) {
+      Place place{key.parent, Bytes(key.name)};
+      std::erase(summary.places, place);
+      if (!row.deleted) summary.places.push_back(std::move(place));
+    } else {
+      summary.bare = false;
+      break;
+    }
+    if (summary.places.size() > kMostPlaces) return std::nullopt;
+  }
+  return summary;
+}
+
 }  // namespace
 
 ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record, const std::function<void(const Row&)>& passed) {
@@ -45,34 +68,16 @@ void noteSummary(Step& step, ObjectId id, const ObjectSummary& summary) {
 Summaries::Summaries(SegmentCache& cache, const Tables& tables)
     : noted_(cache, tableOf(tables, kSummaryTable)), recent_(cache, writtenSinceSummaries(tables)) {}
 
-Summaries::Scan::Scan(Summaries& summaries, KeyRange range)
-    : summaries_(summaries), range_(std::move(range)), noted_(summaries.noted_.scan(range_)) {}
-
-std::optional<ObjectSummary> Summaries::Scan::seek(ObjectId id) {
-  const Bytes prefix = idKey(id);
-  noted_.seek(prefix);
-  if (noted_.row() == nullptr || noted_.row()->key != prefix) return std::nullopt;
-  auto summary = decode<ObjectSummary>(noted_.row()->value);
-  if (!recent_) recent_ = summaries_.recent_.scan({prefix, range_.to}, Deletions::kShow);
-  for (recent_->seek(prefix); recent_->row() != nullptr && recent_->row()->key.starts_with(prefix); recent_->next()) {
-    const Row& row = *recent_->row();
-    // A stage does not see its own rows.
-    if (row.stamp < noted_.row()->stamp) continue;
-    const ObjectKey key = parseObjectKey(row.key);
-    if (key.part == ObjectPart::kRecord) {
-      if (row.deleted) return std::nullopt;
-      describe(summary, decodeRecord(row.value));
-    } else if (key.part == ObjectPart::kBacklink) {
-      Place place{key.parent, Bytes(key.name)};
-      std::erase(summary.places, place);
-      if (!row.deleted) summary.places.push_back(std::move(place));
-    } else {
-      summary.bare = false;
-      break;
-    }
-    if (summary.places.size() > kMostPlaces) return std::nullopt;
+std::vector<std::optional<ObjectSummary>> Summaries::of(const std::vector<Bytes>& ids) {
+  Cursor noted = noted_.scanKeys(ids);
+  Cursor recent = recent_.scanKeys(ids, Deletions::kShow);
+  std::vector<std::optional<ObjectSummary>> summaries;
+  summaries.reserve(ids.size());
+  for (const Bytes& id : ids) {
+    noted.seek(id);
+    summaries.push_back(noted.row() && noted.row()->key == id ? bringUpToDate(*noted.row(), recent) : std::nullopt);
   }
-  return summary;
+  return summaries;
 }
 
 }  // namespace sheaf

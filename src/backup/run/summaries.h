@@ -26,19 +26,8 @@ class Summaries {
  public:
   Summaries(SegmentCache& cache, const Tables& tables);
 
-  // For one fiber, which asks for ascending ids.
-  class Scan {
-   public:
-    Scan(Summaries& summaries, KeyRange range);
-    // As the catalog has it now. Nothing means that the catalog must be asked.
-    std::optional<ObjectSummary> seek(ObjectId id);
-
-   private:
-    Summaries& summaries_;
-    KeyRange range_;
-    Cursor noted_;
-    std::optional<Cursor> recent_;
-  };
+  // By the keys of some ids, which ascend: as the catalog has each now. Nothing means that the catalog must be asked.
+  std::vector<std::optional<ObjectSummary>> of(const std::vector<Bytes>& ids);
 
  private:
   TableReader noted_;
