@@ -50,7 +50,8 @@ TEST(ChangeList, OnlyWhatItNamesIsLookedAtUntilTheRollingRescanComes) {
     site.parameters.changes = parse(site, "from\nend 1");
     site.backUp();
     for (const char* name : {"7", "8"}) filesystem.write(filesystem.at({odd, name}));
-    site.parameters.changes = parse(site, "\xEF\xBB\xBF# by hand\r\nfrom 1\r\n\r\nlook ./a 100%25%0A//7\r\nend 2\r\n");
+    site.parameters.changes =
+        parse(site, "\xEF\xBB\xBF# by hand\r\nfrom 1\r\n\r\n \t\r\nlook ./a 100%25%0A//7\r\nend 2\r\n  ");
     sleepFor(1h);
     const auto night = site.backUp();
     EXPECT_EQ(counter(night.counters, "files_read"), 1);
@@ -254,6 +255,15 @@ ObjectId writeThroughLink(MemorySite& site, Ids ids) {
   for (int night = 0; night < 2; ++night) follow(site, "");
   filesystem.write(file);
   return directory;
+}
+
+TEST(ChangeList, AFileWithALinkThatIsNotSavedIsReadIfTheListMayOmitIt) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& /*filesystem*/) {
+    site.parameters.excludes = {"/b"};
+    writeThroughLink(site, Ids::kStable);
+    listNext(site, "links\n");
+    EXPECT_EQ(counter(site.backUp().counters, "files_read"), 1);
+  });
 }
 
 TEST(ChangeList, AFileIsReadThoughTheLinkThatItNamesHasGone) {

@@ -96,6 +96,7 @@ class Lister {
       }
     }
     last_paths_ = paths;
+    if (exact) lines_ += "exact\n";
     site_.parameters.changes = parse(site_, fmt::format("from {}\n{}end {}\n", night_, lines_, night_ + 1));
     ++night_;
     lines_.clear();
@@ -103,6 +104,7 @@ class Lister {
   }
 
   bool one_link = false;  // a difference names the new links of a file, or else one
+  bool exact = false;
 
  private:
   bool hasChanged(const std::map<ObjectId, MemoryFilesystem::Object>& before, ObjectId id) const {

@@ -189,6 +189,11 @@ class ListSeason {
     lister_.one_link = views_;
   }
 
+  void runWithExactLists() {
+    lister_.exact = true;
+    run();
+  }
+
   void run() {
     for (const char* top : {"a", "b", "c"}) makeFiles(filesystem_, {makeFiles(filesystem_, {kRoot, top}, 3), "a"}, 3);
     change(filesystem_, withLinks(kGrowingMix), 60 + random_() % 150);
@@ -266,6 +271,15 @@ class ListSeason {
   std::map<Time, PathTree> evenings_;
   SnapshotInfo last_;
 };
+
+// The word counts only on a frozen view, and half of the seeds have none.
+TEST(ShortListNights, ExactListsMissNoChange) {
+  for (const uint64_t seed : seeds(12)) {
+    onSite(seed, {.names = 6, .large_share = 0.05, .logged = false, .page_entries = 64, .width = 1},
+           [&](MemorySite& site, MemoryFilesystem&) { ListSeason(site, seed).runWithExactLists(); });
+    if (HasFailure()) break;
+  }
+}
 
 TEST(ShortListNights, LeadBackToAListAndMissNoChange) {
   for (const uint64_t seed : seeds(24)) {

@@ -28,6 +28,23 @@ TEST(UnlistedMoves, AViewIsSearchedForADirectoryThatItsListFindsGone) {
   }
 }
 
+TEST(UnlistedMoves, AnExactListSparesTheSearchAndIsFollowedOnce) {
+  onSite(1, kUnlogged, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    mountViews(site);
+    site.parameters.view = {"/view"};
+    const ObjectId still = makeFiles(filesystem, {kRoot, "still"}, 0);
+    for (int i = 0; i < 50; ++i) makeFiles(filesystem, {still, std::to_string(i)}, 0);
+    makeFiles(filesystem, {kRoot, "gone"}, 0);
+    sleepFor(1h);
+    follow(site, "below still\nexact\n");
+    filesystem.remove({kRoot, "gone"});
+    listNext(site, "look .\nexact\n");
+    const auto night = site.backUp();
+    expectExact(site, night.info);
+    EXPECT_LT(night.operations, 20);
+  });
+}
+
 TEST(UnlistedMoves, AListThatIsOlderThanTheViewWhichWasGivenIsNotFollowed) {
   onSite(1, kUnlogged, [](MemorySite& site, MemoryFilesystem& filesystem) {
     describeAs(site, [](SourceInfo& info) {

@@ -1,5 +1,6 @@
 #include "backup/list/changed_names.h"
 
+#include "backup/list/following.h"
 #include "backup/relist/proof.h"
 #include "backup/run/stirs.h"
 #include "backup/walk/scans.h"
@@ -33,7 +34,8 @@ void stirProjects(Walk& walk, const KeyRange& range, Step& step) {
 }  // namespace
 
 bool mayHaveDroppedDirectories(Planner& run) {
-  return !run.state.list.in_look && !run.state.relist.surveyed && !owesSurvey(run) && run.has(kOrphanTable);
+  return !run.state.list.in_look && !run.state.relist.surveyed && !owesSurvey(run) && !hasExactList(run) &&
+         run.has(kOrphanTable);
 }
 
 void planFindingNameless(Planner& run) {

@@ -8,7 +8,8 @@
 namespace sheaf {
 
 // The rows in the table of stages, in their order.
-// A view is surveyed like a live tree (backup/relist/survey.cpp) if a saved directory is left without a name.
+// A view is surveyed like a live tree (backup/relist/survey.cpp) if a saved directory is left without a name,
+// unless its list is exact.
 bool mayHaveDroppedDirectories(Planner& run);
 void planFindingNameless(Planner& run);
 // In a look, each such name takes the proof from its project.

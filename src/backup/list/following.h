@@ -12,14 +12,16 @@
 
 namespace sheaf {
 
+// Whether its list is neither older nor newer than the frozen view that it reads.
+bool hasExactList(const Planner& run);
 // Why the run cannot follow its list from the base snapshot, if so.
 std::optional<std::string> flawOfList(Planner& run);
 // The hints of a list that has no flaw, as segments of the run.
 Table adoptHints(Planner& run);
 
-// A list for a view may end later than the view was made, and then names changes that only the next view holds. So the
-// next runs follow it again, until one has had a newer view. If it covers no time at all, as a first one, that run is a
-// rescan.
+// Unless it is exact, a list for a view may end later than the view was made, and then names changes that only the next
+// view holds. So the next runs follow it again, until one has had a newer view. If it covers no time at all, as a first
+// one, that run is a rescan.
 void keepLateHints(Planner& run);
 // Once the view is dated. Those of earlier lists stay too, until a view is newer than the end of the last run.
 void handOnOlderHints(Planner& run);

@@ -123,8 +123,8 @@ void endUnsavedPaths(Planner& run) {
 bool mayHaveLostUnsavedLinks(Planner& run) {
   // The night after a look makes up for all of its nights.
   if (run.state.list.in_look || run.context.source.info().trust.ids == Trust::Ids::kByPath) return false;
-  return counter(run.stage.counters, kExcludedCounter) > 0 || run.state.base->pending > 0 ||
-         run.state.base->newest_time;
+  return run.context.parameters.changes->omits_links || counter(run.stage.counters, kExcludedCounter) > 0 ||
+         run.state.base->pending > 0 || run.state.base->newest_time;
 }
 
 void addUnsavedLinkTasks(TaskKinds& kinds, Walk& walk) {

@@ -16,7 +16,7 @@ bool mayHaveFailedHints(Planner& run);
 void planDoubtingHints(Planner& run);
 void planUnsavedPaths(Planner& run);
 void endUnsavedPaths(Planner& run);
-// Whether a list may have named a link that no snapshot had, since it was excluded or pending.
+// Whether a list may have named a link that no snapshot had, since it was excluded or pending, or omits such links.
 bool mayHaveLostUnsavedLinks(Planner& run);
 
 void addUnsavedLinkTasks(TaskKinds& kinds, Walk& walk);

@@ -52,7 +52,7 @@ class ListReader {
     if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
     if (line.ends_with('\r')) line.remove_suffix(1);
     if (!begun_ && line.find('\r') != ByteView::npos) return "ends in a carriage return alone";
-    if (line.empty() || line.starts_with('#')) return {};
+    if (line.find_first_not_of(" \t") == ByteView::npos || line.starts_with('#')) return {};
     const ByteView word = line.substr(0, line.find(' '));
     const ByteView rest = line.substr(std::min(line.size(), word.size() + 1));
     if (!list_.next.empty()) return "follows the end";
@@ -63,7 +63,11 @@ class ListReader {
       begun_ = true;
       return {};
     }
-    if (word != "look" && word != "below") return "is not `look PATH`, `below PATH` or `end TOKEN`";
+    if (line == "exact" || line == "links") {
+      (line == "exact" ? list_.is_exact : list_.omits_links) = true;
+      return {};
+    }
+    if (word != "look" && word != "below") return "is not `look PATH`, `below PATH`, `exact`, `links` or `end TOKEN`";
     const std::optional<Bytes> path = parsePath(rest);
     if (!path) return "has no path from the source's root, with % written as %25";
     rows_.add({hintKey(*path, word == "look" ? Hint::kEntry : Hint::kBelow), {}, 1});

@@ -21,8 +21,10 @@ struct ChangeList {
   std::string from;  // the token that it starts from
   std::string next;  // empty if it cannot be trusted to lead anywhere
   Table hints;
-  std::string flaw;  // why it cannot be followed, if so
-  Time made;         // the tree may have changed since, and only the next list will say so
+  std::string flaw;          // why it cannot be followed, if so
+  Time made;                 // the tree may have changed since, and only the next list will say so
+  bool is_exact = false;     // it leads just to the view that the run reads, for which `next` stands
+  bool omits_links = false;  // it may leave out a file that has a link outside the source
 };
 
 // A list is read before its run is open, when nothing pins an object under the run's id. So its hints lie in this
