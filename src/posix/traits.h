@@ -46,6 +46,10 @@ struct Traits {
   bool has_bare_clones = false;  // a clone counts none of the blocks that it shares
 
   bool rebuildsHandles() const { return handles < kFuse; }
+  bool isCeph() const { return listing == kCephHash; }
+  // In a snapshot, ceph-fuse puts a tag into the top 16 bits of some inode numbers that it shows. Each client counts
+  // its tags by itself.
+  uint64_t untagged(uint64_t number) const { return isCeph() && handles == kFuse ? number << 16 >> 16 : number; }
 };
 
 // An unknown type is trusted with nothing.

@@ -112,6 +112,15 @@ ObjectId Volume::identifyUnmixed(const Node& node, const Status& status, FileHan
   return makeId(number_, status.stx_ino, fuse ? numberAt<uint32_t>(handle.bytes, 8) : hash32(handle.bytes));
 }
 
+ObjectId Volume::identifyOriginal(const Node& node, const Status& status) const {
+  FileHandle handle;
+  auto generation = static_cast<uint32_t>(identify(node, status, handle).low);
+  // The kernel's handle is the inode number, which in a snapshot is followed by more.
+  if (traits_.handles != Traits::kFuse && !handle.bytes.empty())
+    generation = hash32(ByteView(handle.bytes).substr(0, sizeof(uint64_t)));
+  return makeId(number_, traits_.untagged(status.stx_ino), generation);
+}
+
 // The time of birth stands in. An overlay has inode numbers from several filesystems, which only their
 // devices tell apart.
 uint32_t Volume::generationWithoutHandle(const Node& node, const Status& status) const {

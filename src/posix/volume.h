@@ -52,6 +52,8 @@ class Volume {
 
   // Fills `handle` if the filesystem has them.
   ObjectId identify(const Node& node, const Status& status, FileHandle& handle) const;
+  // Of an object in a snapshot of CephFS: the id that it has in the live tree.
+  ObjectId identifyOriginal(const Node& node, const Status& status) const;
   uint32_t generationWithoutHandle(const Node& node, const Status& status) const;
   // These two need Traits::rebuildsHandles().
   ObjectId idOf(int32_t type, ByteView handle) const;

@@ -34,7 +34,7 @@ Bytes filesystemName(const Mount& mount, const Traits& traits, const Node& node)
   if (traits.handles == Traits::kBtrfs) {
     return "btrfs:" + uuidBy(node, BTRFS_IOC_FS_INFO, offsetof(btrfs_ioctl_fs_info_args, fsid));
   }
-  if (traits.listing == Traits::kCephHash) return "ceph:" + node.xattr("ceph.cluster_fsid").value_or("");
+  if (traits.isCeph()) return "ceph:" + node.xattr("ceph.cluster_fsid").value_or("");
   if (traits.handles == Traits::kExt4 || traits.handles == Traits::kTmpfs) {
     struct statfs about;
     checked(::fstatfs(node.fd(), &about));

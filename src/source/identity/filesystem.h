@@ -8,6 +8,7 @@ namespace sheaf::posix {
 
 // Of each subvolume.
 constexpr uint64_t kBtrfsRootInode = 256;
+constexpr uint64_t kCephRootInode = 1;
 
 // It holds no device number.
 // `node` is any object on it.

@@ -66,6 +66,12 @@ class InodeIdentity : public Identity {
 
   // Between a live tree and a snapshot, in either order. `other` ends with its root's id.
   Kinship kinshipAcross(const Node& root, ByteView other) const {
+    if (volume_.traits().isCeph()) {
+      // But ceph-fuse numbers the top of its mount 1, which it does not do in a snapshot.
+      const Bytes name = filesystemName(volume_, root);
+      const Bytes own = encodedId(root);
+      if (other == name + own || other == name + Bytes(kSnapshotMark) + own) return Kinship::kSame;
+    }
     // On btrfs a snapshot's root has the inode number and the generation that it had in the live tree.
     const Bytes id = encode(decode<ObjectId>(encodedId(root)).low);
     if (volume_.traits().handles == Traits::kBtrfs && !other.ends_with(id)) return Kinship::kOther;
@@ -137,6 +143,8 @@ class SnapshotIdentity : public InodeIdentity {
       : InodeIdentity(volume, nullptr), names_(std::move(names)) {}
 
   ObjectId idOf(const Node& node, const Status& status, ByteView /*path*/, FileHandle& handle) const override {
+    // No handle is kept: to another client of ceph-fuse it would name another snapshot.
+    if (isOfCeph()) return volume_.identifyOriginal(node, status);
     if (volume_.traits().handles != Traits::kBtrfs) {
       return makeId(Volume::kOwn, status.stx_ino,
                     volume_.generationWithoutHandle(node, status) ^ (status.stx_mode & S_IFMT));
@@ -146,6 +154,7 @@ class SnapshotIdentity : public InodeIdentity {
     return makeId(lasting != names_.volumes.end() ? lasting->second : volumeOf(id), inodeOf(id),
                   static_cast<uint32_t>(id.low));
   }
+  uint64_t numberListed(uint64_t shown) const override { return isOfCeph() ? volume_.traits().untagged(shown) : shown; }
 
   Bytes source(const Node& root) const override {
     return nameInSnapshots(volume_, root) + Bytes(kSnapshotMark) + names_.origin + encodedId(root) +
@@ -153,10 +162,15 @@ class SnapshotIdentity : public InodeIdentity {
   }
   Kinship kinship(const Node& root, ByteView earlier) const override {
     if (areSnapshotsOfOneTree(earlier, source(root))) return Kinship::kSame;
-    return earlier.find(kSnapshotMark) == ByteView::npos ? kinshipAcross(root, earlier) : Kinship::kOther;
+    // Up to release 0.6.0, a snapshot of CephFS had no instance, and other ids.
+    const bool is_across =
+        earlier.find(kSnapshotMark) == ByteView::npos || (isOfCeph() && earlier.ends_with(kInstanceMark));
+    return is_across ? kinshipAcross(root, earlier) : Kinship::kOther;
   }
 
  private:
+  bool isOfCeph() const { return volume_.traits().isCeph() && !names_.instance.empty(); }
+
   SnapshotNames names_;
 };
 
@@ -173,6 +187,7 @@ class PathIdentity : public Identity {
             XXH3_64bits_withSeed(path.data(), path.size(), status.stx_mode & S_IFMT)};
   }
   uint64_t numberOf(ObjectId /*id*/) const override { return 0; }
+  uint64_t numberListed(uint64_t /*shown*/) const override { return 0; }
 
   Bytes source(const Node& root) const override {
     return filesystemName(volume_, root) + (root_ == RootKind::kView ? Bytes(kPathMark) : placeOf(volume_, root));

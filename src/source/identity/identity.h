@@ -17,7 +17,9 @@ class Identity {
   virtual ObjectId idOf(const Node& node, const Status& status, ByteView path, FileHandle& handle) const = 0;
   // As Source::numberOf().
   virtual uint64_t numberOf(ObjectId id) const = 0;
-  // Its inverse, but for the last four bytes, wherever numberOf() leads back to `number`.
+  // The DirectoryEntry::number for what a listing has shown.
+  virtual uint64_t numberListed(uint64_t shown) const { return shown; }
+  // The inverse of numberOf(), but for the last four bytes, wherever numberOf() leads back to `number`.
   virtual ObjectId withNumber(uint32_t volume, uint64_t number) const { return makeId(volume, number, 0); }
   // Only with kOpenable. An empty node and errno if it fails; ESTALE may stand for any error.
   virtual Node open(ObjectId /*id*/, int /*flags*/) const { return {}; }
@@ -39,14 +41,14 @@ class Identity {
 std::unique_ptr<Identity> inodeIdentity(const Volume& volume, const Node* mount);
 // Lustre's FIDs, likewise. They are opened through .lustre/fid where the mount has that.
 std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount);
-// What btrfs tells of a snapshot.
+// What btrfs or CephFS tells of a snapshot.
 struct SnapshotNames {
   Bytes origin;    // tells its tree from others
   Bytes instance;  // and it from the other snapshots of that tree
   // For its subvolume and those within it, volumes that are the same in the next snapshot.
   std::map<uint32_t, uint32_t> volumes;
 };
-// Inode numbers, the same in every snapshot of one tree.
+// Inode numbers, the same in every snapshot of one tree. On CephFS they are the live tree's ids.
 std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, SnapshotNames names);
 // Paths, for a filesystem whose numbers may change with a mount, or repeat within one.
 // The root of a view is the same wherever it lies.

@@ -18,15 +18,14 @@ Bytes anchorOf(const Node& directory, ByteView name, bool is_subvolume, bool is_
   return anchor + Bytes(reinterpret_cast<const char*>(&about.f_fsid), sizeof about.f_fsid);
 }
 
-LeftOut::LeftOut(const Node& view_root, const View& view)
-    : subvolumes_(view.subvolumes), snapshots_(view.snapshots), anchors_(view.anchors) {
+LeftOut::LeftOut(const Node& view_root, const Traits& traits, const View& view)
+    : traits_(traits), subvolumes_(view.subvolumes), snapshots_(view.snapshots), anchors_(view.anchors) {
   for (const Bytes& path : view.mounts) {
     // The view may have a mount of its own there.
     const Node placeholder = view_root.openBeneath(path, O_PATH);
     if (!placeholder || placeholder.mountId() != view_root.mountId()) continue;
-    const Status status = placeholder.status(AT_STATX_DONT_SYNC);
     paths_.insert(path);
-    placeholders_.insert({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+    placeholders_.insert(keyOf(placeholder.status(AT_STATX_DONT_SYNC)));
   }
   if (!paths_.empty()) live_ = Node(::open(view.live.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH);
   if (!live_) return;

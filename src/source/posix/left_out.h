@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "posix/node.h"
+#include "posix/traits.h"
 #include "source/view.h"
 
 namespace sheaf::posix {
@@ -17,7 +18,7 @@ Bytes anchorOf(const Node& directory, ByteView name, bool is_subvolume, bool is_
 // It does not change once made, so any thread may use it.
 class LeftOut {
  public:
-  LeftOut(const Node& view_root, const View& view);
+  LeftOut(const Node& view_root, const Traits& traits, const View& view);
 
   // Paths are from the root. These are also of the mounts that lie on others.
   bool has(ByteView path) const { return paths_.contains(path); }
@@ -28,7 +29,7 @@ class LeftOut {
   Node open(ByteView path, int flags) const;
   // Whether this is the object that the view shows for one. A file may have other links.
   bool isPlaceholder(const Status& status) const {
-    return placeholders_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+    return !placeholders_.empty() && placeholders_.contains(keyOf(status));
   }
   // Whether the path leads to a subvolume that has entries.
   bool hasFilledSubvolume(const Bytes& path) const { return subvolumes_.contains(path) && subvolumes_.at(path); }
@@ -37,8 +38,14 @@ class LeftOut {
   const Node& live() const;
 
  private:
+  using Key = std::tuple<uint32_t, uint32_t, uint64_t>;
+  Key keyOf(const Status& status) const {
+    return {status.stx_dev_major, status.stx_dev_minor, traits_.untagged(status.stx_ino)};
+  }
+
+  const Traits& traits_;
   std::set<Bytes, std::less<>> paths_;
-  std::set<std::tuple<uint32_t, uint32_t, uint64_t>> placeholders_;
+  std::set<Key> placeholders_;
   std::map<Bytes, bool> subvolumes_;
   std::vector<Bytes> snapshots_;
   std::map<Bytes, Bytes> anchors_;

@@ -133,7 +133,10 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   const Mount& mount = parts.volume.mount();
   const bool is_told =
       traits.local || traits.image || mount.device.starts_with("/dev/") || mount.type.starts_with("nfs");
-  info.ids_tell_shares = traits.known && !is_told && !one_root && !parts.view && isMountRoot(root, root.status());
+  const Status status = root.status();
+  const bool is_top =
+      parts.view ? traits.isCeph() && traits.untagged(status.stx_ino) == kCephRootInode : isMountRoot(root, status);
+  info.ids_tell_shares = traits.known && !is_told && !one_root && is_top;
   info.identity_is_weak = info.ids_tell_shares || one_root || nameless || overlay || traits.image ||
                           parts.identity->trust() == Trust::Ids::kByPath;
   info.caveats = caveatsOf(parts.volume, root);

@@ -17,6 +17,7 @@ struct Parts {
   Parts& operator=(const Parts&) = delete;
 
   const Traits& traits() const { return volume.traits(); }
+  const CephSnapshot* cephSnapshot() const { return view ? view->ceph.get() : nullptr; }
 
   // Whether its server or its lower layer can lose a disk with no error, and then shows an empty top under the same id.
   bool canTurnBare() const;

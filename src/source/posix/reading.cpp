@@ -131,9 +131,22 @@ uint64_t findEnd(const Node& file, uint64_t shown) {
   return low;
 }
 
-}  // namespace
+// Whether the range has a whole unit of CephFS's smallest stripes that is zero. The file's last may be short.
+bool hasZeroUnit(const Contents& contents, Span range, uint64_t size) {
+  constexpr uint64_t kUnit = 64 * kKiB;
+  if (contents.bytes.empty() || allZero(contents.bytes)) return true;
+  const auto holdsUnit = [&](uint64_t from, uint64_t to) {
+    from = (from + kUnit - 1) / kUnit * kUnit;
+    return from < to && (to - from >= kUnit || to == size);
+  };
+  uint64_t at = range.offset;
+  for (const Span& span : contents.spans) {
+    if (holdsUnit(std::exchange(at, span.offset + span.size), span.offset)) return true;
+  }
+  return holdsUnit(at, range.offset + std::min(range.size, size - range.offset));
+}
 
-Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_data, Holes holes) {
+Contents readAsShown(const Found& file, uint64_t size, Span range, uint64_t& next_data, Holes holes) {
   const Traits& traits = file.parts->traits();
   next_data = range.offset + std::min(range.size, UINT64_MAX - range.offset);
   if (range.offset >= size) return {};
@@ -163,6 +176,16 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
   if (!in_hole) contents.bytes.reserve(range.size);
   const uint64_t next = readUpToHoles(file, range.offset, range.offset + range.size, first_step, contents);
   next_data = std::max(next_data, std::min(next, size));
+  return contents;
+}
+
+}  // namespace
+
+Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_data, Holes holes) {
+  Contents contents = readAsShown(file, size, range, next_data, holes);
+  const CephSnapshot* snapshot = file.parts->cephSnapshot();
+  if (snapshot != nullptr && range.offset < size && hasZeroUnit(contents, range, size) && snapshot->isRemoved())
+    refuseErrno(ENOENT);
   return contents;
 }
 

@@ -30,6 +30,7 @@ bool hasVersion(const Tree& tree, const Found& directory, std::optional<int> syn
     return ::statx(directory.node.fd(), file.name, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | how,
                    kStatusButAtime | STATX_MNT_ID, &status) == 0;
   };
+  const CephSnapshot::LookUp lookup(directory.parts->cephSnapshot(), directory.trail.path, file.name);
   // The server of something that is mounted there may not answer.
   if (!ask(AT_STATX_DONT_SYNC) || !isOnMountOf(status, directory.status)) return false;
   if (tree.leftOut().isPlaceholder(status) || (sync && !ask(*sync))) return false;

@@ -84,7 +84,7 @@ Tree::Tree(const SourceOptions& options, const Traits* traits)
   root_.status = node.status();
   const Mount mount = mountOf(node);
   crossings_.emplace(node, options);
-  left_out_.emplace(node, options.view);
+  left_out_.emplace(node, traitsOf(mount.type), options.view);
   root_.parts = &own_.emplace(node, mount, traits != nullptr ? *traits : traitsOf(mount.type), options);
   FileHandle handle;
   root_.handle.id = own_->identity->idOf(node, root_.status, "", handle);
@@ -117,6 +117,7 @@ Found Tree::find(const Found& directory, const Bytes& name, Opening opening) con
 
 Found Tree::findIn(const Node& directory, const Bytes& name, Trail trail, Opening opening) const {
   if (!isPlainName(name)) refuse(Outcome::kAbsent);
+  const CephSnapshot::LookUp lookup(own_->cephSnapshot(), "", trail.path);
   // A mount is only located at first: opening it could hang on its server, or set off an automount.
   Node node = openAs(opening, [&](int flags) {
     return directory.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
@@ -226,6 +227,7 @@ Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
     if (top.node && partsOf(top, /*by_name=*/true) == nullptr && point != trail.path)
       return follow(root_.node, trail, id, opening);
   }
+  const CephSnapshot::LookUp lookup(own_->cephSnapshot(), "", trail.path);
   Node node = openAs(opening, [&](int flags) { return openPath(trail.path, flags); });
   if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
   if (node) {

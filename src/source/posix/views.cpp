@@ -35,6 +35,8 @@ struct Instance {
 Instance instanceOf(const Node& root, const Mount& mount) {
   const Traits& traits = traitsOf(mount.type);
   const Status status = root.status(AT_STATX_FORCE_SYNC);
+  if (const std::optional<Time> made = timeOfCephSnapshot(root, traits))
+    return {encode(traits.untagged(status.stx_ino)) + encode(*made)};
   const Bytes top = encode(uint64_t{status.stx_ino}) + encode(timeOf(status.stx_ctime));
   struct statfs about;
   checked(::fstatfs(root.fd(), &about));
@@ -149,7 +151,10 @@ bool lacksPlace(const Node& live, const Node& root, ByteView path) {
     if (errno == EACCES) return false;
     return parent || above.empty() ? isListed(live, path) : lacksPlace(live, root, above);
   }
-  const auto inode = [](const Node& node) { return std::pair(node.status(AT_STATX_DONT_SYNC).stx_ino, node.birth()); };
+  const Traits& traits = traitsOf(mountOf(root).type);
+  const auto inode = [&](const Node& node) {
+    return std::pair(traits.untagged(node.status(AT_STATX_DONT_SYNC).stx_ino), node.birth());
+  };
   // A view that is a copy has inodes of its own.
   if (place.mountId() != root.mountId() || inode(root) != inode(live)) return false;
   return inode(parent) != inode(checked(live.openBeneath(above, O_PATH)));
@@ -208,12 +213,21 @@ std::optional<ViewFacts> probeView(const Volume& volume, const Node& root, const
   if (volume.traits().handles == Traits::kBtrfs) {
     if (std::optional<ViewFacts> facts = probeBtrfs(root, view)) return facts;
   }
-  if (view.path.empty()) return std::nullopt;
   if (!view.instance.empty()) {
     const Bytes now = instanceOf(root, volume.mount()).name;
     const bool comparable = view.machine.empty() || view.machine == hostName();
     if (comparable ? now != view.instance : now.empty()) refuseErrno(ENOENT);
   }
+  if (const std::optional<Time> made = timeOfCephSnapshot(root, volume.traits())) {
+    auto snapshot = std::make_unique<const CephSnapshot>(root, volume.traits(), *made);
+    if (snapshot->isRemoved()) refuseErrno(ENOENT);
+    // Each client learns of it by itself, so what was written from then on may be of no one instant.
+    return ViewFacts{.frozen = true,
+                     .making = {.began = *made, .ended = made, .watched = true},
+                     .names = SnapshotNames{.instance = encode(*made)},
+                     .ceph = std::move(snapshot)};
+  }
+  if (view.path.empty()) return std::nullopt;
   return ViewFacts{.frozen = !view.instance.empty(), .making = {.began = view.made}};
 }
 

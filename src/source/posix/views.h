@@ -3,6 +3,7 @@
 // What can be proved of a view, or of a source that is a snapshot by itself. Calls block, and throw Refusal.
 
 #include "source/identity/identity.h"
+#include "source/posix/ceph_snapshot.h"
 #include "source/versions/versions.h"
 
 namespace sheaf::posix {
@@ -16,8 +17,9 @@ bool isOnOneDevice(const Status& one, const Status& other);
 struct ViewFacts {
   bool frozen = false;  // it shows one instant, and cannot change
   Making making;
-  std::optional<SnapshotNames> names;  // on btrfs, if it is a snapshot
-  Bytes uuid;                          // likewise
+  std::optional<SnapshotNames> names;  // if it is a snapshot of btrfs or CephFS
+  std::unique_ptr<const CephSnapshot> ceph;
+  Bytes uuid;  // on btrfs
 };
 
 // Nothing for a live tree. Refuses with ENOENT if the view's path now shows another snapshot than it did.

@@ -13,7 +13,7 @@ class FrozenVersions : public TimeVersions {
   Trust::Versions trust() const override { return Trust::Versions::kFrozen; }
 
   Version of(const Node& /*node*/, Status& status, Moment moment, std::optional<uint64_t> known) const override {
-    Version version{.number = versionOf(status)};
+    Version version{.number = traits_.known ? numberOf(status) : versionOf(status)};
     if (known != version.number) view_ages_->judge(status, moment.stood_for, version);
     return version;
   }

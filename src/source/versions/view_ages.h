@@ -18,8 +18,11 @@ class ViewAges {
     Duration margin = tickOf(ctime);
     if (S_ISREG(status.stx_mode)) margin += making_.watched ? kLongestLocalWrite : kLongestRemoteWrite;
     version.settled &= age > margin;
-    // btrfs writes a file out page by page while its writers go on. It tells only when the making ended.
+    // btrfs writes a file out page by page while its writers go on. It tells only when the making ended. On CephFS,
+    // each client learns of the snapshot by itself.
     version.written_in_view = making_.ended && age < tickOf(ctime) + (making_.watched ? 0s : kLongestLocalWrite);
+    // There, an mtime that is set to the future becomes the ctime too.
+    version.written_in_view &= !is_of_server_ || age > -kLongestRemoteWrite;
     version.written_near_view = making_.ended && !making_.watched && age < kLongestRemoteWrite;
     // The newest files of a still tree never age by its own stamps. Only a later night's equal status settles them.
     const bool may_be_young = is_of_server_ && S_ISREG(status.stx_mode) && stood_for <= margin;
