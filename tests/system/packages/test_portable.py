@@ -176,6 +176,11 @@ def test_the_script_for_btrfs_runs_on_python_3_6(tree, owned):
     assert lines[1:-1] == ["look .", "look ./n%C3%A9"]
 
 
+def test_the_script_for_cephfs_loads_on_python_3_6(tree):
+    assert "--margin" in run(TOOLS / "python/bin/python3.6", tree / "share/doc/sheaf/examples/cephfs_changes.py",
+                             "--help").stdout
+
+
 def test_the_script_for_storage_scale_runs_on_python_3_6(tree, tmp_path):
     write(tmp_path / "mmapplypolicy", b'#!/bin/sh\necho "1 2 0 -- $1/n%C3%A9" >"$7.list.changed"\n', 0o755)
     lines = list_changes(tree, "storage_scale_changes.py", "/fs", "2026-01-01 00:00:00", PATH=str(tmp_path))
