@@ -10,6 +10,10 @@ namespace {
 // A purse keeps what five ticks use, to last while more is on its way. That is all that can burst.
 constexpr double kRemembered = 0.6;
 constexpr double kReserve = 2;
+// A walker's share of a window that the lead has not heard of yet.
+constexpr auto kFirstShare = static_cast<uint64_t>(4 * WindowShare::kUnit);
+// Reading the counters of hundreds of servers takes at most one part in so many of a walker's time.
+constexpr int kPausePerReading = 10;
 
 }  // namespace
 
@@ -98,7 +102,7 @@ void Throttle::grant(const Credit& credit) {
 
 std::optional<WindowShare> Throttle::shareOf(Meter meter) const {
   if (!shares_) return std::nullopt;
-  return meter < shares_->size() ? (*shares_)[meter] : WindowShare{.holds = !loose_};
+  return meter < shares_->size() ? (*shares_)[meter] : WindowShare{.requests = kFirstShare, .holds = !greedy_};
 }
 
 Window& Throttle::window(Meter meter) {
@@ -109,9 +113,10 @@ Window& Throttle::window(Meter meter) {
   return windows_[meter];
 }
 
-void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares, bool loose) {
+void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares, bool greedy) {
   shares_ = std::move(shares);
-  loose_ = loose;
+  greedy_ = greedy;
+  if (!readsCounters()) counters_.reset();
   for (Meter meter = 0; meter < windows_.size(); ++meter) windows_[meter].setShare(shareOf(meter));
 }
 
@@ -124,11 +129,36 @@ std::vector<Meter> Throttle::laggards() const {
   return found;
 }
 
+void Throttle::readCounters() {
+  const Instant began = now();
+  const std::optional<ClientCounters> before = std::exchange(counters_, read_counters_());
+  const Instant from = std::exchange(counters_read_at_, now());
+  counters_due_at_ = began + std::min<Duration>(kPausePerReading * (counters_read_at_ - began), 1s);
+  if (!before || before->metadata.size() != counters_->metadata.size()) return;
+  const auto note = [&](Meter meter, DelayKind kind, const RoundTrips& old, const RoundTrips& latest) {
+    // An administrator may clear them.
+    if (latest.count > old.count && latest.time >= old.time)
+      window(meter).noteCounted(kind, latest.count - old.count, latest.time - old.time, from, counters_read_at_);
+  };
+  note(kByteMeter, DelayKind::kData, before->data, counters_->data);
+  for (size_t server = 0; server < before->metadata.size(); ++server) {
+    note(meterOfServer(server), DelayKind::kMetadata, before->metadata[server], counters_->metadata[server]);
+    note(meterOfServer(server), DelayKind::kData, before->data, counters_->data);
+  }
+}
+
+// Counters are read as a slice ends, so that no reading has two phases.
+Duration Throttle::untilReport() const {
+  if (!readsCounters()) return kWindowTick;
+  return kWindowTick - (now().time_since_epoch() + shares_->front().clock_us * 1us) % kWindowTick;
+}
+
 std::vector<Delays> Throttle::takeDelays() {
+  if (readsCounters() && now() >= counters_due_at_) readCounters();
   std::vector<Delays> delays;
   delays.reserve(windows_.size());
   for (Window& each : windows_) delays.push_back(each.takeDelays());
-  while (!delays.empty() && delays.back().walkers == 0) delays.pop_back();
+  while (!delays.empty() && delays.back().walkers == 0 && delays.back().slices.empty()) delays.pop_back();
   return delays;
 }
 

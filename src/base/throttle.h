@@ -24,6 +24,16 @@ struct CreditRequest {
   Credit returned;  // not needed after all
 };
 
+// What a mount's client has counted since it began.
+struct RoundTrips {
+  uint64_t count = 0;
+  Duration time{};
+};
+struct ClientCounters {
+  std::vector<RoundTrips> metadata;  // by server
+  RoundTrips data;                   // of all data servers
+};
+
 // How often credit is asked for while it is in use.
 constexpr Duration kCreditTick = 50ms;
 
@@ -50,15 +60,19 @@ class Throttle {
   CreditRequest nextRequest();
   void grant(const Credit& credit);
 
-  // It stays where it is. That of kByteMeter is for large reads from a mount.
+  // It stays where it is. That of kByteMeter is for large reads from a mount. Those of data servers follow the last
+  // metadata server's.
   Window& window(Meter meter);
   // By meter. Without any, as at first, no window holds anything back.
-  // A `loose` one holds nothing back until its share says so.
-  void shareWindows(std::optional<std::vector<WindowShare>> shares, bool loose = false);
-  bool isLoose() const { return loose_; }
+  // If the run is `greedy`, one holds nothing back until its share says so.
+  void shareWindows(std::optional<std::vector<WindowShare>> shares, bool greedy = false);
+  // Where to get the counters of the mount, if the lead asks this process for them.
+  void countBy(std::function<ClientCounters()> read) { read_counters_ = std::move(read); }
   // The servers that lag behind another.
   std::vector<Meter> laggards() const;
   std::vector<Delays> takeDelays();
+  // Until the next call of that.
+  Duration untilReport() const;
 
  private:
   struct Purse {
@@ -72,6 +86,10 @@ class Throttle {
   Purse& purse(Meter meter);
   uint64_t pay(Meter meter, uint64_t least, uint64_t most);
   std::optional<WindowShare> shareOf(Meter meter) const;
+  bool readsCounters() const {
+    return read_counters_ && shares_ && !shares_->empty() && shares_->front().reads_counters;
+  }
+  void readCounters();
   bool isIdle() const;
   bool isNewlyNeeded() const;
 
@@ -80,7 +98,11 @@ class Throttle {
   std::deque<Purse> purses_;
   std::deque<Window> windows_;
   std::optional<std::vector<WindowShare>> shares_;
-  bool loose_ = false;
+  bool greedy_ = false;
+  std::function<ClientCounters()> read_counters_;
+  std::optional<ClientCounters> counters_;
+  Instant counters_read_at_;
+  Instant counters_due_at_;
   Instant next_tick_;
   Signal granted_;
   Signal needed_;

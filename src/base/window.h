@@ -6,33 +6,78 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/blocking.h"
-#include "base/fiber.h"
+#include "base/budget.h"
 
 namespace sheaf {
 
-// What some walkers have seen of one server since they last said so. Times are in microseconds.
-struct Delays {
-  uint64_t epoch = 0;  // of the share under which they were seen
-  uint64_t count = 0;
-  uint64_t sum = 0;
-  uint64_t sum_of_squares = 0;
-  uint64_t network = 0;    // the least round trip of a request that costs the server nothing; 0 if unknown
-  uint32_t walkers = 0;    // that use the server now
-  bool held_back = false;  // one had to wait for its window
+// How often delays are reported, in a run of few jobs. The lead's clock is cut into *slices* of this length.
+constexpr Duration kWindowTick = 20ms;
 
-  // Leaves `walkers` alone. Delays of different epochs don't mix: those of `more` replace the others.
+// A window *swings*: slices make up phases, and in one phase of each pair all walkers use only this part of it.
+constexpr double kNarrowShare = 0.7;
+bool isWidePhase(int64_t phase);
+
+// What has been timed. Each kind of delay is judged by itself.
+enum class DelayKind : uint8_t {
+  kMetadata,  // requests to a metadata server
+  kData,      // requests to data servers
+  kCalls,     // system calls, each of which may make any requests, and waits in this machine's own queues too
+};
+
+// A delay counts as if it were that of one small request. This is the weight of one that moves so many bytes.
+inline double weightOfBytes(uint64_t bytes) { return 1 + static_cast<double>(bytes) / (256 * kKiB); }
+constexpr double kWeightOfACall = 10;
+
+// The answers that came in one slice.
+struct SliceSums {
+  static constexpr double kUnit = 1e3;
+
+  DelayKind kind = DelayKind::kMetadata;
+  int64_t slice = 0;
+  uint64_t count = 0;
+  int64_t log_sum = 0;  // of their microseconds, times kUnit. In a mean of logarithms a stall weighs little.
+};
+
+// What some walkers have seen of one server since they last said so.
+struct Delays {
+  DelayKind own = DelayKind::kMetadata;  // that of the window's requests; other kinds come from a client's counters
+  std::vector<SliceSums> slices;
+  uint64_t busy_us = 0;            // for how long the answered requests held their places, in all
+  uint64_t counters_every_us = 0;  // how often the counters are read
+  uint32_t walkers = 0;            // that use the server now
+  uint32_t held_back = 0;          // those of them that have just had to wait for the window
+
+  void add(const SliceSums& more);
+  // Leaves the numbers of walkers alone.
   void add(const Delays& more);
 };
+
+// No walker waits longer for its turn.
+constexpr Duration kLongestRing = 2s;
 
 // One walker's part of a window.
 struct WindowShare {
   static constexpr double kUnit = 1e6;
 
-  uint64_t epoch = 0;
-  uint64_t requests = kUnit;  // times kUnit. A fraction is the chance of having one more for a turn.
-  uint64_t piece = 1;         // that "one more" is so many requests, which then travel in one packet
-  uint64_t turn_us = 8000;
-  bool holds = true;  // if not, delays are only measured
+  uint64_t requests = kUnit;  // times kUnit
+  // A fraction is a *turn*, in which the walker has one `piece` more: so many requests, which travel in one packet.
+  // Turns go round a ring of `walkers` by their ranks, so the sum in flight is steady.
+  uint64_t piece = 1;
+  uint64_t ring_us = 50'000;
+  uint64_t walkers = 1;
+  uint64_t rank = 0;
+  uint64_t phase_slices = 0;  // with none it does not swing
+  bool holds = true;          // if not, delays are only measured
+  bool reads_counters = false;
+
+  // From the lead to a job, `rank` is the first of so many that the job gives out. Other walkers get `newcomers`.
+  uint64_t ranks = 0;
+  uint64_t newcomers = kUnit;
+  // From a job to its walker: the lead's clock less this machine's steady one.
+  int64_t clock_us = 0;
+
+  // The part of it that holds at this time of the lead's.
+  double swingAt(Duration time) const;
   bool operator==(const WindowShare&) const = default;
 };
 
@@ -41,46 +86,64 @@ class Window {
   // It holds nobody back unless it has a share.
   void setShare(const std::optional<WindowShare>& share);
   bool limited() const { return share_.has_value(); }
-  void noteNetwork(Duration round_trip);
+  void setKind(DelayKind own) { delays_.own = own; }
   Delays takeDelays();
 
-  // Waits until at least one of `wanted` requests may leave, and returns how many.
+  // Waits until at least one of `wanted` requests may leave, and returns how many. Callers are served in order.
   size_t awaitRoom(size_t wanted);
-  bool hasRoom(size_t wanted) const { return !holds() || in_flight_ + wanted <= limit_; }
+  bool hasRoom(size_t wanted) const { return !holds() || counted() + wanted <= limit_; }
   bool holds() const { return share_ && share_->holds; }
   // Whether this one keeps requests waiting, while that one has been used and takes several times as many.
   bool lagsBehind(const Window& other) const;
   void noteSent() { ++in_flight_; }
-  void noteAnswered(Duration delay);
+  // A request has held its place from `sent` until `heard`. The server's part of that was `delay`.
+  void noteAnswered(Instant sent, Instant heard, Duration delay, double weight = 1);
   // For requests that will get no answer.
   void noteLost(size_t count);
+  // What a client's counters say of the requests that were answered between two readings.
+  void noteCounted(DelayKind kind, uint64_t count, Duration sum, Instant from, Instant to);
 
-  // All of that, for a call that waits.
-  template <typename Call>
-  auto run(const Call& call) {
+  // All of that, for a blocking `call` that moves about so many bytes. perform(body) runs it on another thread, where
+  // it is timed, so that this one's lateness is not taken for the server's.
+  template <typename Perform, typename Call>
+  auto run(const Perform& perform, Call& call, uint64_t bytes = 0) {
+    setKind(DelayKind::kCalls);
     awaitRoom(1);
     noteSent();
-    const BlockingCalls::Hold slot(
-        [this, sent = now()](bool is_left) { is_left ? noteLost(1) : noteAnswered(now() - sent); });
-    return call();
+    Duration took{};
+    const BlockingCalls::Hold slot([&, sent = now()](bool is_left) {
+      is_left ? noteLost(1) : noteAnswered(sent, now(), took, kWeightOfACall + weightOfBytes(bytes) - 1);
+    });
+    return perform([&] {
+      const absl::Cleanup time = [&, began = now()] { took = now() - began; };
+      call();
+    });
   }
 
  private:
-  void drawTurn();
+  static constexpr size_t kMostOverdue = 32;
+
+  size_t counted() const { return in_flight_ - std::min(overdue_, kMostOverdue); }
+  Duration leadsTime(Instant time) const { return time.time_since_epoch() + share_->clock_us * 1us; }
+  void findOverdue(Instant time);
+  void takeTurn(Instant time);
+  void note(DelayKind kind, uint64_t count, double microseconds, Instant time);
 
   std::optional<WindowShare> share_;
   size_t in_flight_ = 0;
-  size_t limit_ = 0;  // in this turn
+  size_t overdue_ = 0;  // of those; they seem to hang, and make way for others
+  size_t limit_ = 0;    // until `turn_ends_`
   Instant turn_ends_;
-  bool next_turn_won_ = false;
+  size_t waiting_ = 0;
   Instant used_at_;
   Instant held_at_;
-  Instant counted_from_;  // when the lead will know that this process uses the server
+  // The last two looks for overdue requests, and how many of those that left between them are still out.
+  Instant last_look_;
+  Instant look_before_;
+  size_t aging_ = 0;
   Delays delays_;
+  Budget queue_{1};
   Signal freed_;
 };
-
-// How often delays are reported, in a run of few jobs.
-constexpr Duration kWindowTick = 25ms;
 
 }  // namespace sheaf

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/run_clock.h"
+
 namespace sheaf {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr double kSavedSeconds = 0.3;
 // Far above any real rate, and far below an overflow.
 constexpr double kMostSaved = 1e15;
 constexpr Duration kScarcityMemory = 1s;
+constexpr Duration kClockPeriod = 2s;
+constexpr uint64_t kLots = 1024;
 
 void payRound(Meter meter, uint64_t& pool, const std::vector<Account*>& accounts) {
   for (Account* account : accounts) {
@@ -73,12 +77,42 @@ void CreditRelay::grant(const Credit& credit) {
 }
 
 void CreditRelay::hear(Walker& walker, std::vector<Delays> delays) {
-  if (walker.delays.empty()) walker.notify();
+  if (!std::ranges::equal(walker.delays, delays, {}, &Delays::walkers, &Delays::walkers)) walker.notify();
   delays_.hear(walker.delays, std::move(delays));
   asked_signal_.notifyAll();
 }
 
-void CreditRelay::shareWindows(std::vector<WindowShare> windows) {
+std::vector<WindowShare> CreditRelay::windowsOf(const Walker& walker) const {
+  const auto before = std::ranges::subrange(walkers_.begin(), std::ranges::find(walkers_, &walker));
+  const auto isAtWork = [](const Walker* each) { return std::ranges::any_of(each->delays, &Delays::walkers); };
+  const bool is_first = isAtWork(&walker) && std::ranges::none_of(before, isAtWork);
+  std::vector<WindowShare> shares = windows_;
+  for (Meter meter = 0; meter < shares.size(); ++meter) {
+    WindowShare& share = shares[meter];
+    share.clock_us = std::ranges::max(clock_offsets_) / 1us;
+    share.reads_counters &= is_first;
+    const auto uses = [&](const Walker* each) {
+      return meter < each->delays.size() && each->delays[meter].walkers > 0;
+    };
+    const auto place = static_cast<uint64_t>(std::ranges::count_if(before, uses));
+    share.rank += place;
+    if (uses(&walker) && place < share.ranks) continue;
+    // The window was shared out without this walker, and a thousand others may be starting too.
+    share.requests = share.newcomers;
+    share.piece = 1;
+    share.rank = walker.lot % kLots;
+    share.walkers = kLots;
+  }
+  return shares;
+}
+
+void CreditRelay::shareWindows(std::vector<WindowShare> windows, Time time) {
+  const Duration offset = between({}, time) - now().time_since_epoch();
+  if (now() >= period_ends_) {
+    clock_offsets_ = {clock_offsets_.back(), offset};
+    period_ends_ = now() + kClockPeriod;
+  }
+  clock_offsets_.back() = std::max(clock_offsets_.back(), offset);
   if (windows.empty() || windows == windows_) return;
   windows_ = std::move(windows);
   for (const Walker* walker : walkers_) {

@@ -29,8 +29,9 @@ class CreditRelay {
  public:
   struct Walker {
     Account account;
-    std::vector<Delays> delays;    // the last that it told of
-    std::function<void()> notify;  // of new limits, credit or windows
+    std::vector<Delays> delays;     // the last that it told of
+    std::function<void()> notify;   // of new limits, credit or windows
+    uint64_t lot = randomNumber();  // its place in a ring that has no rank for it yet
   };
 
   // `asked` is notified when hasNews() becomes true.
@@ -49,8 +50,9 @@ class CreditRelay {
 
   void hear(Walker& walker, std::vector<Delays> delays);
   DelaySums& delays() { return delays_; }
-  const std::vector<WindowShare>& windows() const { return windows_; }
-  void shareWindows(std::vector<WindowShare> windows);
+  std::vector<WindowShare> windowsOf(const Walker& walker) const;
+  // With each of the lead's orders. `time` is the run's, as the lead sent that.
+  void shareWindows(std::vector<WindowShare> windows, Time time);
   // For a walker that has ended.
   void forget(Walker& walker);
 
@@ -62,6 +64,9 @@ class CreditRelay {
   bool asked_ = false;
   DelaySums delays_;
   std::vector<WindowShare> windows_;
+  // The lead's clock less this machine's, by the quickest order of the last period and of the present one.
+  std::array<Duration, 2> clock_offsets_{Duration::min(), Duration::min()};
+  Instant period_ends_;
 };
 
 // The lead's credit.

@@ -13,6 +13,14 @@ constexpr Duration kMostClosingTime = 20min;
 // Or sooner, if there is much to merge and audit. That takes less than half as long as the walk did.
 constexpr Duration kClosingTimeOfAFile = 2us;
 
+// Nobody knows all that a night has left to do. So whatever is expected, it pushes harder once these parts of its
+// window have passed. The first two steps cost users little, and win back nearly all of the speed.
+constexpr std::array kLatestSteps{std::pair(0.2, Pace::kBrisk), std::pair(0.35, Pace::kHard),
+                                  std::pair(0.8, Pace::kGreedy)};
+// A run is late if it is expected to need more than this part of the time that it has left.
+constexpr double kSafeShare = 0.75;
+constexpr int kTrialsInWindow = 20;
+
 Deadline openDeadline(Workspace& workspace, const std::string& key, const Ledger::Value& value) {
   Deadline deadline;
   tolerate(Fault::kDamaged, [&] { deadline = openRecord<Deadline>(workspace, key, value).record; });
@@ -32,6 +40,25 @@ WindDown Deadline::windDown(Time time, uint64_t files) const {
   // Names get the first part of that time, and merging and sealing the rest.
   if (left <= closing - closing / 3) return WindDown::kAtOnce;
   return left <= closing ? WindDown::kBegun : WindDown::kNone;
+}
+
+Pace Deadline::paceAt(Time time) const {
+  if (closes_at_once) return Pace::kGreedy;
+  if (!window) return Pace::kUsual;
+  Pace pace = haste;
+  for (const auto& [share, due] : kLatestSteps) {
+    if (between(window->begin, time) >= share * between(window->begin, window->end)) pace = std::max(pace, due);
+  }
+  return pace;
+}
+
+Duration Deadline::hurryIfLate(Time time, Duration left) {
+  const Pace pace = paceAt(time);
+  if (!window || pace == Pace::kGreedy) return {};
+  // The last step is hard on users, and gains little. So it is only for a run that would not end at all.
+  if (left <= (pace == Pace::kHard ? 0.9 : kSafeShare) * between(time, window->end)) return {};
+  haste = static_cast<Pace>(static_cast<uint8_t>(pace) + 1);
+  return between(window->begin, window->end) / kTrialsInWindow;
 }
 
 Duration Deadline::idleTime(Time time, Time own) const {

@@ -4,6 +4,7 @@
 // no other run.
 
 #include "engine/run.h"
+#include "engine/window_control.h"
 
 namespace sheaf {
 
@@ -19,9 +20,15 @@ struct Deadline {
   bool closes_at_once = false;
   // How long a silent server is waited for, unless that is as the run began. Zero is for a night without an end.
   std::optional<uint64_t> patience_ms;
+  // As the driver has found it necessary, by the end that it expects.
+  Pace haste = Pace::kUsual;
 
   // What a run that has saved so many files should do at `time`.
   WindDown windDown(Time time, uint64_t files) const;
+  // How hard it must push at `time`, so that sparing users does not make it miss its end.
+  Pace paceAt(Time time) const;
+  // Raises `haste` by a step, if a run that has so much `left` to do is late. Returns for how long to try that step.
+  Duration hurryIfLate(Time time, Duration left);
   // The run's clock stands still while no job works, and the night does not. With no driver to ask, a machine's `own`
   // time tells for how long, if it lies inside the window.
   Duration idleTime(Time time, Time own) const;

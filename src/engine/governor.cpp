@@ -2,8 +2,25 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace sheaf {
+namespace {
+
+// For each meter: how many of a lane's walkers use its window, and are held back.
+std::vector<Delays> usersOf(const Membership& jobs, std::vector<Delays> JobStatus::* lane, size_t meters) {
+  std::vector<Delays> users(meters);
+  for (const Member* member : jobs.members()) {
+    const std::vector<Delays>& delays = member->status.*lane;
+    for (Meter meter = 0; meter < delays.size(); ++meter) {
+      users[meter].walkers += delays[meter].walkers;
+      users[meter].held_back += delays[meter].held_back;
+    }
+  }
+  return users;
+}
+
+}  // namespace
 
 void Governor::run() {
   race({[this] {
@@ -56,7 +73,9 @@ bool Governor::holdsBack(Lane lane) const {
 }
 
 bool Governor::isSaturated(Lane lane) const {
-  const auto servers = std::views::iota(Meter{0}, windows_.size()) | std::views::drop(meterOfServer(0));
+  auto servers = std::views::iota(Meter{0}, windows_.size()) | std::views::filter([this](Meter meter) {
+                   return meter != kByteMeter && windows_[meter].isOfMetadata();
+                 });
   return credit_.exhausted(lane) ||
          (!servers.empty() && std::ranges::all_of(servers, [&](Meter meter) { return isCongested(meter, lane); }));
 }
@@ -77,31 +96,38 @@ void Governor::dealCredit() {
 }
 
 void Governor::shareWindows() {
-  const auto countWalkers = [this](std::vector<Delays> JobStatus::* lane) {
-    std::vector<size_t> walkers(windows_.size());
-    for (const Member* member : jobs_.members()) {
-      const std::vector<Delays>& delays = member->status.*lane;
-      for (Meter meter = 0; meter < delays.size(); ++meter) walkers[meter] += delays[meter].walkers;
-    }
-    return walkers;
-  };
-  const std::vector<size_t> walkers = countWalkers(&JobStatus::delays);
-  const std::vector<size_t> errand_walkers = countWalkers(&JobStatus::errand_delays);
-  const uint64_t cap = limits_ && credit_.scarce(Lane::kErrands) ? limits_->operations_per_second : 0;
+  const std::vector<Delays> stage = usersOf(jobs_, &JobStatus::delays, windows_.size());
+  const std::vector<Delays> errands = usersOf(jobs_, &JobStatus::errand_delays, windows_.size());
+  size_t all = 0;
+  for (const Member* member : jobs_.members()) all += member->status.walkers;
+  const Limits limits = limits_.value_or(Limits{});
+  const Duration time = between({}, jobs_.time());
   std::vector<WindowShare> shares;
   std::vector<WindowShare> errand_shares;
   for (Meter meter = 0; meter < windows_.size(); ++meter) {
     WindowControl& window = windows_[meter];
-    window.tick(!limits_ || limits_->greedy, meter == kByteMeter ? 0 : cap);
-    splits_[meter].tick(window.share(1), walkers[meter], errand_walkers[meter] > 0);
-    shares.push_back(splits_[meter].ofStage(window.share(walkers[meter])));
-    errand_shares.push_back(splits_[meter].ofErrands(window.share(errand_walkers[meter])));
+    if (limits.greed == Greed::kUsual && window.congested()) hastiest_ = std::max(hastiest_, haste_);
+    window.tick({.pace = paceOf(limits, haste_),
+                 .time = time,
+                 .lag = 2 * (windowTick(jobs_.members().size()) + kWindowTick),
+                 .most_rate = meter != kByteMeter && credit_.scarce(Lane::kErrands) ? limits.operations_per_second : 0,
+                 .walkers = stage[meter].walkers + errands[meter].walkers,
+                 .held_back = stage[meter].held_back + errands[meter].held_back});
+    splits_[meter].tick(window.share(1, 1), time, stage[meter].walkers, errands[meter].walkers > 0);
+    shares.push_back(splits_[meter].ofStage(window.share(stage[meter].walkers, all)));
+    errand_shares.push_back(splits_[meter].ofErrands(window.share(errands[meter].walkers, all)));
   }
+  // One walker of each machine reads its counters.
+  std::set<uint64_t> machines;
   for (Member* member : jobs_.members()) {
-    const auto tell = [member](const auto& delays, const auto& due, auto& told, auto& order) {
-      if (told == due || std::ranges::none_of(delays, &Delays::walkers)) return;
+    const auto tell = [&](const std::vector<Delays>& delays, std::vector<WindowShare>& due, auto& told, auto& order) {
+      const bool is_user = std::ranges::any_of(delays, &Delays::walkers);
+      due.front().reads_counters = is_user && machines.insert(member->status.machine).second;
+      for (Meter meter = 0; meter < due.size(); ++meter)
+        due[meter].rank += std::exchange(due[meter].ranks, meter < delays.size() ? delays[meter].walkers : 0);
+      if (told == due) return;
       order = told = due;
-      member->post();
+      if (is_user) member->post();
     };
     tell(member->status.delays, shares, member->windows, member->order.windows);
     tell(member->status.errand_delays, errand_shares, member->errand_windows, member->order.errand_windows);

@@ -14,6 +14,10 @@ class Governor {
   // Never ends.
   void run();
   void limit(const Limits& limits);
+  // For a deadline.
+  void hurry(Pace haste) { haste_ = haste; }
+  // The hardest pace that a deadline has asked for while a window held the run back.
+  Pace hastiest() const { return hastiest_; }
   // After each of its messages.
   void hear(Member& member);
   // Whether the lane's jobs have lately had to wait for a cap or a server, so that more of them would not help.
@@ -28,6 +32,8 @@ class Governor {
 
   const Membership& jobs_;
   std::optional<Limits> limits_;  // once they have been read
+  Pace haste_ = Pace::kUsual;
+  Pace hastiest_ = Pace::kUsual;
   CreditIssuer credit_;
   std::vector<WindowControl> windows_;  // by meter
   std::vector<WindowSplit> splits_;     // likewise

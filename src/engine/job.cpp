@@ -176,10 +176,10 @@ class Job::State {
       for (const Notice& notice : order.notices) host_.notify(notice);
       if (order.limits) credit_.limit(*order.limits);
       credit_.grant(order.credit);
-      credit_.shareWindows(std::move(order.windows));
+      credit_.shareWindows(std::move(order.windows), order.time);
       if (order.limits) errand_credit_.limit(*order.limits);
       errand_credit_.grant(order.errand_credit);
-      errand_credit_.shareWindows(std::move(order.errand_windows));
+      errand_credit_.shareWindows(std::move(order.errand_windows), order.time);
       jobs_ = order.jobs;
       clock_.hear(order.time, order.is_true_time);
       reachability_.outages().obey(order.outages);

@@ -23,15 +23,20 @@ void holdToLimits(Throttle& throttle, const Limits& limits) {
           }
         },
         [&] {
-          if (limits.greedy) Signal().wait();
-          for (;; sleepFor(kWindowTick)) {
-            const std::vector<Delays> delays = throttle.takeDelays();
+          if (limits.greed == Greed::kGreedy) Signal().wait();
+          for (;; sleepFor(throttle.untilReport())) {
+            std::vector<Delays> delays = throttle.takeDelays();
             windows.resize(std::max(windows.size(), delays.size()));
+            delays.resize(windows.size());
             std::vector<WindowShare> shares;
             for (Meter meter = 0; meter < windows.size(); ++meter) {
-              if (meter < delays.size()) windows[meter].hear(delays[meter]);
-              windows[meter].tick(/*greedy=*/false, 0);
-              shares.push_back(windows[meter].share(1));
+              windows[meter].hear(delays[meter]);
+              windows[meter].tick({.pace = paceOf(limits),
+                                   .time = now().time_since_epoch(),
+                                   .walkers = delays[meter].walkers,
+                                   .held_back = delays[meter].held_back});
+              shares.push_back(windows[meter].share(1, 1));
+              shares.back().reads_counters = true;
             }
             throttle.shareWindows(std::move(shares));
           }

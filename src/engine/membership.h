@@ -75,6 +75,8 @@ class Membership {
   // Never ends.
   void serve();
   const std::list<Member*>& members() const { return members_; }
+  // The run's, as the jobs are told it.
+  Time time() const { return clock_.read(); }
   // Those that may be given work. Impaired ones may if none is healthy, and those that back off if they are most.
   std::vector<Member*> available() const;
   // Whether `job` is slow, and another is not. As the lead it would hold all up at every steal, and between stages.

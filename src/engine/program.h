@@ -69,15 +69,23 @@ struct Services {
 // How near a run's deadline is. A program may use that to end early, with what it has.
 enum class WindDown : uint8_t { kNone, kBegun, kAtOnce };
 
+// What a run leaves to the filesystem's other users (journal/the-swinging-window.md).
+enum class Greed : uint8_t {
+  // --no-greedy: users of servers that answer in well under a millisecond are spared too, and no deadline makes it
+  // push.
+  // That costs up to a third of the speed there, so it is for sites where users matter more than the run's length.
+  kNone,
+  // --greedy: it gains up to a third of the speed, but users wait tens of times as long. It is for an empty filesystem.
+  kGreedy,
+  kUsual,
+};
+
 // What holds a whole run back. 0 is no cap.
 struct Limits {
   uint64_t operations_per_second = 0;  // to each metadata server
   uint64_t bytes_per_second = 0;
   WindDown wind_down = WindDown::kNone;
-  // The loose windows. With the tight ones, users of a busy server near the walkers wait about twice as long as without
-  // a run, and not 10 ms. They are off by default, since over an uneven network they have made a run 6 times slower.
-  // Turn them on (--no-greedy) where users matter more than the run's length: journal/windows.md.
-  bool greedy = true;
+  Greed greed = Greed::kUsual;
 
   bool capped() const { return operations_per_second > 0 || bytes_per_second > 0; }
   bool operator==(const Limits&) const = default;

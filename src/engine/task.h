@@ -33,6 +33,8 @@ using Counters = std::map<std::string, uint64_t, std::less<>>;
 
 // How many leads the run has had, up to the one that planned this stage.
 constexpr std::string_view kLeadsCounter = "leads";
+// By how many steps it has had to push harder for its deadline (engine/deadline.h).
+constexpr std::string_view kHasteCounter = "haste";
 
 void addCounters(Counters& sum, const Counters& more);
 void addTables(Tables& sum, const Tables& more);

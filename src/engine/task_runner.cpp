@@ -84,7 +84,7 @@ void TaskRunner::obey(WalkerOrder order) {
   if (Throttle* throttle = output_.worker().throttle()) {
     throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);
     throttle->grant(order.credit);
-    throttle->shareWindows(std::move(order.windows), /*loose=*/order.limits.greedy);
+    throttle->shareWindows(std::move(order.windows), order.limits.greed == Greed::kGreedy);
   }
   changed_.notifyAll();
   output_.filled().notifyAll();
@@ -114,7 +114,7 @@ void TaskRunner::askForCredit() {
 void TaskRunner::reportDelays() {
   Throttle* throttle = output_.worker().throttle();
   if (throttle == nullptr) return Signal().wait();
-  for (bool was_using = true;; sleepFor(kWindowTick)) {
+  for (bool was_using = true;; sleepFor(throttle->untilReport())) {
     std::vector<Delays> delays = throttle->takeDelays();
     const bool is_using = !delays.empty();
     if (is_using || was_using) daemon_.send({.delays = std::move(delays)});

@@ -51,6 +51,7 @@ Duration Terms::aheadOfStore(const Deadline::Window& window) {
 void Terms::watch() {
   while (true) {
     sleepFor(deadline_.window ? kDeadlineTick : kLeadRenewal);
+    governor_.hurry(deadline_.paceAt(later(time_, now() - time_at_)));
     if (dueWindDown() > wind_down_) govern();
   }
 }

@@ -15,7 +15,7 @@ class Terms {
 
   // Whether they have changed since the last call.
   bool read();
-  // Orders the winding down when that is due. Never ends.
+  // Orders a harder pace, and the winding down, when those are due. Never ends.
   void watch();
   // For as long as the night seems over. The jobs leave unless a command soon brings a new deadline.
   void awaitDriver() const;

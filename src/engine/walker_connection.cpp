@@ -110,7 +110,7 @@ void WalkerConnection::sendOrders(FrameStream& frames) {
       wake_.await([this] { return order_due_; });
       order_due_ = false;
       order_.limits = state_.credit.limits();
-      order_.windows = state_.credit.windows();
+      order_.windows = state_.credit.windowsOf(credit_);
       order_.outages = told_of_outages_ = state_.reachability.outages().summary();
       order_.credit = std::exchange(credit_.account.granted, {});
       frames.send(encode(std::exchange(order_, {.share = order_.share})));

@@ -1,179 +1,346 @@
 #include "engine/window_control.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kLeastSamples = 32;
+double knob(const char* name, double usual) {
+  const char* given = std::getenv(name);
+  return given != nullptr ? std::atof(given) : usual;
+}
+
+// By pace: the elasticity to aim for, and the *floor*, a delay that nobody notices. Shorter ones count as that.
+struct Manner {
+  double aim;
+  double floor;
+};
+const std::array<Manner, 5> kManners{
+    {{0.22, 0.1e-3}, {knob("K_AIM", 0.22), knob("K_FLOOR", 1) * 1e-3}, {0.5, 2e-3}, {0.8, 4e-3}, {1, 0}}};
+// Reads differ in size, and calls wait for this machine too. So their delays rise long before a server is full.
+constexpr double kLeastAimOfUnevenWork = 0.5;
+
 constexpr double kLeastWindow = 2;
 constexpr double kLargestWindow = 1e7;
-// The mean wait that the run may add: a share of the time of service, but at least what nobody notices.
-constexpr double kAllowedShare = 0.3;
-constexpr double kAllowedSeconds = 400e-6;
-// A window goes to the walkers in about so many pieces. Smaller ones would make each request a packet of its own.
-constexpr double kPieces = 6;
-constexpr double kLargestPiece = 32;
-// Probes go by the wall clock, so that separate runs hold back together.
-constexpr int64_t kProbeSeconds = 5;
-constexpr int kProbeDecisions = 3;
-constexpr double kProbeShare = 0.25;
-constexpr double kSuspectRise = 1.5;
-constexpr double kMostUnusedWindow = 12;
-constexpr double kMostJitter = 3;  // in round trips
-constexpr double kJitterMemory = 0.7;
-constexpr int kStrangeDecisions = 3;
-constexpr double kStandardErrors = 3;
-constexpr double kRoundTripsInTurn = 8;
+// Walkers that hold shares without using them would one day all use them at once.
+constexpr double kMostUnusedWindow = 8;
 // A cap is spread evenly by a window that only just lets it through.
-constexpr double kWindowOverCap = 1.2;
+constexpr double kWindowOverCap = 1.3;
+
+// The *ceiling* is this wait beyond twice the least delay. It holds at any pace, and also if the swing shows nothing.
+constexpr double kCeilingSeconds = 10e-3;
+// So few requests make no queue worth the name.
+constexpr double kLeastWindowAtCeiling = 32;
+constexpr double kMostStepAtCeiling = 1.15;
+// In a second.
+constexpr double kRiseOfLeast = 1.1;
+
+// A delay is too long at this factor over the usual one. That must last some ticks, or it was a stall.
+constexpr double kTooLong = 1.3;
+constexpr int kLastingTicks = 3;
+constexpr int kCuttingTicks = 7;
+constexpr double kQuickGrowth = 1.3;
+constexpr double kHardestBrake = 0.4;
+
+constexpr double kLeastAnswersInATick = 8;
+constexpr double kLeastAnswersInAPhase = 16;
+constexpr Duration kLongestReading = 200ms;
+constexpr Duration kCountersLast = 2s;
 constexpr Duration kCongestionMemory = 2s;
 
-int64_t probePeriod() { return wallClock().seconds / kProbeSeconds; }
+constexpr int64_t kLeastPhaseSlices = 8;
+constexpr int64_t kMostPhaseSlices = 1024;
+constexpr double kRoundTripsInPhase = 4;
+constexpr double kRoundTripsInTurn = 8;
+// A window goes to the walkers in about so many pieces. Smaller ones would make each request a packet of its own.
+const double kPieces = knob("K_PIECES", 8);
+constexpr double kLargestPiece = 32;
 
-// The mean wait that a loose window allows beyond a quarter of the base delay, or twice the network's.
-constexpr double kLooseSeconds = 10e-3;
-// So few requests make no queue worth the name.
-constexpr double kLeastLooseWindow = 32;
-constexpr double kMostLooseGrowth = 1.15;
-// In a second. A base that is too high would never show, since the run fills the queue up to it.
-constexpr double kBaseMemory = 0.9;
-
-WindowShare shareOf(double window, size_t walkers, double round_trip, uint64_t epoch) {
-  const double each = window / static_cast<double>(std::max<size_t>(walkers, 1));
-  return {.epoch = epoch,
-          .requests = static_cast<uint64_t>(each * WindowShare::kUnit),
-          .piece = static_cast<uint64_t>(std::clamp(window / kPieces, 1.0, kLargestPiece)),
-          .turn_us = static_cast<uint64_t>(std::clamp(kRoundTripsInTurn * round_trip, 1e-3, 0.2) * 1e6)};
-}
+constexpr std::array kAllKinds{DelayKind::kMetadata, DelayKind::kData, DelayKind::kCalls};
+size_t indexOf(DelayKind kind) { return static_cast<size_t>(kind); }
+double swing() { return -std::log(kNarrowShare); }
+void smooth(double& mean, double value, double steps) { mean += (value - mean) / steps; }
 
 }  // namespace
 
-void LooseWindow::hear(const Delays& delays) {
-  if (delays.epoch == heard_.epoch) heard_.add(delays);
+Pace paceOf(const Limits& limits, Pace haste) {
+  return limits.greed == Greed::kUsual ? haste : limits.greed == Greed::kGreedy ? Pace::kGreedy : Pace::kGentle;
 }
 
-void LooseWindow::tick() {
-  if (heard_.count < kLeastSamples) return;
-  const Delays heard = std::exchange(heard_, {.network = heard_.network});
-  const double seconds = std::max(toSeconds(now() - std::exchange(decided_at_, now())), 1e-3);
-  const double delay = std::max(static_cast<double>(heard.sum) / static_cast<double>(heard.count), 1.0) / 1e6;
-  const double network = static_cast<double>(heard.network) / 1e6;
-  base_ = window_ == kLeastLooseWindow ? delay : std::min(base_ * std::pow(kBaseMemory, seconds), delay);
-  const double aim = std::max(1.25 * base_, 3 * network) + kLooseSeconds;
-  if (!window_ && delay < 2 * aim) return;
-  if (heard.held_back && delay > aim / 2) congested_until_ = now() + kCongestionMemory;
-  // By Little's law. Unlike the delay, the rate is right while an old queue drains.
-  const double fitting = static_cast<double>(heard.count) / seconds * aim;
-  double window = window_.value_or(fitting);
-  if (delay > aim) {
-    window = std::min(window, std::max(fitting, window * std::max(aim / delay, 1 / kMostLooseGrowth)));
-  } else if (heard.held_back) {
-    window *= std::min(std::sqrt(aim / delay), kMostLooseGrowth);
+double WindowControl::Sums::mean() const { return std::exp(log_sum / count / SliceSums::kUnit) / 1e6; }
+
+void WindowControl::hear(const Delays& delays) {
+  if (delays.walkers > 0) own_ = delays.own;
+  is_used_ |= delays.walkers > 0;
+  busy_ += static_cast<double>(delays.busy_us) / 1e6;
+  if (delays.counters_every_us > 0)
+    counters_every_ += (static_cast<int64_t>(delays.counters_every_us) * 1us - counters_every_) / 16;
+  for (const SliceSums& each : delays.slices) {
+    const Sums sums{static_cast<double>(each.count), static_cast<double>(each.log_sum)};
+    dials_.at(indexOf(each.kind)).fresh.add(sums);
+    const int64_t phase = each.slice / phase_slices_;
+    // The start of a phase still has the queue of the one before.
+    if (phase / 2 >= first_open_pair_ && each.slice % phase_slices_ >= phase_slices_ / 4)
+      pairs_[phase / 2].sums.at(indexOf(each.kind))[isWidePhase(phase) ? 1 : 0].add(sums);
   }
-  window_ = std::clamp(window, kLeastLooseWindow, kLargestWindow);
 }
 
-WindowShare LooseWindow::share(size_t walkers) const {
-  return window_ ? shareOf(*window_, walkers, (base_ + kLooseSeconds) / 2, 0) : WindowShare{.holds = false};
+// A call's time includes this machine's own queues, which hurt no user. So it steers only where no counters move.
+bool WindowControl::steers(DelayKind kind) const {
+  if (own_ != DelayKind::kCalls) return kind == own_;
+  if (kind == DelayKind::kCalls) return !steers(DelayKind::kMetadata) && !steers(DelayKind::kData);
+  const Dial& dial = dials_.at(indexOf(kind));
+  return dial.delay > 0 && dials_[indexOf(own_)].read_at - dial.read_at < kCountersLast + 2 * counters_every_;
 }
 
-void TightWindow::hear(const Delays& delays) {
-  // Before its first share a walker has no epoch.
-  if (delays.epoch == heard_.epoch) heard_.add(delays);
+double WindowControl::floor() const { return kManners.at(static_cast<size_t>(terms_.pace)).floor; }
+
+double WindowControl::aim(DelayKind kind) const {
+  const double aim = kManners.at(static_cast<size_t>(terms_.pace)).aim;
+  return kind == DelayKind::kMetadata ? aim : std::max(aim, kLeastAimOfUnevenWork);
 }
 
-void TightWindow::tick(uint64_t most_rate) {
-  if (heard_.count < kLeastSamples) return;
-  const Delays heard = std::exchange(heard_, {.epoch = heard_.epoch, .network = heard_.network});
-  const auto count = static_cast<double>(heard.count);
-  const double mean = static_cast<double>(heard.sum) / count;
-  const double variance = std::max(static_cast<double>(heard.sum_of_squares) / count - mean * mean, 0.0);
-  const Estimate delay{std::max(mean, 1.0) / 1e6, std::sqrt(variance / count) / 1e6, std::sqrt(variance) / 1e6};
-  // Walkers that are short of CPU hold their shares without using them, and would one day all use them at once.
-  const double in_flight = static_cast<double>(heard.sum) / 1e6 / std::max(toSeconds(now() - decided_at_), 1e-3);
-  decided_at_ = now();
-  probes_left_ > 0 ? probe(delay) : adjust(delay, heard.held_back && window_ < kMostUnusedWindow * in_flight);
-  if (most_rate > 0) window_ = std::min(window_, kWindowOverCap * static_cast<double>(most_rate) * quiet_.mean);
+bool WindowControl::mayGrow() const {
+  const double used = std::max(in_flight_, rate_ * floor()) * static_cast<double>(terms_.walkers);
+  return terms_.held_back > 0 && window_ * static_cast<double>(terms_.held_back) < kMostUnusedWindow * used;
+}
+
+// Whether there is news of a kind that steers.
+bool WindowControl::readDials() {
+  bool has_news = false;
+  for (const DelayKind kind : kAllKinds) {
+    Dial& dial = dials_.at(indexOf(kind));
+    const Duration span = now() - dial.read_at;
+    if (dial.fresh.count < (span < kLongestReading ? kLeastAnswersInATick : 1)) continue;
+    const Sums fresh = std::exchange(dial.fresh, {});
+    const double seconds = std::clamp(toSeconds(span), 1e-3, 1.0);
+    if (kind == own_) {
+      smooth(held_for_, busy_ / fresh.count, dial.delay > 0 ? 8 : 1);
+      smooth(rate_, fresh.count / seconds, 2);
+      smooth(in_flight_, std::exchange(busy_, 0) / seconds, 2);
+    }
+    dial.read_at = now();
+    const double before = std::exchange(dial.delay, fresh.mean());
+    if (before > 0) smooth(dial.spread, std::min(std::abs(std::log(dial.delay / before)), 1.0), 80);
+    // A least that is too high would never show while the run fills the queue up to it.
+    if (terms_.held_back == 0 && !is_open_) dial.least *= std::pow(kRiseOfLeast, seconds);
+    dial.least = before > 0 ? std::min(dial.least, dial.delay) : dial.delay;
+    if (dial.usual == 0) dial.usual = std::max(dial.delay, floor());
+    has_news |= steers(kind);
+  }
+  return has_news;
+}
+
+void WindowControl::keepUnderCeiling() {
+  double height = 0;
+  for (const DelayKind kind : kAllKinds) {
+    Dial& dial = dials_.at(indexOf(kind));
+    if (kind != own_ && !steers(kind)) continue;
+    const double ceiling = 2 * dial.least + kCeilingSeconds;
+    if (dial.delay > ceiling && window_ <= kLeastWindowAtCeiling && !is_open_) dial.least = dial.delay / 2;
+    height = std::max(height, dial.delay / ceiling);
+  }
+  if (is_open_ && height < 2) return;
+  // By Little's law. Unlike the delay, this is right while an old queue drains.
+  const double fitting = std::max(in_flight_ / height, kLeastWindowAtCeiling);
+  if (std::exchange(is_open_, false)) window_ = fitting;
+  if (height > 0.5 && terms_.held_back > 0) congested_until_ = now() + kCongestionMemory;
+  if (height > 1) {
+    window_ = std::min(window_, std::max(fitting, window_ / std::min(height, kMostStepAtCeiling)));
+  } else if (terms_.pace == Pace::kGreedy && terms_.held_back > 0) {
+    window_ *= std::min(1 / std::sqrt(height), kMostStepAtCeiling);
+  }
+}
+
+void WindowControl::start() {
+  double rise = 0;
+  for (const DelayKind kind : kAllKinds) {
+    Dial& dial = dials_.at(indexOf(kind));
+    if (!steers(kind) || dial.delay == 0) continue;
+    // The first calls are unlike the rest, so the least is soon forgotten.
+    dial.usual = std::min(dial.usual * (terms_.held_back > 0 ? 1.02 : 1.15), std::max(dial.delay, floor()));
+    rise = std::max(rise, dial.delay / dial.usual);
+  }
+  late_ = rise > kTooLong ? late_ + 1 : 0;
+  // What it does shows only some ticks and a round trip later.
+  const double tick = toSeconds(kWindowTick);
+  if (late_ == 0 && mayGrow()) window_ *= std::pow(kQuickGrowth, tick / (tick + held_for_));
+  if (late_ < kLastingTicks) return;
+  late_ = 0;
+  starting_ = false;
+  window_ *= std::clamp(1 / rise, kHardestBrake, kNarrowShare);
+  for (Dial& dial : dials_) dial.usual = std::max(dial.delay, floor());
+}
+
+// For a surge of users, which cannot wait for the swing.
+void WindowControl::brake() {
+  double excess = 0;
+  double longest = 0;
+  for (const DelayKind kind : kAllKinds) {
+    Dial& dial = dials_.at(indexOf(kind));
+    if (!steers(kind) || dial.delay == 0) continue;
+    const double rise = std::log(std::max(dial.delay, floor()) / dial.usual);
+    excess = std::max(excess, rise - std::max(std::log(kTooLong), 3 * dial.spread));
+    longest = std::max(longest, dial.delay);
+    dial.usual *= std::exp(std::clamp(rise, -0.7, 0.7) / (late_ < kLastingTicks + kCuttingTicks ? 40 : 8));
+  }
+  brake_ = std::max(std::exp(-2 * excess), kHardestBrake);
+  late_ = excess > 0 ? late_ + 1 : 0;
+  // What lasts is taken into the window, but only once. If that does not help, the server itself has become slower.
+  if (late_ >= kLastingTicks && late_ < kLastingTicks + kCuttingTicks) window_ *= std::pow(brake_, 1.0 / kCuttingTicks);
+  if (longest < floor() / 2 && mayGrow()) window_ *= std::min(std::sqrt(floor() / 2 / longest), kQuickGrowth);
+}
+
+// How far the elasticity is below the aim. With no swing at the server it is 0, so a window cannot run away.
+std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) const {
+  const auto& [few, many] = pair.sums.at(indexOf(own_));
+  const auto& [narrow, wide] = pair.sums.at(indexOf(kind));
+  if (!steers(kind) || std::min(narrow.count, wide.count) < kLeastAnswersInAPhase / 2) return std::nullopt;
+  if (kind != own_ && kind == DelayKind::kData && steers(DelayKind::kMetadata) && wide.mean() < floor())
+    return std::nullopt;
+  // What is in flight is the rate times the delay.
+  const double more = std::log(many.count / few.count * wide.mean() / narrow.mean());
+  const double slower = std::log(std::max(wide.mean(), floor()) / std::max(narrow.mean(), floor()));
+  return std::clamp((aim(kind) * more - slower) / swing(), -0.8, 0.8);
+}
+
+void WindowControl::judge(const Pair& pair) {
+  // The worst kind rules. It is chosen by its past, or noise would always find a bad one.
+  std::optional<DelayKind> worst;
+  double least_room = 0;
+  for (const DelayKind kind : kAllKinds) {
+    const std::optional<double> room = roomBy(kind, pair);
+    if (!room) continue;
+    Dial& dial = dials_.at(indexOf(kind));
+    if (!worst || dial.room < least_room) std::tie(worst, least_room) = std::pair(kind, dial.room);
+    smooth(dial.room, *room, 4);
+  }
+  if (!worst) return;
+  const Dial& dial = dials_.at(indexOf(*worst));
+  const auto& [narrow, wide] = pair.sums.at(indexOf(*worst));
+  if (!pair.held_back) {
+    // Such a window tells nothing. If a queue has grown all the same, it must come to hold.
+    if (narrow.mean() > std::max(floor(), kTooLong * dial.least))
+      window_ = std::max(0.7 * window_, std::min(window_, in_flight_));
+    return;
+  }
+  double room = *roomBy(*worst, pair);
+  const double raw = room;
+  smooth(noise_, std::abs(room - std::exchange(last_room_, room)), 12);
+  smooth(room_, room, 4);
+  // Where delays vary that much by themselves, as on a crowded machine, chance must not wear the window down.
+  room += std::clamp(knob("K_NOISE", 1) * (noise_ - knob("K_NOISE0", 0.3)), 0.0, 0.3);
+  // A client that is full hides the swing, while many such may fill a server.
+  const auto& [few, many] = pair.sums.at(indexOf(own_));
+  smooth(reach_, std::log(many.count / few.count * wide.mean() / narrow.mean()) / swing(), 4);
+  if (*worst != own_ && terms_.most_rate == 0 && narrow.mean() > floor())
+    room -= std::clamp(0.2 - reach_, 0.0, 0.2) / 2;
+
+  const double aim = this->aim(*worst);
+  streak_ = room > aim / 2 ? streak_ + 1 : 0;
+  const double haste = (room > 0 && room_ > aim * 2 / 3 ? 2.5 : 1) + std::max(streak_ - 2, 0);
+  const double step = std::clamp(knob("K_GAIN", 0.3) * room * haste, -0.5, 0.25);
+  if (step < 0 || mayGrow()) window_ *= std::exp(step);
+  if (room_ < aim / 2 && reach_ > 0.5) congested_until_ = now() + kCongestionMemory;
+  if (const char* path = std::getenv("K_TRACE"); FILE* trace = path ? std::fopen(path, "a") : nullptr) {
+    fmt::print(trace,
+               "{} own{} g{} t {:.1f} W {:.1f} fl {:.1f} br {:.2f} raw {:.2f} room {:.2f} noise {:.2f} reach {:.2f} us "
+               "{:.0f} {:.0f} n {} {} held {}/{} hold {:.1f} ph {} spr {:.2f}\n",
+               reinterpret_cast<uintptr_t>(this) % 9973, int(own_), int(*worst),
+               std::fmod(toSeconds(terms_.time), 1000), window_, in_flight_, brake_, raw, room, noise_, reach_,
+               narrow.mean() * 1e6, wide.mean() * 1e6, few.count, many.count, terms_.held_back, terms_.walkers,
+               held_for_ * 1e3, phase_slices_, dial.spread);
+    std::fclose(trace);
+  }
+}
+
+void WindowControl::judgeEndedPairs() {
+  const Duration phase = phase_slices_ * kWindowTick;
+  const int64_t present = terms_.time / phase / 2;
+  if (terms_.held_back > 0) pairs_[present].held_back = true;
+  first_open_pair_ = (terms_.time - terms_.lag) / phase / 2;
+  std::erase_if(pairs_, [&](const auto& entry) {
+    const auto& [number, pair] = entry;
+    // A walker with a wrong clock may tell of any time.
+    if (number >= first_open_pair_) return number > present + 1;
+    if (starting_ || terms_.pace == Pace::kGreedy) return true;
+    for (size_t i = 0; i < 2 * kKinds; ++i) gathered_.sums.at(i / 2).at(i % 2).add(pair.sums.at(i / 2).at(i % 2));
+    gathered_.held_back |= pair.held_back;
+    return true;
+  });
+  const auto& [few, many] = gathered_.sums.at(indexOf(own_));
+  if (std::min(few.count, many.count) >= kLeastAnswersInAPhase) judge(std::exchange(gathered_, {}));
+}
+
+// Each change of these upsets the swing for a moment, so they follow loosely.
+void WindowControl::fitTimes() {
+  // Phases are powers of two, so that separate runs agree on them.
+  const double needed = kRoundTripsInPhase * std::max(held_for_, toSeconds(counters_every_));
+  const double phase = toSeconds(phase_slices_ * kWindowTick);
+  const int64_t fitting = needed > phase ? 2 * phase_slices_ : needed < phase / 3 ? phase_slices_ / 2 : phase_slices_;
+  if (fitting != phase_slices_ && fitting >= kLeastPhaseSlices && fitting <= kMostPhaseSlices) {
+    phase_slices_ = fitting;
+    pairs_.clear();
+    first_open_pair_ = terms_.time / (phase_slices_ * kWindowTick) / 2 + 1;
+  }
+  const auto walkers = static_cast<double>(std::max<size_t>(terms_.walkers, 1));
+  const double holders = std::min(window_ / static_cast<double>(share(1, 1).piece), walkers);
+  const double turn = std::clamp(knob("K_TURN", kRoundTripsInTurn) * held_for_, 1e-3, 0.2);
+  const double ring = std::clamp(turn * walkers / holders, 4e-3, toSeconds(kLongestRing));
+  if (ring > 2 * toSeconds(ring_) || ring < toSeconds(ring_) / 2) ring_ = static_cast<int64_t>(ring * 1e6) * 1us;
+}
+
+void WindowControl::tick(const Terms& terms) {
+  const bool was_greedy = std::exchange(terms_, terms).pace == Pace::kGreedy;
+  const bool is_greedy = terms.pace == Pace::kGreedy;
+  if (was_greedy && !is_greedy && is_open_) window_ = std::max(in_flight_, kLeastWindowAtCeiling);
+  if (was_greedy != is_greedy) std::tie(is_open_, brake_) = std::pair(is_greedy, 1.0);
+  if (terms.walkers == 0) {
+    for (Dial& dial : dials_) dial.fresh = {};
+    busy_ = 0;
+  } else if (readDials()) {
+    keepUnderCeiling();
+    if (!is_greedy) starting_ ? start() : brake();
+  }
+  judgeEndedPairs();
   window_ = std::clamp(window_, kLeastWindow, kLargestWindow);
+  fitTimes();
 }
 
-// The queue drains during the first decision, and the lowest delay counts.
-void TightWindow::probe(const Estimate& delay) {
-  if (first_probe_ || delay.mean < quiet_.mean) quiet_ = delay;
-  if (!first_probe_ || probes_left_ == 1) {
-    // More than the network can explain is a queue.
-    jitter_ = std::min(std::max(kJitterMemory * jitter_, delay.deviation), kMostJitter * network());
-  }
-  first_probe_ = false;
-  probed_period_ = probePeriod();
-  if (--probes_left_ > 0) return;
-  ++heard_.epoch;
-  // Either the server has become slower, or even the probe left a queue. Only a smaller window tells.
-  if (earlier_quiet_ > 0 && quiet_.mean > kSuspectRise * earlier_quiet_ + jitter_ &&
-      window_ > kLeastWindow / kProbeShare) {
-    window_ *= 2 * kProbeShare;
-    beginProbe();
-  }
-}
-
-void TightWindow::adjust(const Estimate& delay, bool held_back) {
-  if (delay.mean + kStandardErrors * delay.error < quiet_.mean) {
-    if (delay.mean < 0.8 * quiet_.mean) probed_period_.reset();
-    quiet_ = delay;
-  }
-  const double allowed = allowedWait();
-  const double noise = kStandardErrors * std::hypot(quiet_.error, delay.error);
-  double factor = std::min(std::sqrt((quiet_.mean + std::max(allowed, noise)) / delay.mean), 1.08);
-  // One long delay may be a stall of a slow network, and says little.
-  queued_ = factor < 1 ? queued_ + 1 : 0;
-  if (queued_ > 0 && network() > kAllowedSeconds) factor = std::max({factor, 1.1 - 0.15 * queued_, 0.5});
-  clear_ = delay.mean - quiet_.mean < std::max(allowed / 2, noise) ? clear_ + 1 : 0;
-  if (clear_ > 0) {
-    factor = starting_ ? 1.35 : std::max(factor, std::min(1 + 0.02 * clear_, 1.08));
-  } else if (starting_) {
-    factor = std::min(factor, 0.8);
-    starting_ = false;
-  }
-  window_ *= held_back ? factor : std::min(factor, 1.0);
-  if (held_back && clear_ == 0) congested_until_ = now() + kCongestionMemory;
-
-  // The server itself may have become slower.
-  strange_ = delay.mean < quiet_.mean + std::max(quiet_.mean, 2 * allowed) + noise ? 0 : strange_ + 1;
-  if (strange_ >= kStrangeDecisions || probed_period_ != probePeriod()) beginProbe();
-}
-
-// A mount hides how much of a delay is the network's, so all of it may be.
-double TightWindow::network() const {
-  return heard_.network == 0 ? quiet_.mean : static_cast<double>(heard_.network) / 1e6;
-}
-
-// A queue that is shorter than the network's own delay and jitter cannot be told from them.
-double TightWindow::allowedWait() const {
-  return std::max({kAllowedShare * (quiet_.mean - network()), kAllowedSeconds, network() + jitter_});
-}
-
-void TightWindow::beginProbe() {
-  earlier_quiet_ = quiet_.mean;
-  probes_left_ = kProbeDecisions;
-  first_probe_ = true;
-  strange_ = clear_ = 0;
-  ++heard_.epoch;
-}
-
-WindowShare TightWindow::share(size_t walkers) const {
-  const double window = std::max(kLeastWindow, probes_left_ > 0 ? kProbeShare * window_ : window_);
-  return shareOf(window, walkers, quiet_.mean, heard_.epoch);
+WindowShare WindowControl::share(size_t walkers, size_t all) const {
+  if (is_open_) return {.holds = false};
+  double window = window_ * brake_;
+  if (terms_.most_rate > 0 && terms_.pace != Pace::kGreedy && own_ != DelayKind::kData)
+    window = std::min(window, kWindowOverCap * static_cast<double>(terms_.most_rate) * std::max(held_for_, floor()));
+  window = std::max(window, kLeastWindow);
+  walkers = std::max<size_t>(walkers, 1);
+  const auto each = [&](size_t of) {
+    return static_cast<uint64_t>(window / static_cast<double>(of) * WindowShare::kUnit);
+  };
+  const bool has_packets = own_ != DelayKind::kCalls && terms_.most_rate == 0;
+  return {.requests = each(walkers),
+          .piece = has_packets ? static_cast<uint64_t>(std::clamp(window_ / kPieces, 1.0, kLargestPiece)) : 1,
+          .ring_us = static_cast<uint64_t>(ring_ / 1us),
+          .walkers = walkers,
+          .phase_slices = terms_.pace == Pace::kGreedy ? 0 : static_cast<uint64_t>(phase_slices_),
+          // All may start at once, but seldom do.
+          .newcomers = each(std::max(walkers, all / 4))};
 }
 
 void DelaySums::hear(std::vector<Delays>& last, std::vector<Delays> delays) {
   if (last.empty() && delays.empty()) return;
   sums_.resize(std::max(sums_.size(), delays.size()));
-  for (Meter meter = 0; meter < last.size(); ++meter) sums_[meter].walkers -= last[meter].walkers;
+  for (Meter meter = 0; meter < last.size(); ++meter) {
+    sums_[meter].walkers -= last[meter].walkers;
+    sums_[meter].held_back -= last[meter].held_back;
+  }
   for (Meter meter = 0; meter < delays.size(); ++meter) {
     sums_[meter].add(delays[meter]);
     sums_[meter].walkers += delays[meter].walkers;
+    sums_[meter].held_back += delays[meter].held_back;
   }
   last = std::move(delays);
   news_ = true;
@@ -181,7 +348,7 @@ void DelaySums::hear(std::vector<Delays>& last, std::vector<Delays> delays) {
 
 std::vector<Delays> DelaySums::take() {
   std::vector<Delays> sums = sums_;
-  for (Delays& each : sums_) each = {.walkers = each.walkers};
+  for (Delays& each : sums_) each = {.own = each.own, .walkers = each.walkers, .held_back = each.held_back};
   news_ = false;
   return sums;
 }

@@ -1,82 +1,117 @@
 #pragma once
 
-// Sets each server's window (base/window.h) so that the run takes what is spare, and users hardly notice. It asks how
-// much longer requests take than when the run holds back (journal/windows.md).
+// Sets each server's window (base/window.h) so that the run takes what is spare, and users hardly notice
+// (journal/the-swinging-window.md).
+//
+// It measures what the run itself causes. As the window swings, requests get slower by some percent for each percent
+// more in flight. Where that *elasticity* is e, and the delay is convex in the load, the mean delay is at most
+// 1 / (1 - e) times what it would be without the run. What the network or the users add does not swing, and cancels
+// out.
 
-#include "base/throttle.h"
+#include <array>
+#include <map>
+
+#include "engine/program.h"
 
 namespace sheaf {
 
-// The default: it keeps the queue at a server to some milliseconds, so that users get all that they ask for, and a slow
-// server gets no more than it can answer (journal/the-loose-window.md).
-class LooseWindow {
- public:
-  void hear(const Delays& delays);
-  void tick();
-  WindowShare share(size_t walkers) const;
-  bool congested() const { return now() < congested_until_; }
-
- private:
-  std::optional<double> window_;  // none until a queue has shown
-  Delays heard_;
-  double base_ = 0;  // the delay without a queue of the run's own making, in seconds
-  Instant decided_at_ = now();
-  Instant congested_until_;
+// How hard a run pushes.
+enum class Pace : uint8_t {
+  kGentle,  // --no-greedy
+  kUsual,
+  kBrisk,  // these two are for a deadline
+  kHard,
+  kGreedy,  // it only keeps a queue from outlasting the calls' patience
 };
 
-// With --no-greedy: it keeps the queue so short that users hardly notice.
-class TightWindow {
- public:
-  void hear(const Delays& delays);
-  // Decides, if it has heard enough. Under a cap that is used up, `most_rate` is that cap, and otherwise 0.
-  void tick(uint64_t most_rate);
-  WindowShare share(size_t walkers) const;
-  // Whether the server has lately been what the run waits for.
-  bool congested() const { return now() < congested_until_; }
+// `haste` is what the deadline asks for.
+Pace paceOf(const Limits& limits, Pace haste = Pace::kUsual);
 
- private:
-  // A mean delay, and its standard error, in seconds.
-  struct Estimate {
-    double mean = 0;
-    double error = 0;
-    double deviation = 0;  // of single requests
-  };
-
-  void probe(const Estimate& delay);
-  void adjust(const Estimate& delay, bool held_back);
-  void beginProbe();
-  double network() const;
-  // The mean wait that the run may add.
-  double allowedWait() const;
-
-  double window_ = 16;
-  Delays heard_{.epoch = randomNumber()};
-  Estimate quiet_{1e-3};  // the delay without a queue of the run's own making
-  int probes_left_ = 1;   // decisions for which the window is cut, to measure `quiet_`
-  double jitter_ = 0;     // the deviation that probes have lately seen, which is not of the run's making either
-  int queued_ = 0;        // decisions in a row that saw too long a queue
-  bool first_probe_ = true;
-  double earlier_quiet_ = 0;  // before this probe
-  Instant decided_at_ = now();
-  std::optional<int64_t> probed_period_;
-  bool starting_ = true;  // it grows fast, until a queue shows
-  int clear_ = 0;         // decisions in a row that saw no queue
-  int strange_ = 0;       // and those that saw twice the quiet delay
-  Instant congested_until_;
-};
-
-// One server's window, of either kind.
 class WindowControl {
  public:
-  void hear(const Delays& delays) { greedy_ ? loose_.hear(delays) : tight_.hear(delays); }
-  void tick(bool greedy, uint64_t most_rate) { (greedy_ = greedy) ? loose_.tick() : tight_.tick(most_rate); }
-  WindowShare share(size_t walkers) const { return greedy_ ? loose_.share(walkers) : tight_.share(walkers); }
-  bool congested() const { return loose_.congested() || tight_.congested(); }
+  void hear(const Delays& delays);
+  // `time` is by the clock that the walkers have been told. Their reports of it are all in after `lag`.
+  // Under a cap that is used up, `most_rate` is that cap, and otherwise 0.
+  struct Terms {
+    Pace pace = Pace::kUsual;
+    Duration time{};
+    Duration lag{};
+    uint64_t most_rate = 0;
+    size_t walkers = 0;  // that use the server
+    size_t held_back = 0;
+  };
+  void tick(const Terms& terms);
+  // For each of so many walkers that use the server, of `all` that might.
+  WindowShare share(size_t walkers, size_t all) const;
+  // Whether the server has lately been what the run waits for.
+  bool congested() const { return now() < congested_until_; }
+  bool isOfMetadata() const { return is_used_ && own_ != DelayKind::kData; }
 
  private:
-  bool greedy_ = true;
-  LooseWindow loose_;
-  TightWindow tight_;
+  struct Sums {
+    double count = 0;
+    double log_sum = 0;
+
+    void add(const Sums& more) { count += more.count, log_sum += more.log_sum; }
+    double mean() const;  // in seconds
+  };
+  // What one kind shows. Delays are in seconds.
+  struct Dial {
+    Sums fresh;
+    double delay = 0;  // the latest
+    Instant read_at;
+    double least = 0;   // of late
+    double usual = 0;   // over the last second
+    double spread = 0;  // how far the delay strays from tick to tick, as a logarithm
+    double room = 0;    // over the last pairs; see roomBy()
+  };
+  static constexpr size_t kKinds = 3;
+  // The narrow phases and the wide ones, by kind.
+  struct Pair {
+    std::array<std::array<Sums, 2>, kKinds> sums;
+    bool held_back = false;
+  };
+
+  bool steers(DelayKind kind) const;
+  double floor() const;
+  double aim(DelayKind kind) const;
+  bool mayGrow() const;
+  bool readDials();
+  void keepUnderCeiling();
+  void start();
+  void brake();
+  std::optional<double> roomBy(DelayKind kind, const Pair& pair) const;
+  void judge(const Pair& pair);
+  void judgeEndedPairs();
+  void fitTimes();
+
+  Terms terms_;
+  DelayKind own_ = DelayKind::kMetadata;
+  bool is_used_ = false;
+  double window_ = 16;
+  double brake_ = 1;      // for the moment only
+  bool is_open_ = false;  // a greedy window holds nothing back until a queue has shown
+  bool starting_ = true;  // it grows fast, until a queue shows
+  int late_ = 0;          // ticks in a row with too long a delay
+  std::array<Dial, kKinds> dials_;
+
+  double busy_ = 0;  // since the last reading of the own kind
+  double in_flight_ = 0;
+  double rate_ = 0;
+  double held_for_ = 1e-3;  // how long a request holds its place
+  Duration counters_every_{};
+
+  int64_t phase_slices_ = 8;
+  Duration ring_ = 50ms;
+  std::map<int64_t, Pair> pairs_;  // that have not ended
+  int64_t first_open_pair_ = 0;
+  Pair gathered_;    // of ended pairs that had too few answers
+  double room_ = 0;  // over the last pairs
+  double last_room_ = 0;
+  double noise_ = 0;  // how far a pair's room strays from the one before
+  double reach_ = 1;  // the part of the swing that has lately arrived at the servers
+  int streak_ = 0;    // pairs in a row that clearly had room, or if negative had none
+  Instant congested_until_;
 };
 
 // Sums of reports, on their way from walkers to the lead.

@@ -1,6 +1,7 @@
 #include "engine/window_split.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace sheaf {
@@ -10,7 +11,8 @@ namespace {
 constexpr double kLeastPart = 1.0 / 64;
 // A stage that is held back is to use a little more than the window, so that noise leaves errands nothing.
 constexpr double kAim = 1.1;
-constexpr double kGain = 0.25;
+// Quicker steps would undo the window's swing.
+constexpr double kGain = 0.1;
 constexpr double kMostGrowth = 1.15;
 constexpr double kMostWindowsForAWalker = 2;
 // Reports and ticks are not in step, so a tick may bring two reports of a walker, or none.
@@ -20,17 +22,19 @@ constexpr Duration kHoldMemory = 2s;
 }  // namespace
 
 void WindowSplit::hearOfStage(const Delays& delays) {
-  stage_us_ += delays.sum;
-  is_held_back_ |= delays.held_back;
-  if (delays.held_back) held_back_at_ = now();
+  stage_us_ += delays.busy_us;
+  is_held_back_ |= delays.held_back > 0;
+  if (delays.held_back > 0) held_back_at_ = now();
 }
 
-void WindowSplit::tick(const WindowShare& window, size_t stage_walkers, bool has_errands) {
+void WindowSplit::tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_errands) {
   const double seconds = std::max(toSeconds(now() - std::exchange(ticked_at_, now())), 1e-3);
   // By Little's law.
   const double in_flight = static_cast<double>(std::exchange(stage_us_, 0)) / 1e6 / seconds;
   in_flight_ = kMemory * in_flight_ + (1 - kMemory) * in_flight;
-  const double used = in_flight_ / std::max(static_cast<double>(window.requests) / WindowShare::kUnit, 1.0);
+  // What is heard now was about two ticks ago.
+  swing_ = kMemory * swing_ + (1 - kMemory) * window.swingAt(time - 2 * kWindowTick);
+  const double used = in_flight_ / std::max(swing_ * static_cast<double>(window.requests) / WindowShare::kUnit, 1.0);
   errands_part_ = std::max(1 - used, kLeastPart);
   // The stage's requests may come in bursts, or from few of its walkers. By itself it would get a larger window until
   // they filled the server, but errands keep that full.
@@ -46,7 +50,13 @@ void WindowSplit::tick(const WindowShare& window, size_t stage_walkers, bool has
 bool WindowSplit::sparesStage() const { return has_errands_ && now() - kHoldMemory > held_back_at_; }
 
 WindowShare WindowSplit::scaled(WindowShare share, double part) {
-  if (share.holds) share.requests = static_cast<uint64_t>(static_cast<double>(share.requests) * part);
+  if (!share.holds) return share;
+  for (uint64_t* requests : {&share.requests, &share.newcomers})
+    *requests = static_cast<uint64_t>(static_cast<double>(*requests) * part);
+  // However short a turn is, it lets a whole piece go.
+  const uint64_t rarer = std::bit_floor(static_cast<uint64_t>(std::max(1 / part, 1.0)));
+  share.ring_us = std::min<uint64_t>(share.ring_us * rarer, kLongestRing / 1us);
+  share.piece = std::max<uint64_t>(share.piece / rarer, 1);
   return share;
 }
 

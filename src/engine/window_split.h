@@ -8,8 +8,8 @@ namespace sheaf {
 class WindowSplit {
  public:
   void hearOfStage(const Delays& delays);
-  // `window` is all of it. Without errands at the server, the stage's share is left as it is.
-  void tick(const WindowShare& window, size_t stage_walkers, bool has_errands);
+  // `window` is all of it, and `time` the lead's. Without errands at the server, the stage's share is left as it is.
+  void tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_errands);
   // Each takes what a walker would get if its lane had the window to itself.
   WindowShare ofStage(const WindowShare& whole) const { return scaled(whole, stage_part_); }
   WindowShare ofErrands(const WindowShare& whole) const { return scaled(whole, errands_part_); }
@@ -24,6 +24,7 @@ class WindowSplit {
   Instant ticked_at_ = now();
   Instant held_back_at_ = Instant::min();
   double in_flight_ = 0;  // the stage's, smoothed
+  double swing_ = 1;      // the part of the window that the swing has allowed, likewise
   double stage_part_ = 1;
   double errands_part_ = 1;
   bool has_errands_ = false;

@@ -29,7 +29,9 @@ struct LimitOptions {
   Limits over(const Limits& limits) const {
     return {.operations_per_second = operations.value_or(limits.operations_per_second),
             .bytes_per_second = bytes.value_or(limits.bytes_per_second),
-            .greedy = greedy.value_or(limits.greedy)};
+            .greed = !greedy   ? limits.greed
+                     : *greedy ? Greed::kGreedy
+                               : Greed::kNone};
   }
 };
 

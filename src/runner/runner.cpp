@@ -70,7 +70,7 @@ struct Runner::State {
   // Keeps `seen` at the counts that the run has last acknowledged.
   JobMessage runJobs(const Run& run, Role role, std::string& stopped, RunSurvey& seen);
   void setDeadline(const Run& run, bool closes_at_once);
-  void upholdDeadline(const Run& run);
+  void upholdDeadline(const Run& run, const Estimator& estimator);
   void keepOutlook(const Run& run, Estimator& estimator);
 
   Caller& caller;
@@ -122,7 +122,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
       }
     });
   }
-  if (window && role == Role::kDrives) helpers.spawn([&] { upholdDeadline(run); });
+  if (window && role == Role::kDrives) helpers.spawn([&] { upholdDeadline(run, estimator); });
   if (!options.stop_at.empty()) {
     helpers.spawn([&, wait = timeUntil(options.stop_at)] {
       sleepFor(wait);
@@ -150,8 +150,11 @@ void Runner::State::setDeadline(const Run& run, bool closes_at_once) {
 }
 
 // Of the commands that drive a run at one time, the earliest deadline holds.
-void Runner::State::upholdDeadline(const Run& run) {
-  const auto uphold = [this](Deadline& deadline) {
+void Runner::State::upholdDeadline(const Run& run, const Estimator& estimator) {
+  Instant tried_until;
+  const auto uphold = [&](Deadline& deadline) {
+    if (const std::optional<uint64_t> left = estimator.outlook().seconds_left; left && now() >= tried_until)
+      tried_until = now() + deadline.hurryIfLate(wallClock(), static_cast<int64_t>(*left) * 1s);
     if (deadline.window && deadline.window->end <= window->end) return;
     deadline.window = window;
     deadline.patience_ms = options.patience_ms;

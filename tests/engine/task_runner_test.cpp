@@ -36,7 +36,8 @@ class Calling final : public Program {
     Throttle* throttle() override { return &windows; }
     Meter serverOf(const Task& task) const override { return decode<Meter>(task.state); }
     void run(const Task& task, Step& /*step*/) override {
-      windows.window(serverOf(task)).run([] { sleepFor(10ms); });
+      const auto call = [] { sleepFor(10ms); };
+      windows.window(serverOf(task)).run([](const auto& timed) { timed(); }, call);
       answered.push_back(serverOf(task));
     }
 

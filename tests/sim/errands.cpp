@@ -115,11 +115,12 @@ class ErrandWorker final : public Worker {
   void ask(Kind kind) {
     parallelFor(scene_.requests.at(kind), Scene::kAtOnce, [&](size_t) {
       throttle_.take(kServer);
-      throttle_.window(kServer).run([&] {
+      const auto call = [&] {
         scene_.server_free_at = std::max(scene_.server_free_at, now()) + Scene::kService;
         scene_.served[kind].push_back(scene_.server_free_at);
         sleepFor(scene_.server_free_at - now() + 200us);
-      });
+      };
+      throttle_.window(kServer).run([](const auto& timed) { timed(); }, call);
     });
   }
 

@@ -49,7 +49,7 @@ void addLimitOptions(CLI::App& app, LimitOptions& options) {
   addRateOption(app, options);
   app.add_flag_function(
       "--greedy,!--no-greedy", [&options](int64_t count) { options.greedy = count > 0; },
-      "Let other users wait some milliseconds (the default), or hardly at all");
+      "Take all that the servers give; or spare other users even more than by default");
 }
 
 }  // namespace sheaf

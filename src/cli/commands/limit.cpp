@@ -24,7 +24,7 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
   }
   const uint64_t operations = limits.operations_per_second;
   const uint64_t bytes = limits.bytes_per_second;
-  const bool greedy = limits.greedy;
+  const bool greedy = limits.greed == Greed::kGreedy;
   if (session.json) {
     printJson(
         {{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}, {"greedy", greedy}});
@@ -32,7 +32,9 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
     fmt::print("{}: requests to each metadata server {}; reading {}{}\n", run.name,
                operations == 0 ? "not capped" : fmt::format("at most {}/s", operations),
                bytes == 0 ? "not capped" : fmt::format("at most {}/s", formatBytes(bytes)),
-               greedy ? "" : "; yielding to users");
+               greedy                         ? "; greedy"
+               : limits.greed == Greed::kNone ? "; sparing users at any cost"
+                                              : "; sparing users");
   }
   return Exit::kComplete;
 }

@@ -7,6 +7,7 @@
 #include "cli/output/costs_output.h"
 #include "cli/output/output.h"
 #include "cli/output/pending_output.h"
+#include "cli/output/progress.h"
 #include "cli/output/project_output.h"
 
 namespace sheaf {
@@ -170,6 +171,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
       line[name] = counter(report.counters, name);
     }
     line["lost"] = counter(report.run.counters, kLostFilesCounter);
+    line["haste"] = counter(report.run.counters, kHasteCounter);
     line["leads"] = counter(report.run.counters, kLeadsCounter);
     if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
     if (finished) line["projects"] = countsJson(result.projects);
@@ -187,6 +189,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
   }
   if (!session.json && !session.quiet && !report.run.id.empty()) {
     if (!result.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", result.rescan_reason);
+    fmt::print("{}", hasteText(report.run.counters));
     if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
     if (oldest_review && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
       fmt::print("every file has been compared with the source since {}\n", formatTime(*oldest_review));

@@ -31,6 +31,13 @@ std::string outlookText(const Outlook& outlook) {
                             end.substr(clock, 5), formatDuration(left * 1s));
 }
 
+std::string hasteText(const Counters& counters) {
+  const uint64_t steps = counter(counters, kHasteCounter);
+  if (steps == 0) return "";
+  return fmt::format("to end by --stop-at, the run pushed harder (step {} of 3), so other users have waited {}\n",
+                     steps, steps < 3 ? "somewhat longer" : "much longer");
+}
+
 Json outlookJson(const Outlook& outlook) {
   return {{"share_done", outlook.permille ? Json(*outlook.permille / 1000.0) : Json()},
           {"seconds_left", outlook.seconds_left ? Json(*outlook.seconds_left) : Json()}};

@@ -14,6 +14,8 @@ namespace sheaf {
 const char* doneWord(std::string_view kind);
 // Such as "; 41% done, ends about 05:40 (in 2 h 10 min)". Empty if nothing is known.
 std::string outlookText(const Outlook& outlook);
+// The summary's line, if the run has had to push harder for its deadline.
+std::string hasteText(const Counters& counters);
 Json outlookJson(const Outlook& outlook);
 
 // Shows a run's notices: as JSON Lines, as one live line on a terminal, or now and then in a log.

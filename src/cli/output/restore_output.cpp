@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/output/costs_output.h"
+#include "cli/output/progress.h"
 #include "cli/output/verdicts.h"
 #include "upkeep/check/damage_met.h"
 
@@ -138,6 +139,7 @@ void printSummary(Session& session, const RestoreOutcome& summary) {
     addCounts(line, summary.counters);
     line.update({{"files_written", summary.files_written}, {"seconds", summary.seconds}});
     if (checked != Time{}) line["checked_since"] = formatTime(checked);
+    line["haste"] = counter(summary.counters, kHasteCounter);
     line["stages"] = stagesJson(summary.costs);
     // This throws if the verdict cannot be told.
     LinePrinter out;
@@ -153,6 +155,7 @@ void printSummary(Session& session, const RestoreOutcome& summary) {
   if (const uint64_t anew = counter(summary.counters, "placed_anew"); anew > 0) {
     text += fmt::format("{} files have their saved striping, but on data servers that the target chose\n", anew);
   }
+  text += hasteText(summary.counters);
   // Otherwise the verdict is as of now.
   if (checked != Time{} &&
       static_cast<double>(wallClock().seconds - checked.seconds) > std::min(summary.seconds + 2, 60.0))

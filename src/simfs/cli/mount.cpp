@@ -5,6 +5,7 @@
 #include "base/process.h"
 #include "simfs/cli/command.h"
 #include "simfs/cli/part_option.h"
+#include "simfs/mount/counters.h"
 #include "simfs/survey/crew.h"
 #include "simfs/survey/threads.h"
 
@@ -25,16 +26,20 @@ int mount(const Options& options) {
   const Url url = parseUrl(options.url);
   Id root = 0;
   uint64_t holder = 0;
+  Cluster cluster;
   runFibers([&] {
     root = resolveDirectory(url);
     holder = randomNumber() | 1;
+    cluster = Client(url.address).cluster();
   });
   Nodes nodes(root, holder);
-  FuseSession session(Mount::operations(), std::filesystem::canonical(options.directory),
-                      "subtype=simfs,noatime,fsname=simfs://" + url.address);
+  const std::string point = std::filesystem::canonical(options.directory);
+  FuseSession session(Mount::operations(), point, "subtype=simfs,noatime,fsname=simfs://" + url.address);
+  const CountersFile counters(point, cluster);
   if (fuse_daemonize(options.foreground ? 1 : 0) != 0) failSystem("cannot go into the background");
   runOnThreads(options.threads, [&](unsigned) {
-    Client client(url.address, {.patience = kPatience});
+    Client client(url.address,
+                  {.patience = kPatience, .note_round_trip = std::bind_front(&CountersFile::note, &counters)});
     Mount handlers(client, nodes);
     session.serve(&handlers);
   });

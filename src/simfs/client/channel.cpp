@@ -123,9 +123,7 @@ void Channel::converse() {
     // A change that was given up must not land when a cut heals, long after others have finished its work.
     stream->dropUndeliveredOnClose();
     if (window_ != nullptr) stream->timeArrivals();
-    const Instant greeted = now();
     greet(*stream, reader.emplace(*stream));
-    if (window_ != nullptr) window_->noteNetwork(now() - greeted - stream->lastWait());
   });
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
   in_flight_ = 0;
@@ -160,7 +158,8 @@ void Channel::sendRequests(Stream& stream) {
     work_.await([this] { return unsent() > 0; });
     if (window_ == nullptr || window_->hasRoom(unsent())) gather();
     size_t left = unsent();
-    if (throttle_ != nullptr) left = throttle_->takeSome(meter_, window_->awaitRoom(left));
+    if (window_ != nullptr) left = window_->awaitRoom(left);
+    if (throttle_ != nullptr) left = throttle_->takeSome(meter_, left);
     sent_at_ = now();
     if (!timed_ && due_again_.empty()) timed_ = {next_to_send_, sent_at_};
     for (out.clear(); left > 0 && unsent() > 0 && out.size() < kSendBytes; --left) {
@@ -169,8 +168,9 @@ void Channel::sendRequests(Stream& stream) {
       if (call.size == 0) continue;
       out.append(messages_.data() + (call.position - dropped_bytes_), call.size);
       ++in_flight_;
-      call.sent = call.timed && window_ != nullptr && window_->limited() ? std::optional(sent_at_) : std::nullopt;
-      if (!call.sent) continue;
+      call.sent = sent_at_;
+      call.in_window = call.timed && window_ != nullptr && window_->limited();
+      if (!call.in_window) continue;
       window_->noteSent();
       ++in_window_;
     }
@@ -199,7 +199,8 @@ void Channel::receiveReplies(const Stream& stream, MessageReader& reader) {
     reader.fill();
     ++replies_;
     // What a reply waits for here is no delay of the server's.
-    received_at_ = now() - stream.lastWait();
+    heard_at_ = now();
+    received_at_ = heard_at_ - stream.lastWait();
     Header header;
     uint64_t ahead = 0;
     for (ByteView body; reader.next(header, body);) {
@@ -210,7 +211,8 @@ void Channel::receiveReplies(const Stream& stream, MessageReader& reader) {
         prefetch(static_cast<const char*>(callAt(ahead).result));
       }
       const Call& call = callAt(number);
-      noteReply(number);
+      noteReply(number, header);
+      if (header.code == kFreeReply) header.code = 0;
       if (header.code == EAGAIN) {
         repeatLater(number);
         continue;
@@ -238,7 +240,7 @@ void Channel::receiveInPlace(MessageReader& reader) {
   char* place = read->place(run);
   reader.readRest(place + in.rest().copy(place, run.size));
   read->noteFilled(run);
-  noteReply(number);
+  noteReply(number, header);
   finish(number, 0);
 }
 
@@ -248,12 +250,15 @@ uint64_t Channel::numberOf(const Header& reply) {
   return number;
 }
 
-void Channel::noteReply(uint64_t number) {
+void Channel::noteReply(uint64_t number, const Header& reply) {
   --in_flight_;
-  if (const std::optional<Instant> sent = callAt(number).sent) {
-    window_->noteAnswered(received_at_ - *sent);
+  const Call& call = callAt(number);
+  if (call.in_window) {
+    window_->noteAnswered(call.sent, heard_at_, received_at_ - call.sent, weightOfBytes(call.size + reply.size));
     --in_window_;
   }
+  if (options_.note_round_trip && call.timed && reply.code != kFreeReply)
+    options_.note_round_trip(peer_.server, received_at_ - call.sent);
   if (!timed_ || number < timed_->first) return;
   round_trip_ += (now() - timed_->second - round_trip_) / 8;
   timed_.reset();

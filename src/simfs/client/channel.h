@@ -33,8 +33,8 @@ class Channel {
   void payFrom(Throttle& throttle, Meter meter) {
     throttle_ = &throttle;
     meter_ = meter;
-    window_ = &throttle.window(meter);
   }
+  void holdTo(Window& window) { window_ = &window; }
 
   // Sends one request, and waits. `reply` must own its bytes.
   template <typename Request, typename Reply>
@@ -69,10 +69,11 @@ class Channel {
     Batch* batch = nullptr;  // null once nobody waits for it
     Batch::Reader reader = nullptr;
     void* result = nullptr;
-    uint64_t position = 0;        // of its message, among all bytes that were ever in `messages_`
-    uint32_t size = 0;            // 0 once it is answered
-    bool timed = false;           // it takes a slot of the server
-    std::optional<Instant> sent;  // while it counts against the window
+    uint64_t position = 0;  // of its message, among all bytes that were ever in `messages_`
+    uint32_t size = 0;      // 0 once it is answered
+    bool timed = false;     // it takes a slot of the server
+    bool in_window = false;
+    Instant sent;
   };
   struct Refusals {
     Instant since = now();
@@ -99,7 +100,7 @@ class Channel {
   void receiveInPlace(MessageReader& reader);
   // The number of the request that a reply answers.
   uint64_t numberOf(const Header& reply);
-  void noteReply(uint64_t number);
+  void noteReply(uint64_t number, const Header& reply);
   void watch();
   void repeatLater(uint64_t number);
   void finish(uint64_t number, Errno error, const std::exception_ptr& failure = nullptr);
@@ -128,7 +129,8 @@ class Channel {
   Window* window_ = nullptr;
   size_t in_window_ = 0;
   Instant sent_at_;
-  Instant received_at_;
+  Instant received_at_;  // by the kernel
+  Instant heard_at_;
   std::optional<std::pair<uint64_t, Instant>> timed_;  // a request, and when it left
   Duration round_trip_{};                              // smoothed
   Signal work_;

@@ -46,6 +46,11 @@ Client::Client(Welcome welcome, const ClientOptions& options)
     }
   }
   for (size_t i = 0; i < cluster_.metadata_servers.size(); ++i) channels_[i]->payFrom(throttle_, meterOfServer(i));
+  for (size_t i = 0; i < channels_.size(); ++i) {
+    Window& window = throttle_.window(meterOfServer(i));
+    window.setKind(i < cluster_.metadata_servers.size() ? DelayKind::kMetadata : DelayKind::kData);
+    channels_[i]->holdTo(window);
+  }
 }
 
 Client::~Client() = default;

@@ -47,6 +47,8 @@ struct ClientOptions {
   bool remembers_outages = false;
   // It may shorten the patience with a server that is silent. One that refuses connections gets an eighth of it.
   std::function<Duration()> longest_wait = [] { return Duration::max(); };
+  // Told of each request that a server has worked on. Servers are counted from the first metadata server.
+  std::function<void(uint32_t server, Duration)> note_round_trip;
 };
 
 struct Rename;

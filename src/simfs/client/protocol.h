@@ -24,6 +24,9 @@ struct [[gnu::packed]] Header {
   uint8_t code = 0;   // an Op, or in a reply an errno; EAGAIN asks for the same request again
 };
 
+// In place of the code 0: the server has charged nothing, since the client would have had the answer (cached.h).
+constexpr uint8_t kFreeReply = 255;
+
 enum class Op : uint8_t {
   // Any server's. They cost no time.
   kHello,

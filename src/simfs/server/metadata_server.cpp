@@ -50,6 +50,7 @@ Errno MetadataServer::handle(Request& request, Bytes& out) {
 
 void MetadataServer::charge(Request& request, bool cached) {
   if (cached) {
+    request.is_free = true;
     --stats_.requests[static_cast<size_t>(request.op)];
   } else {
     occupySlot(request);

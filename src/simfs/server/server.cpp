@@ -73,6 +73,7 @@ void Server::receive(Stream& stream, const std::shared_ptr<Outbox>& outbox, Conn
       request.op = static_cast<Op>(header.code);
       request.tag = header.tag;
       request.due = request.arrival;
+      request.is_free = false;
       if (request.op == Op::kOpen) {
         if (connection.opened.size() == Connection::kOpensKept) connection.opened.pop_front();
         connection.opened.push_back(valueOf(request.body));
@@ -81,7 +82,8 @@ void Server::receive(Stream& stream, const std::shared_ptr<Outbox>& outbox, Conn
       const size_t start = beginMessage(out);
       const Errno error = dispatch(request, out);
       if (error != 0) out.resize(error == kLater ? start : start + sizeof header);
-      if (error != kLater) endMessage(out, start, request.tag, static_cast<uint8_t>(error));
+      const uint8_t code = error == 0 && request.is_free ? kFreeReply : static_cast<uint8_t>(error);
+      if (error != kLater) endMessage(out, start, request.tag, code);
       outbox->added(request.due);
       journal_.flushIfFull();
 

@@ -22,6 +22,7 @@ struct Request {
   Once once;  // of a change
   Instant arrival;
   Instant due;
+  bool is_free = false;  // see kFreeReply
   std::shared_ptr<Outbox> outbox;
 };
 

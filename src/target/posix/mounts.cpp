@@ -7,7 +7,12 @@
 namespace sheaf::posix {
 
 TargetMounts::TargetMounts(TargetOptions options, const Node& root, const Traits* traits)
-    : options(std::move(options)), traits_(traits), dispatcher_(of(root, root.status()).volume.traits().local) {}
+    : options(std::move(options)),
+      traits_(traits),
+      dispatcher_(of(root, root.status()).volume.traits().local),
+      servers_(mounted_.begin()->second.volume.mount()) {
+  if (!dispatcher_.local()) throttle.countBy([this] { return servers_.readCountersAsOne(); });
+}
 
 const TargetMounts::Mounted& TargetMounts::of(const Node& node, const Status& status) {
   const std::lock_guard lock(mutex_);

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "posix/dispatcher.h"
+#include "posix/round_trips.h"
 #include "posix/volume.h"
 #include "target/posix/durability.h"
 #include "target/target.h"
@@ -37,8 +38,10 @@ class TargetMounts {
   template <typename Call>
   void run(uint64_t requests, Call&& call, Load load = Load::kLight) {
     throttle.take(meterOfServer(0), requests);
-    const auto perform = [&] { return dispatcher_.run(call, load); };
-    const Outcome outcome = dispatcher_.local() ? perform() : throttle.window(meterOfServer(0)).run(perform);
+    const auto perform = [&](auto&& own) { return dispatcher_.run(own, load); };
+    Window& window = throttle.window(load == Load::kBulk ? kByteMeter : meterOfServer(0));
+    const Outcome outcome =
+        dispatcher_.local() ? perform(call) : window.run(perform, call, load == Load::kBulk ? 4 * kMiB : 0);
     if (!outcome.ok()) throw TargetError{outcome.error};
   }
   size_t width() const { return dispatcher_.width(); }
@@ -54,6 +57,7 @@ class TargetMounts {
   std::mutex mutex_;
   std::map<uint64_t, Mounted> mounted_;
   Dispatcher dispatcher_;
+  MountServers servers_;
 };
 
 }  // namespace sheaf::posix
