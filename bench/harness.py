@@ -16,10 +16,10 @@ from pathlib import Path
 from typing import Callable, Iterator
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
-from programs import Background, Line, Sheaf, Simfs, run, simfs, wait_until  # noqa: E402
+from programs import BIN, Background, Line, Sheaf, Simfs, run, simfs, wait_until  # noqa: E402
 
-__all__ = ["Bench", "Figures", "Measured", "Sheaf", "Simfs", "Site", "peak_memory", "process_cpu_seconds", "run",
-           "simfs", "summary_in", "timed", "wait_until"]
+__all__ = ["BIN", "Bench", "Figures", "Measured", "Sheaf", "Simfs", "Site", "peak_memory", "process_cpu_seconds",
+           "run", "simfs", "summary_in", "timed", "wait_until"]
 
 Figures = dict[str, float]
 MOST_SECONDS = float(os.environ.get("SHEAF_BENCH_SECONDS", 1800))  # for any one command

@@ -24,10 +24,11 @@ import rates
 import segments
 import simulated
 import spread
+import users
 from harness import Bench, Figures
 
 MODULES = (floor, mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes,
-           peers, copies, failures)
+           peers, copies, failures, users)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 
