@@ -23,10 +23,10 @@ const std::array<Manner, 5> kManners{
 // Reads differ in size, and calls wait for this machine too. So their delays rise long before a server is full.
 constexpr double kLeastAimOfUnevenWork = 0.5;
 
-constexpr double kLeastWindow = 2;
+constexpr double kLeastWindow = 3;
 constexpr double kLargestWindow = 1e7;
 // Walkers that hold shares without using them would one day all use them at once.
-constexpr double kMostUnusedWindow = 8;
+const double kMostUnusedWindow = knob("K_UNUSED", 2);
 // A cap is spread evenly by a window that only just lets it through.
 constexpr double kWindowOverCap = 1.3;
 
@@ -184,7 +184,7 @@ void WindowControl::brake() {
     if (!steers(kind) || dial.delay == 0) continue;
     const double rise = std::log(std::max(dial.delay, floor()) / dial.usual);
     excess = std::max(excess, rise - std::max(std::log(kTooLong), 3 * dial.spread));
-    longest = std::max(longest, dial.delay);
+    longest = std::max({longest, dial.delay, dial.usual > floor() * 1.02 ? dial.usual : 0});
     dial.usual *= std::exp(std::clamp(rise, -0.7, 0.7) / (late_ < kLastingTicks + kCuttingTicks ? 40 : 8));
   }
   brake_ = std::max(std::exp(-2 * excess), kHardestBrake);
@@ -204,7 +204,10 @@ std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) co
   // What is in flight is the rate times the delay.
   const double more = std::log(many.count / few.count * wide.mean() / narrow.mean());
   const double slower = std::log(std::max(wide.mean(), floor()) / std::max(narrow.mean(), floor()));
-  return std::clamp((aim(kind) * more - slower) / swing(), -0.8, 0.8);
+  // Just above the floor, a quick server's users still notice little. There it pays to go on while the rate rises.
+  const bool is_quick = dials_.at(indexOf(kind)).least < floor() && std::sqrt(narrow.mean() * wide.mean()) < knob("K_ZTOP", 2) * floor();
+  const double aim = is_quick ? std::max(this->aim(kind), knob("K_ZONE", 0.8)) : this->aim(kind);
+  return std::clamp((aim * more - slower) / swing(), -0.8, 0.8);
 }
 
 void WindowControl::judge(const Pair& pair) {
@@ -232,7 +235,7 @@ void WindowControl::judge(const Pair& pair) {
   smooth(noise_, std::abs(room - std::exchange(last_room_, room)), 12);
   smooth(room_, room, 4);
   // Where delays vary that much by themselves, as on a crowded machine, chance must not wear the window down.
-  room += std::clamp(knob("K_NOISE", 1) * (noise_ - knob("K_NOISE0", 0.3)), 0.0, 0.3);
+  if (room_ > -0.3) room += std::clamp(knob("K_NOISE", 1) * (noise_ - knob("K_NOISE0", 0.3)), 0.0, 0.3);
   // A client that is full hides the swing, while many such may fill a server.
   const auto& [few, many] = pair.sums.at(indexOf(own_));
   smooth(reach_, std::log(many.count / few.count * wide.mean() / narrow.mean()) / swing(), 4);
