@@ -1,32 +1,40 @@
 #include "engine/window_control.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 
 namespace sheaf {
 namespace {
 
-double knob(const char* name, double usual) {
-  const char* given = std::getenv(name);
-  return given != nullptr ? std::atof(given) : usual;
-}
-
 // By pace: the elasticity to aim for, and the *floor*, a delay that nobody notices. Shorter ones count as that.
 struct Manner {
   double aim;
   double floor;
 };
-const std::array<Manner, 5> kManners{
-    {{0.22, 0.1e-3}, {knob("K_AIM", 0.22), knob("K_FLOOR", 1) * 1e-3}, {0.5, 2e-3}, {0.8, 4e-3}, {1, 0}}};
+constexpr double kAim = 0.22;
+constexpr double kFloor = 1e-3;
+constexpr std::array<Manner, 5> kManners{
+    {{kAim, kFloor / 10}, {kAim, kFloor}, {0.5, 2 * kFloor}, {0.8, 4 * kFloor}, {1, 0}}};
 // Reads differ in size, and calls wait for this machine too. So their delays rise long before a server is full.
 constexpr double kLeastAimOfUnevenWork = 0.5;
+// A server is *quick* if it can answer in half of the floor. Its delay is then mostly the time in which processes wake,
+// and it is full only with a queue. Up to so many floors, its window grows for as long as the rate does.
+constexpr double kFloorsOfQuick = 2;
+constexpr double kLeastAimOfQuick = 0.8;
+
+// A pair's *room* is how far its elasticity is below the aim. The window moves by a part of that, as a logarithm.
+constexpr double kMostRoom = 0.8;
+constexpr double kGain = 0.3;
+constexpr double kMostGrowth = 0.25;
+// From pair to pair, the room strays by up to this much even on a quiet machine.
+constexpr double kUsualNoise = 0.3;
+// The swing is to arrive at the servers by at least this part.
+constexpr double kLeastReach = 0.2;
 
 constexpr double kLeastWindow = 3;
 constexpr double kLargestWindow = 1e7;
 // Walkers that hold shares without using them would one day all use them at once.
-const double kMostUnusedWindow = knob("K_UNUSED", 2);
+constexpr double kMostUnusedWindow = 2;
 // A cap is spread evenly by a window that only just lets it through.
 constexpr double kWindowOverCap = 1.3;
 
@@ -56,7 +64,7 @@ constexpr int64_t kMostPhaseSlices = 1024;
 constexpr double kRoundTripsInPhase = 4;
 constexpr double kRoundTripsInTurn = 8;
 // A window goes to the walkers in about so many pieces. Smaller ones would make each request a packet of its own.
-const double kPieces = knob("K_PIECES", 8);
+constexpr double kPieces = 8;
 constexpr double kLargestPiece = 32;
 
 constexpr std::array kAllKinds{DelayKind::kMetadata, DelayKind::kData, DelayKind::kCalls};
@@ -184,6 +192,7 @@ void WindowControl::brake() {
     if (!steers(kind) || dial.delay == 0) continue;
     const double rise = std::log(std::max(dial.delay, floor()) / dial.usual);
     excess = std::max(excess, rise - std::max(std::log(kTooLong), 3 * dial.spread));
+    // One quick tick among slow ones says little.
     longest = std::max({longest, dial.delay, dial.usual > floor() * 1.02 ? dial.usual : 0});
     dial.usual *= std::exp(std::clamp(rise, -0.7, 0.7) / (late_ < kLastingTicks + kCuttingTicks ? 40 : 8));
   }
@@ -204,60 +213,56 @@ std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) co
   // What is in flight is the rate times the delay.
   const double more = std::log(many.count / few.count * wide.mean() / narrow.mean());
   const double slower = std::log(std::max(wide.mean(), floor()) / std::max(narrow.mean(), floor()));
-  // Just above the floor, a quick server's users still notice little. There it pays to go on while the rate rises.
-  const bool is_quick = dials_.at(indexOf(kind)).least < floor() && std::sqrt(narrow.mean() * wide.mean()) < knob("K_ZTOP", 2) * floor();
-  const double aim = is_quick ? std::max(this->aim(kind), knob("K_ZONE", 0.8)) : this->aim(kind);
-  return std::clamp((aim * more - slower) / swing(), -0.8, 0.8);
+  const bool is_quick =
+      dials_.at(indexOf(kind)).least < floor() / 2 && std::sqrt(narrow.mean() * wide.mean()) < kFloorsOfQuick * floor();
+  const double aim = std::max(this->aim(kind), is_quick ? kLeastAimOfQuick : 0);
+  return std::clamp((aim * more - slower) / swing(), -kMostRoom, kMostRoom);
 }
 
-void WindowControl::judge(const Pair& pair) {
-  // The worst kind rules. It is chosen by its past, or noise would always find a bad one.
-  std::optional<DelayKind> worst;
-  double least_room = 0;
+// It is chosen by its past, or noise would always find a bad one.
+std::optional<std::pair<DelayKind, double>> WindowControl::worstOf(const Pair& pair) {
+  std::optional<std::pair<DelayKind, double>> worst;
+  double least = 0;
   for (const DelayKind kind : kAllKinds) {
     const std::optional<double> room = roomBy(kind, pair);
     if (!room) continue;
-    Dial& dial = dials_.at(indexOf(kind));
-    if (!worst || dial.room < least_room) std::tie(worst, least_room) = std::pair(kind, dial.room);
-    smooth(dial.room, *room, 4);
+    double& past = dials_.at(indexOf(kind)).room;
+    if (!worst || past < least) {
+      worst = {kind, *room};
+      least = past;
+    }
+    smooth(past, *room, 4);
   }
+  return worst;
+}
+
+void WindowControl::judge(const Pair& pair) {
+  const auto worst = worstOf(pair);
   if (!worst) return;
-  const Dial& dial = dials_.at(indexOf(*worst));
-  const auto& [narrow, wide] = pair.sums.at(indexOf(*worst));
+  auto [kind, room] = *worst;
+  const auto& [few, many] = pair.sums.at(indexOf(own_));
+  const auto& [narrow, wide] = pair.sums.at(indexOf(kind));
   if (!pair.held_back) {
     // Such a window tells nothing. If a queue has grown all the same, it must come to hold.
-    if (narrow.mean() > std::max(floor(), kTooLong * dial.least))
-      window_ = std::max(0.7 * window_, std::min(window_, in_flight_));
+    if (narrow.mean() > std::max(floor(), kTooLong * dials_.at(indexOf(kind)).least))
+      window_ = std::clamp(in_flight_, kNarrowShare * window_, window_);
     return;
   }
-  double room = *roomBy(*worst, pair);
-  const double raw = room;
   smooth(noise_, std::abs(room - std::exchange(last_room_, room)), 12);
   smooth(room_, room, 4);
-  // Where delays vary that much by themselves, as on a crowded machine, chance must not wear the window down.
-  if (room_ > -0.3) room += std::clamp(knob("K_NOISE", 1) * (noise_ - knob("K_NOISE0", 0.3)), 0.0, 0.3);
-  // A client that is full hides the swing, while many such may fill a server.
-  const auto& [few, many] = pair.sums.at(indexOf(own_));
   smooth(reach_, std::log(many.count / few.count * wide.mean() / narrow.mean()) / swing(), 4);
-  if (*worst != own_ && terms_.most_rate == 0 && narrow.mean() > floor())
-    room -= std::clamp(0.2 - reach_, 0.0, 0.2) / 2;
+  // Where delays vary much by themselves, as on a crowded machine, chance must not wear the window down.
+  if (room_ > -kUsualNoise) room += std::clamp(noise_ - kUsualNoise, 0.0, kUsualNoise);
+  // A client that is full hides the swing, while many such may fill a server.
+  if (kind != own_ && terms_.most_rate == 0 && narrow.mean() > floor())
+    room -= std::clamp(kLeastReach - reach_, 0.0, kLeastReach) / 2;
 
-  const double aim = this->aim(*worst);
+  // An idle server has only as much room as the aim is high, so there the steps are made longer.
+  const double aim = this->aim(kind);
   streak_ = room > aim / 2 ? streak_ + 1 : 0;
   const double haste = (room > 0 && room_ > aim * 2 / 3 ? 2.5 : 1) + std::max(streak_ - 2, 0);
-  const double step = std::clamp(knob("K_GAIN", 0.3) * room * haste, -0.5, 0.25);
-  if (step < 0 || mayGrow()) window_ *= std::exp(step);
+  if (room < 0 || mayGrow()) window_ *= std::exp(std::min(kGain * room * haste, kMostGrowth));
   if (room_ < aim / 2 && reach_ > 0.5) congested_until_ = now() + kCongestionMemory;
-  if (const char* path = std::getenv("K_TRACE"); FILE* trace = path ? std::fopen(path, "a") : nullptr) {
-    fmt::print(trace,
-               "{} own{} g{} t {:.1f} W {:.1f} fl {:.1f} br {:.2f} raw {:.2f} room {:.2f} noise {:.2f} reach {:.2f} us "
-               "{:.0f} {:.0f} n {} {} held {}/{} hold {:.1f} ph {} spr {:.2f}\n",
-               reinterpret_cast<uintptr_t>(this) % 9973, int(own_), int(*worst),
-               std::fmod(toSeconds(terms_.time), 1000), window_, in_flight_, brake_, raw, room, noise_, reach_,
-               narrow.mean() * 1e6, wide.mean() * 1e6, few.count, many.count, terms_.held_back, terms_.walkers,
-               held_for_ * 1e3, phase_slices_, dial.spread);
-    std::fclose(trace);
-  }
 }
 
 void WindowControl::judgeEndedPairs() {
@@ -291,7 +296,7 @@ void WindowControl::fitTimes() {
   }
   const auto walkers = static_cast<double>(std::max<size_t>(terms_.walkers, 1));
   const double holders = std::min(window_ / static_cast<double>(share(1, 1).piece), walkers);
-  const double turn = std::clamp(knob("K_TURN", kRoundTripsInTurn) * held_for_, 1e-3, 0.2);
+  const double turn = std::clamp(kRoundTripsInTurn * held_for_, 1e-3, 0.2);
   const double ring = std::clamp(turn * walkers / holders, 4e-3, toSeconds(kLongestRing));
   if (ring > 2 * toSeconds(ring_) || ring < toSeconds(ring_) / 2) ring_ = static_cast<int64_t>(ring * 1e6) * 1us;
 }

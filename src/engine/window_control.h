@@ -52,10 +52,13 @@ class WindowControl {
     double count = 0;
     double log_sum = 0;
 
-    void add(const Sums& more) { count += more.count, log_sum += more.log_sum; }
+    void add(const Sums& more) {
+      count += more.count;
+      log_sum += more.log_sum;
+    }
     double mean() const;  // in seconds
   };
-  // What one kind shows. Delays are in seconds.
+  // What one kind of delay shows. Delays are in seconds.
   struct Dial {
     Sums fresh;
     double delay = 0;  // the latest
@@ -81,6 +84,7 @@ class WindowControl {
   void start();
   void brake();
   std::optional<double> roomBy(DelayKind kind, const Pair& pair) const;
+  std::optional<std::pair<DelayKind, double>> worstOf(const Pair& pair);
   void judge(const Pair& pair);
   void judgeEndedPairs();
   void fitTimes();
@@ -110,7 +114,7 @@ class WindowControl {
   double last_room_ = 0;
   double noise_ = 0;  // how far a pair's room strays from the one before
   double reach_ = 1;  // the part of the swing that has lately arrived at the servers
-  int streak_ = 0;    // pairs in a row that clearly had room, or if negative had none
+  int streak_ = 0;    // pairs in a row that clearly had room
   Instant congested_until_;
 };
 
