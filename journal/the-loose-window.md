@@ -1,5 +1,7 @@
 # A loose window as the default
 
+[The swinging window](the-swinging-window.md) has replaced this.
+
 **The problem.** A run kept thousands of requests at each metadata server. Users then got a fraction of what they asked for, and a slow server's queue outlasted the calls' patience. The [window](windows.md) of
 `--no-greedy` is too slow to be the default.
 

@@ -1,5 +1,7 @@
 # Sparing the users
 
+[The swinging window](the-swinging-window.md) has replaced this.
+
 With no limit, 8 walkers raised the users' p99 on two small metadata servers about a thousand times. A cap helps only who knows the right number.
 
 ## Why one window for a run

@@ -6,7 +6,7 @@
 namespace sheaf {
 namespace {
 
-// By pace: the elasticity to aim for, and the *floor*, a delay that nobody notices. Shorter ones count as that.
+// By pace: the elasticity to aim for, and the *floor*, a delay that nobody notices.
 struct Manner {
   double aim;
   double floor;
@@ -17,10 +17,12 @@ constexpr std::array<Manner, 5> kManners{
     {{kAim, kFloor / 10}, {kAim, kFloor}, {0.5, 2 * kFloor}, {0.8, 4 * kFloor}, {1, 0}}};
 // Reads differ in size, and calls wait for this machine too. So their delays rise long before a server is full.
 constexpr double kLeastAimOfUnevenWork = 0.5;
-// A server is *quick* if it can answer in half of the floor. Its delay is then mostly the time in which processes wake,
-// and it is full only with a queue. Up to so many floors, its window grows for as long as the rate does.
+// Under the floor, a window grows for as long as the rate does. Under this part of it, it grows anyway, and fast.
+constexpr double kLeastAimUnnoticed = 0.8;
+constexpr double kFreeShare = 0.5;
+// A server that can answer in half of the floor is full only with a queue, since processes take as long to wake. Its
+// floor is so many times as high.
 constexpr double kFloorsOfQuick = 2;
-constexpr double kLeastAimOfQuick = 0.8;
 
 // A pair's *room* is how far its elasticity is below the aim. The window moves by a part of that, as a logarithm.
 constexpr double kMostRoom = 0.8;
@@ -200,7 +202,8 @@ void WindowControl::brake() {
   late_ = excess > 0 ? late_ + 1 : 0;
   // What lasts is taken into the window, but only once. If that does not help, the server itself has become slower.
   if (late_ >= kLastingTicks && late_ < kLastingTicks + kCuttingTicks) window_ *= std::pow(brake_, 1.0 / kCuttingTicks);
-  if (longest < floor() / 2 && mayGrow()) window_ *= std::min(std::sqrt(floor() / 2 / longest), kQuickGrowth);
+  const double free = kFreeShare * floor();
+  if (longest < free && mayGrow()) window_ *= std::min(std::sqrt(free / longest), kQuickGrowth);
 }
 
 // How far the elasticity is below the aim. With no swing at the server it is 0, so a window cannot run away.
@@ -212,10 +215,11 @@ std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) co
     return std::nullopt;
   // What is in flight is the rate times the delay.
   const double more = std::log(many.count / few.count * wide.mean() / narrow.mean());
-  const double slower = std::log(std::max(wide.mean(), floor()) / std::max(narrow.mean(), floor()));
-  const bool is_quick =
-      dials_.at(indexOf(kind)).least < floor() / 2 && std::sqrt(narrow.mean() * wide.mean()) < kFloorsOfQuick * floor();
-  const double aim = std::max(this->aim(kind), is_quick ? kLeastAimOfQuick : 0);
+  const double free = kFreeShare * floor();
+  const double slower = std::log(std::max(wide.mean(), free) / std::max(narrow.mean(), free));
+  const double floors = dials_.at(indexOf(kind)).least < floor() / 2 ? kFloorsOfQuick : 1;
+  const bool is_unnoticed = std::sqrt(narrow.mean() * wide.mean()) < floors * floor();
+  const double aim = std::max(this->aim(kind), is_unnoticed ? kLeastAimUnnoticed : 0);
   return std::clamp((aim * more - slower) / swing(), -kMostRoom, kMostRoom);
 }
 
