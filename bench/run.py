@@ -23,12 +23,12 @@ import peers
 import rates
 import segments
 import simulated
+import sparing
 import spread
-import users
 from harness import Bench, Figures
 
 MODULES = (floor, mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes,
-           peers, copies, failures, users)
+           peers, copies, failures, sparing)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 

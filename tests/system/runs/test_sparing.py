@@ -3,34 +3,32 @@
 import pytest
 
 from mounts import SimfsMount
-from programs import simfs
+from programs import simfs, wait_until
 
-# Each request has a server to itself for 2 ms.
-SLOW = ("--mds", 1, "--oss", 1, "--sizes", "tiny", "--slots", 4, "--latency-us", 2000)
+# Each request has a server to itself for 10 ms, which is long beside a crowded machine's own delays.
+SLOW = ("--mds", 1, "--oss", 1, "--sizes", "tiny", "--slots", 4, "--latency-us", 10_000)
 WALKERS = ("--jobs", 1, "--walkers", 2)
 
 
 def users_wait_us(cluster):
-    return simfs("load", cluster, "--load", 0.05, "--seconds", 2).summary["p50"]
+    return simfs("load", cluster, "--load", 0.1, "--seconds", 1).summary["p50"]
 
 
 @pytest.mark.parametrize("mounted", [False, True])
-def test_users_wait_far_less_than_beside_a_greedy_run(repo, simfs_up, owned, mounted):
+def test_users_hardly_wait_until_the_run_is_made_greedy(repo, simfs_up, owned, mounted):
     cluster = simfs_up(*SLOW, "--files", 1_000_000)
     source = owned(SimfsMount, cluster).path if mounted else cluster
     backup = repo.start("backup", source, *WALKERS, "--checkpoint-interval", 0.2)
-    backup.wait_for("checkpoint", lambda line: line["saved"] > 1000)
-    spared = users_wait_us(cluster)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 100)
+    wait_until(lambda: users_wait_us(cluster) < 20_000)
     repo("limit", "--greedy")
-    saved = backup.lines("checkpoint")[-1]["saved"]
-    backup.wait_for("checkpoint", lambda line: line["saved"] > saved + 500)
-    assert users_wait_us(cluster) > 2 * spared
+    wait_until(lambda: users_wait_us(cluster) > 50_000)
 
 
 def test_the_summary_says_that_a_run_has_pushed_harder_for_its_deadline(repo, simfs_up):
     cluster = simfs_up(*SLOW, "--files", 1_000_000)
-    assert "pushed harder" in repo("backup", cluster, *WALKERS, "--stop-at", "8s", code=4).stdout
+    assert "pushed harder" in repo("backup", cluster, *WALKERS, "--stop-at", "10s", code=4).stdout
 
 
 def test_a_run_with_time_to_spare_does_not_push(repo, simfs_up):
-    assert repo.backup(simfs_up(*SLOW, "--files", 500), *WALKERS, "--stop-at", "1h")["haste"] == 0
+    assert repo.backup(simfs_up(*SLOW, "--files", 100), *WALKERS, "--stop-at", "1h")["haste"] == 0

@@ -87,7 +87,7 @@ def play(bench: Bench, scene: Scene) -> Figures:
         time.sleep(6)
         beside = load(7)
         assert all(backup.running() for backup in backups)
-        return {"p99": beside["p99"] / alone, "share": beside["others"] / (1 - beside["users"])}
+    return {"p99": beside["p99"] / alone, "share": beside["others"] / (1 - beside["users"])}
 
 
 def play_all(bench: Bench, **scenes: Scene) -> Figures:
@@ -130,7 +130,7 @@ def over_greedy(bench: Bench, files: int, *servers: object, through_mount: bool 
             point = stack.enter_context(mounted(site.source, stack.enter_context(bench.scratch()) / "mount"))
             seconds = site.measure(site.source, "backup", point, *options).seconds
             site.repo("diff", "latest", point)
-            return seconds
+        return seconds
     return seconds("--greedy") / seconds()
 
 
