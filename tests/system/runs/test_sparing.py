@@ -20,9 +20,9 @@ def test_users_hardly_wait_until_the_run_is_made_greedy(repo, simfs_up, owned, m
     source = owned(SimfsMount, cluster).path if mounted else cluster
     backup = repo.start("backup", source, *WALKERS, "--checkpoint-interval", 0.2)
     backup.wait_for("checkpoint", lambda line: line["saved"] > 100)
-    wait_until(lambda: users_wait_us(cluster) < 20_000)
+    wait_until(lambda: users_wait_us(cluster) < 20_000, "the window to settle")
     repo("limit", "--greedy")
-    wait_until(lambda: users_wait_us(cluster) > 50_000)
+    wait_until(lambda: users_wait_us(cluster) > 50_000, "a queue")
 
 
 def test_the_summary_says_that_a_run_has_pushed_harder_for_its_deadline(repo, simfs_up):
