@@ -20,7 +20,7 @@ class ErrandLane {
   void hear(Member* member);
 
   bool areDone() const { return state_ == kDone; }
-  // Returns their last checkpoints.
+  // Returns their shards, as they have ended.
   std::vector<ShardState> await();
   // Of those that are out; 0 if none are.
   uint64_t stamp() const { return sent_ ? sent_->plan.stage.stamp : 0; }
