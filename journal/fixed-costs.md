@@ -32,7 +32,7 @@ A stage put its plan and shards (3), asked for the last plan (1), read the new o
 
 - The gate reads the config, the snapshots, the ledger's notes and the resume points at once. Ballots are still listed after the runs are read.
 - The command then goes by the ledger's head, since the lead checks that against the store again.
-- The lead's first resume point took 15 round trips before any task. The command has stored one already, so the lead now only reads that, and adds its own beside the stage. Until then a lost ledger also loses the deadline, which the repeated command gives again.
+- The lead's first resume point took 15 round trips before any task. The command has stored one already, so the lead now only reads that, and adds its own beside the stage. Until then a lost ledger also loses the deadline, which the repeated command gives again. On a directory it still comes first: it is quick there, and beside the stages its requests were counted for whichever of them it met, which made a test of those counts fail at times.
 - The order of publishing is as it was: the call, the ballot, a listing, the checks, the vote, a listing. Only the three checks run together. The fence is still looked for after the manifest is stored.
 - That a key is absent took a HEAD, a GET and a listing. The last two now go together.
 
