@@ -9,6 +9,7 @@
 #include <cstring>
 #include <system_error>
 
+#include "base/arrival_clock.h"
 #include "base/error.h"
 #include "base/fiber.h"
 #include "base/host_names.h"
@@ -31,9 +32,11 @@ class SocketStream : public Stream {
 
   size_t read(char* out, size_t capacity) override {
     while (true) {
+      const Instant tried = now();
       const ssize_t count = receive(out, capacity);
       if (count >= 0) return count;
       if (errno != EAGAIN && errno != EINTR) failConnection("connection lost");
+      arrivals_.noteEmpty(tried);
       waitReadable(socket_.get());
     }
   }
@@ -68,12 +71,14 @@ class SocketStream : public Stream {
       timespec present{};
       std::memcpy(&came, CMSG_DATA(stamp), sizeof came);
       clock_gettime(CLOCK_REALTIME, &present);
-      last_wait_ = std::max<Duration>(1s * (present.tv_sec - came.tv_sec) + 1ns * (present.tv_nsec - came.tv_nsec), 0s);
+      last_wait_ =
+          arrivals_.waitOf(1s * (present.tv_sec - came.tv_sec) + 1ns * (present.tv_nsec - came.tv_nsec), now());
     }
     return count;
   }
 
   Descriptor socket_;
+  ArrivalClock arrivals_;
   Duration last_wait_{};
 };
 
