@@ -1,7 +1,8 @@
 #include "backup/log_lag.h"
 
-#include "backup/run/context.h"
+#include "backup/catchup/logs.h"
 #include "backup/run/handover.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {
@@ -19,10 +20,9 @@ std::vector<LogLag> lagSince(const std::string& location, ByteView identity, con
   std::vector<LogLag> lags;
   for (size_t index = 0; index < last.logs.size(); ++index) {
     LogLag& lag = lags.emplace_back(LogLag{last.logs[index]});
-    const std::optional<LogPosition> end = same ? log->end(reader, index) : std::nullopt;
     const uint64_t consumed = last.position[index].index;
-    if (end && end->index >= consumed && (is_open_run || log->hasReader(reader, index, consumed)))
-      lag.records = end->index - consumed;
+    const std::optional<uint64_t> length = same ? log->length(reader, index, consumed) : std::nullopt;
+    if (length && (is_open_run || log->hasReader(reader, index, consumed))) lag.records = *length - consumed;
   }
   return lags;
 }
@@ -39,6 +39,11 @@ bool releaseLog(const std::string& location, const std::string& reader) {
   if (log == nullptr || !log->persistent()) return false;
   log->withdraw(reader);
   return true;
+}
+
+void removeLeftLogs(Repository& repository, const std::string& source) {
+  const std::vector<std::string> keys = listKeys(repository.store(), LogCopies::lastingFolder(source));
+  if (!keys.empty()) repository.store().remove(keys);
 }
 
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head) {

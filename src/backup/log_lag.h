@@ -17,6 +17,9 @@ std::string logReader(const std::string& repository_id, const std::string& sourc
 // run is then a rescan. False if there is no persistent log.
 bool releaseLog(const std::string& location, const std::string& reader);
 
+// Removes the records that backups which were given up have copied for the next, which is then a rescan.
+void removeLeftLogs(Repository& repository, const std::string& source);
+
 // What each change log has gathered since the source's newest snapshot. It opens the source, and is
 // empty if that snapshot was not made with a persistent log.
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head);

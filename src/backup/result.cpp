@@ -31,6 +31,7 @@ BackupResult backupResultOf(ByteView state) {
           .oldest_review = rotaAfter(own).oldestReview(),
           .rescan_is_late = own.rolling.is_late,
           .log_lacks_opens = lacks_opens,
+          .log_is_behind = own.logged && !own.catch_up.behind.empty(),
           .logged = own.logged,
           .restarted = own.restarts > 0,
           .sealing = own.during(kSealPhase),
@@ -47,7 +48,7 @@ Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std:
 bool isWorthAnotherLook(ByteView result, Duration left) {
   const auto state = decode<BackupState>(result);
   const Look& look = state.closing.look;
-  if (state.closing.lost_log || look.put_off) return true;
+  if (state.closing.lost_log || look.put_off || !state.catch_up.behind.empty()) return true;
   if (!state.closing.goes_on || state.result.pending > 0) return false;
   // The next list leads on from here. A second run on a view of no known age would use up the hints for the next view.
   if (state.list.followed || (state.list.of_view && !state.closing.source.made)) return false;

@@ -18,6 +18,7 @@ struct BackupResult {
   std::optional<Time> oldest_review;  // as in the snapshot's RunFacts
   bool rescan_is_late = false;        // likewise
   bool log_lacks_opens = false;       // so the rolling rescan owes all of the tree
+  bool log_is_behind = false;         // it was too long to be read to its end
   bool logged = false;                // a change log covers it
   bool restarted = false;             // its walk, as after a gap in the log
   bool sealing = false;
@@ -31,7 +32,7 @@ Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std:
 
 // Whether a run that has ended a look of several nights should be followed at once by another, for the changes since it
 // began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log, or put off a
-// rescan, is followed by a rescan.
+// rescan, is followed by a rescan. One whose log is behind is followed by more of that.
 bool isWorthAnotherLook(ByteView result, Duration left);
 
 }  // namespace sheaf

@@ -1,5 +1,6 @@
 #include "runner/erase_run.h"
 
+#include "backup/log_lag.h"
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "browse/snapshot_reader.h"
@@ -136,6 +137,7 @@ void tidyAfterErasure(Repository& repository, const RunReport& report) {
     removeReceipts(repository, parameters.source);
     // Another machine of the run may have done so, and replaced the parameters.
     tolerate(Fault::kNotFound, [&] { removeLeftList(repository, parameters.source); });
+    removeLeftLogs(repository, parameters.source);
     editEndedRun(repository, backupRunName(parameters.source), withoutPaths);
     editEndedRun(repository, extractRunName(parameters.source), [](ByteView) { return encode(ExtractParameters()); });
     eraseMessageOfFailure(repository, parameters.source);

@@ -25,7 +25,7 @@ void copyInRivalry(uint64_t seed) {
   };
 
   Group copiers;
-  for (int i = 0; i < 3; ++i) copiers.spawn([&] { copies.follow(1); });
+  for (int i = 0; i < 3; ++i) copiers.spawn([&] { copies.follow(1, {}); });
   sleepFor(100s + 1s * (seed % 20));
   const LogCopies::Copied copied = copies.stop();
   sleepFor(100s);

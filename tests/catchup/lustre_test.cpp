@@ -1,6 +1,7 @@
 // Nights from Lustre's change logs, through the real reader.
 
 #include "catchup/scene.h"
+#include "repository/sealed_object.h"
 #include "support/memory_lustre.h"
 
 namespace sheaf {
@@ -49,6 +50,79 @@ TEST(Lustre, ANightLeavesOneRecordInEachLogAndSeeksSeldom) {
     EXPECT_EQ(counter(scene.night(BackupMode::kLog).counters, "log_records"), 150'000);
     EXPECT_EQ(lustre.heldRecords(), 2);
     EXPECT_LT(lustre.seeks, 36);
+  });
+}
+
+TEST(Lustre, ANightReadsEachRecordLittleMoreThanOnce) {
+  for (const uint64_t most_unread : {100, 10'000}) {
+    playOnLustre([&](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+      const ObjectId file = scene.create(kRoot, "file");
+      lustre.most_unread = 100;
+      scene.night(BackupMode::kFull);
+      for (int record = 0; record < 3000; ++record) fs.chgrp(file);
+      lustre.records_read = 0;
+      lustre.most_unread = most_unread;
+      scene.night(BackupMode::kLog);
+      EXPECT_LT(lustre.records_read, 3600);
+      EXPECT_EQ(scene.storedBytes("parameters/log-"), 0);
+    });
+  }
+}
+
+// Reading a log of that many records takes about a second for each sixteen.
+void lengthenLogs(MemoryFilesystem& fs, MemoryLustre& lustre, int records) {
+  lustre.most_unread = 64;
+  for (int record = 0; record < records; ++record) lustre.mark();
+  fs.before_call = [](std::string_view call) { sleepFor(call == "records" ? 1s : 0s); };
+}
+
+TEST(Lustre, ALogThatIsLongerThanTheNightGivesASnapshotEachNightAndIsCaughtUpWith) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+    scene.night(BackupMode::kFull);
+    const ObjectId early = scene.create(kRoot, "early");
+    lengthenLogs(fs, lustre, 16 * 1000);
+    const ObjectId late = scene.create(kRoot, "late");
+    scene.parameters.has_deadline = true;
+    for (int night = 0; night < 2; ++night) {
+      const size_t held = lustre.heldRecords();
+      const Time end{wallClock().seconds + 600};
+      scene.deadline = {Deadline::Window{wallClock(), end, /*winds_down=*/true}};
+      const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kIncomplete).info);
+      EXPECT_LT(wallClock(), end);
+      EXPECT_TRUE(rows.contents.contains(early));
+      EXPECT_LT(lustre.heldRecords(), held - 8000);
+    }
+    scene.deadline = {Deadline::Window{wallClock(), {wallClock().seconds + 600}, /*winds_down=*/true}};
+    EXPECT_TRUE(scene.rows(BackupMode::kLog).contents.contains(late));
+  });
+}
+
+TEST(Lustre, WhatALostRunHasClearedServesTheNext) {
+  for (const bool loses_copies : {false, true}) {
+    playOnLustre([&](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+      scene.night(BackupMode::kFull);
+      scene.create(kRoot, "early");
+      lengthenLogs(fs, lustre, 16 * 300);
+      EXPECT_FALSE(within(200s, [&] { scene.backUp(); }));
+      EXPECT_LT(lustre.heldRecords(), 2 * 16 * 200);
+      scene.store->remove(listKeys(*scene.store, stored::kLogCopies.folder()));
+      if (loses_copies) scene.store->remove({listKeys(*scene.store, "parameters/log-").front()});
+      fs.before_call = [](std::string_view) {};
+      EXPECT_EQ(scene.night(loses_copies ? BackupMode::kRescan : BackupMode::kLog).info.files, 1);
+      EXPECT_EQ(scene.storedBytes("parameters/log-"), 0);
+    });
+  }
+}
+
+TEST(Lustre, AHoleFarFromTheEndIsWaitedFor) {
+  playOnLustre([](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
+    scene.night(BackupMode::kFull);
+    lustre.stallRecord(0, 20s);
+    for (int record = 0; record < 100; ++record) lustre.mark();
+    scene.night(BackupMode::kLog);
+    lustre.stallRecord(0, 10min);
+    for (int record = 0; record < 100; ++record) lustre.mark();
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kRelisting), HasSubstr("lately lost record"));
   });
 }
 

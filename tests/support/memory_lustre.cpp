@@ -64,14 +64,16 @@ class MemoryLustre::Stream : public posix::LustreDevices::Stream {
   Stream(MemoryLustre& lustre, const Log& log, uint64_t index)
       : lustre_(lustre), log_(log), slot_(index - (index > 0)) {}
 
-  Bytes read() override {
+  Bytes read(size_t room) override {
     lustre_.filesystem_.before_call("records");
     lustre_.passTime();
     Bytes out;
     slot_ = std::max(slot_, log_.cleared);
     for (size_t count = 0; !ended_ && slot_ < log_.records.size() && count < kRecordsPerRead; ++slot_) {
+      if (out.size() + log_.records[slot_].size() > room) break;
       out += log_.records[slot_];
       ++(log_.records[slot_].empty() ? lustre_.holes_seen : count);
+      lustre_.records_read += !log_.records[slot_].empty();
     }
     ended_ = slot_ >= log_.records.size() || ended_;
     return out;
@@ -122,12 +124,19 @@ class MemoryLustre::Devices : public posix::LustreDevices {
 
 MemoryLustre::MemoryLustre(MemoryFilesystem& filesystem) : filesystem_(filesystem), logs_(filesystem.logs.size()) {
   filesystem.log_elsewhere = [this](const std::vector<Change>& changes) { add(changes); };
-  filesystem.open_other_log = [this] { return posix::makeLustreLog(std::make_unique<Devices>(*this)); };
+  filesystem.open_other_log = [this] {
+    return posix::makeLustreLog(std::make_unique<Devices>(*this), nullptr, most_unread);
+  };
 }
 
 void MemoryLustre::mark() {
   while (!holes_.empty()) passTime();
   for (Log& log : logs_) log.records.push_back(encodeRecord({}, log.records.size() + 1, filesystem_.random()));
+}
+
+void MemoryLustre::stallRecord(size_t log, Duration time) {
+  stalled_.emplace_back(Hole{log, logs_[log].records.size()}, now() + time);
+  logs_[log].records.emplace_back();
 }
 
 void MemoryLustre::deregister(size_t log) {
@@ -194,6 +203,9 @@ void MemoryLustre::add(const std::vector<Change>& changes) {
 }
 
 void MemoryLustre::passTime() {
+  for (const auto& [hole, until] : stalled_) {
+    if (now() >= until) logs_[hole.log].records[hole.slot] = encodeRecord({}, hole.slot + 1, 0);
+  }
   std::erase_if(holes_, [&](Hole& hole) {
     // A reader's patience lasts for ten looks.
     if (++hole.looks < 8 && !chance(0.3)) return false;

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/fiber.h"
 #include "source/changes/lustre_devices.h"
 #include "support/memory_filesystem.h"
 
@@ -19,6 +20,8 @@ class MemoryLustre {
 
   // Fills all holes, and adds a record that tells of no change to each log.
   void mark();
+  // Numbers such a record, which can be read only after that time.
+  void stallRecord(size_t log, Duration time);
   // The user goes, and with it all records that no other reader holds.
   void deregister(size_t log);
   // Another reader holds all records from now on, and kUser is as if it had just been registered.
@@ -37,6 +40,8 @@ class MemoryLustre {
   bool is_2_18 = false;   // a clear below the user's own index is answered like one for no user
   size_t holes_seen = 0;  // by readers
   size_t seeks = 0;
+  size_t records_read = 0;
+  uint64_t most_unread = LogTraits().most_unread;
   size_t losses = 0;
 
  private:
@@ -66,6 +71,7 @@ class MemoryLustre {
   MemoryFilesystem& filesystem_;
   std::vector<Log> logs_;
   std::vector<Hole> holes_;
+  std::vector<std::pair<Hole, Instant>> stalled_;
 };
 
 }  // namespace sheaf

@@ -94,6 +94,8 @@ MemorySite::Night MemorySite::backUp() {
   SegmentCache cache(*store, repository.sealer());
   Services services{randomName(), repository.sealer(), cache, leads_clock};
   parameters.started = wallClock();
+  Workspace workspace{*store, *ledger, repository.sealer()};
+  if (deadline) changeDeadline(workspace, services.run, [&](Deadline& stored) { stored = *deadline; });
   const std::unique_ptr<Program> backup = makeBackup(repository, *source, parameters, services, omitted_rule);
   Night night;
   WatchedProgram program(*this, *backup, services, night.stages);
@@ -105,6 +107,7 @@ MemorySite::Night MemorySite::backUp() {
   const std::string reason = decode<BackupState>(last.state).rescan_reason;
   if (decode<BackupState>(last.state).failed_seals > 0 && !may_fail_seal) night.broken = "a seal failed; " + reason;
   night.retakes = decode<BackupState>(last.state).catch_up.retakes;
+  night.log_is_behind = !decode<BackupState>(last.state).catch_up.behind.empty();
   night.changes = oracle.changes();
   night.operations = source->operations();
   printNightDigest(repository, last);

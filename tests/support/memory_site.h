@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/program.h"
+#include "engine/deadline.h"
 #include "store/traffic.h"
 #include "support/memory_source.h"
 #include "support/oracle.h"
@@ -15,7 +16,8 @@ class MemorySite {
     Counters counters;
     std::string broken;  // what the oracle found, if anything
     uint64_t changes = 0;
-    uint32_t retakes = 0;             // of the cuts
+    uint32_t retakes = 0;  // of the cuts
+    bool log_is_behind = false;
     uint64_t operations = 0;          // on objects
     std::vector<std::string> stages;  // the names of those that had tasks
   };
@@ -40,6 +42,8 @@ class MemorySite {
   std::function<Time()> leads_clock = wallClock;
   // Runs before each Program::advance().
   std::function<void(Stage&, Services&)> before_planning = [](Stage&, Services&) {};
+  // The ledger gets it as the run's. Tasks are not told to wind down.
+  std::optional<Deadline> deadline;
   // Runs before the tasks of each stage.
   std::function<void(const Stage&)> before_stage = [](const Stage&) {};
 };

@@ -44,7 +44,7 @@ void planWantedKeys(Planner& run) {
   const CatchUpState& state = run.state.catch_up;
   Logs logs(run.context, state);
   const std::vector<Stretch> stretches =
-      LogCopies(run.context, logs, state.epoch, state.opened).copyRest(kLongestCopying);
+      LogCopies(run.context, logs, state.epoch, state.opened).copyRest(kLongestCopying, state.last_seen);
   uint64_t records = 0;
   for (const Stretch& stretch : stretches) records += stretch.to - stretch.from;
   if (records > rowCount(run.stage.tables[kObjectsTable]) / kLeastRowsForRecord) return;

@@ -10,8 +10,9 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kGetsAtOnce = 32;
-constexpr size_t kCopiesAtOnce = 4;
-constexpr uint64_t kRecordsPerCopy = 32768;
+constexpr size_t kCopiesAtOnce = 16;
+constexpr size_t kChangesPerCopy = 32768;
+constexpr std::string_view kLastingEpoch = "night-";
 constexpr Duration kCopyInterval = 10s;
 
 std::string runFolder(const BackupContext& context) { return stored::kLogCopies.folder(context.services.run); }
@@ -37,11 +38,12 @@ Logs::Logs(BackupContext& context, const CatchUpState& state)
       names_(state.logs),
       epoch_(state.epoch),
       opened_(state.opened),
-      silent_(state.silent) {}
+      silent_(state.silent),
+      behind_(state.behind) {}
 
 Logs Logs::noting(BackupContext& context, CatchUpState& state) {
   Logs logs(context, state);
-  logs.noted_ = &state.silent;
+  logs.noted_ = &state;
   return logs;
 }
 
@@ -53,7 +55,7 @@ Result Logs::ask(size_t log, Result if_silent, const Body& body) {
   Result result{};
   if (context_.source.outages()->call(Outages::Wait::kHere, run, result, reader_)) return result;
   silent_.insert(log);
-  noted_->insert(log);
+  noted_->silent.insert(log);
   return if_silent;
 }
 
@@ -86,6 +88,21 @@ std::optional<uint64_t> Logs::firstKept(size_t log, uint64_t from) {
              [=](ChangeLog& logs, const std::string& reader) { return logs.firstKept(reader, log, from); });
 }
 
+std::optional<LogPosition> Logs::positionAt(size_t log, uint64_t index) {
+  return ask(log, std::optional<LogPosition>(),
+             [=](ChangeLog& logs, const std::string& /*reader*/) { return logs.positionAt(log, index); });
+}
+
+std::vector<uint64_t> Logs::unreadAfter(const Cut& known) {
+  std::vector<uint64_t> unread(known.size());
+  parallelFor(log_ != nullptr && log_->logs() == names_ ? known.size() : 0, kLogsAtOnce, [&](size_t log) {
+    unread[log] = ask(log, uint64_t{0}, [log, from = known[log].index](ChangeLog& logs, const std::string& reader) {
+      return logs.length(reader, log, from).value_or(from) - from;
+    });
+  });
+  return unread;
+}
+
 void Logs::clear(size_t log, LogPosition position) {
   ask(log, true,
       [=](ChangeLog& logs, const std::string& reader) { return logs.clear(reader, log, position.index), true; });
@@ -99,6 +116,9 @@ std::optional<Cut> Logs::cut(const Cut& known) {
     const std::optional<LogPosition> position = end(log, known.empty() ? std::nullopt : std::optional(known[log]));
     whole = whole && position;
     cut[log] = position.value_or(LogPosition{});
+    if (known.empty() || !behind_.contains(log)) return;
+    if (noted_ != nullptr && !isSilent(log)) noted_->last_seen.at(log) = cut[log];
+    cut[log] = known[log];
   });
   whole = whole && (haveReader(opened_) || haveReader(LogCopies(context_, *this, epoch_, opened_).load().end));
   return whole ? std::optional(std::move(cut)) : std::nullopt;
@@ -188,106 +208,146 @@ void Logs::clear(const Cut& cut) {
 }
 
 LogCopies::LogCopies(BackupContext& context, Logs& logs, const std::string& epoch, Cut opened)
-    : context_(context), logs_(logs), folder_(runFolder(context) + epoch + "/"), opened_(std::move(opened)) {}
+    : context_(context),
+      logs_(logs),
+      folder_((epoch.starts_with(kLastingEpoch) ? lastingFolder(context.parameters.name) : runFolder(context)) + epoch +
+              "/"),
+      stop_folder_(runFolder(context) + epoch + "/stop/"),
+      opened_(std::move(opened)) {}
 
-std::vector<std::string> LogCopies::keysIn(const std::string& folder) {
-  return listKeys(context_.repository.store(), folder_ + folder);
-}
+// These sort as their sequences do.
+std::string LogCopies::lastingEpoch(uint64_t sequence) { return fmt::format("{}{:020}", kLastingEpoch, sequence); }
+
+std::string LogCopies::lastingFolder(const std::string& source) { return stored::kParameters.folder("log-" + source); }
 
 std::string LogCopies::put(const std::string& folder, ByteView bytes) {
-  std::string key = folder_ + folder + randomName();
+  std::string key = folder + randomName();
   context_.repository.store().put(key, context_.repository.sealer().seal(key, bytes));
   return key;
 }
 
-// Each batch starts where an earlier one ended, but two copiers make the chain fork.
+// Each batch starts where an earlier one ended, but two copiers make the chain fork. Where one is missing, reading on
+// from the source will show the gap.
 LogCopies::Copied LogCopies::load() {
-  const std::vector<std::string> keys = keysIn("batches/");
+  const std::vector<std::string> keys = listKeys(context_.repository.store(), folder_ + "batches/");
   std::vector<Batch> batches(keys.size());
-  parallelFor(keys.size(), kGetsAtOnce, [&](size_t i) { batches[i] = decode<Batch>(getSealed(context_, keys[i])); });
+  parallelFor(keys.size(), kGetsAtOnce, [&](size_t i) {
+    const auto get = [&] { batches[i] = decode<Batch>(getSealed(context_, keys[i])); };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, get); });
+  });
+  std::erase_if(batches, [&](const Batch& batch) { return batch.to.size() != opened_.size(); });
   Copied copied{opened_};
+  const auto keyOf = [](LogPosition position) { return std::pair(position.index, position.hash); };
   for (uint32_t log = 0; log < opened_.size(); ++log) {
-    std::map<std::pair<uint64_t, uint64_t>, const Batch*> by_end;
+    std::ranges::sort(batches, {}, [&](const Batch& batch) { return batch.from[log].index; });
+    std::map<std::pair<uint64_t, uint64_t>, const Batch*> reached_by{{keyOf(opened_[log]), nullptr}};
     for (const Batch& batch : batches) {
-      if (batch.from[log] != batch.to[log]) by_end[{batch.to[log].index, batch.to[log].hash}] = &batch;
+      if (reached_by.contains(keyOf(batch.from[log]))) reached_by.emplace(keyOf(batch.to[log]), &batch);
     }
-    if (by_end.empty()) continue;
-    copied.end[log] = by_end.rbegin()->second->to[log];
-    for (LogPosition at = copied.end[log]; at != opened_[log];) {
-      const auto found = by_end.find({at.index, at.hash});
-      if (found == by_end.end()) return {opened_};  // reading from the source will show the gap
-      for (const Stretch& stretch : found->second->stretches) {
-        if (stretch.log == log) copied.stretches.push_back(stretch);
-      }
-      at = found->second->from[log];
+    const Batch* batch = reached_by.rbegin()->second;
+    if (batch != nullptr) copied.end[log] = batch->to[log];
+    for (; batch != nullptr; batch = reached_by.at(keyOf(batch->from[log]))) {
+      std::ranges::copy_if(batch->stretches, std::back_inserter(copied.stretches),
+                           [&](const Stretch& stretch) { return stretch.log == log; });
     }
   }
   return copied;
 }
 
-std::optional<LogCopies::Batch> LogCopies::copyFrom(const Cut& from) {
-  std::optional<Cut> to = logs_.cut(from);
-  if (!to) return std::nullopt;
-  Batch batch{from, *to};
-  if (*to == from) return batch;
-  for (const Stretch& whole : stretchesBetween(from, *to)) {
-    for (uint64_t at = whole.from; at < whole.to; at += kRecordsPerCopy) {
-      batch.stretches.push_back({whole.log, at, std::min(whole.to, at + kRecordsPerCopy)});
-    }
+std::optional<LogPosition> LogCopies::copyLog(const Stretch& whole, LogPosition goal,
+                                              const std::function<bool()>& is_enough, std::vector<Stretch>& copies) {
+  const uint64_t step = logs_.seekCheaply() ? kChangesPerCopy : logs_.mostUnread() / 8 + 1;
+  std::vector<Change> changes;
+  const auto keep = [&](const std::vector<Change>& more) { changes.insert(changes.end(), more.begin(), more.end()); };
+  Stretch stretch{whole.log, whole.from, whole.from};
+  for (bool ends = false; !ends;) {
+    const Stretch piece{whole.log, stretch.to, std::min(whole.to, stretch.to + step)};
+    if (!logs_.read(piece, keep)) return std::nullopt;
+    stretch.to = piece.to;
+    ends = piece.to == whole.to || (!logs_.seekCheaply() && is_enough());
+    if (!ends && changes.size() < kChangesPerCopy) continue;
+    stretch.copy = put(folder_ + "records/", encode(changes));
+    keepOpens(context_, stretch, std::exchange(changes, {}));
+    copies.push_back(std::exchange(stretch, {whole.log, piece.to, piece.to}));
   }
+  const std::optional<LogPosition> reached = stretch.to < whole.to ? logs_.positionAt(whole.log, stretch.to) : goal;
+  return logs_.continues(whole.log, goal) ? reached : std::nullopt;
+}
+
+std::optional<LogCopies::Batch> LogCopies::copy(const Cut& from, const Cut& goal, const Cut& seen,
+                                                const std::function<bool()>& is_enough) {
+  Batch batch{from, from};
+  const std::vector<Stretch> due = stretchesBetween(from, goal);
+  if (due.empty()) return batch;
   bool whole = true;
-  parallelFor(batch.stretches.size(), logs_.seekCheaply() ? kCopiesAtOnce : 1, [&](size_t i) {
-    std::vector<Change> changes;
-    const auto keep = [&](const std::vector<Change>& more) { changes.insert(changes.end(), more.begin(), more.end()); };
-    if (whole && logs_.read(batch.stretches[i], keep)) {
-      batch.stretches[i].copy = put("records/", encode(changes));
-      keepOpens(context_, batch.stretches[i], std::move(changes));
-    } else {
-      whole = false;
-    }
+  parallelFor(due.size(), kCopiesAtOnce, [&](size_t i) {
+    const uint32_t log = due[i].log;
+    const std::optional<LogPosition> reached = copyLog(due[i], goal[log], is_enough, batch.stretches);
+    // Once that is cleared, no later run can tell that a crash has undone what the last snapshot holds.
+    const bool may_pass_seen = log < seen.size() && seen[log].index > from[log].index;
+    if (!reached || (may_pass_seen && !logs_.continues(log, seen[log]))) whole = false;
+    batch.to[log] = reached.value_or(LogPosition{});
   });
-  if (!whole || !logs_.continues(from) || !logs_.continues(*to)) return std::nullopt;
-  put("batches/", encode(batch));
+  if (!whole || !logs_.continues(from)) return std::nullopt;
+  put(folder_ + "batches/", encode(batch));
   return batch;
 }
 
-std::vector<Stretch> LogCopies::copyRest(Duration patience) {
+std::optional<Cut> LogCopies::advance(const Cut& from, const Cut& goal, uint64_t sequence, const Cut& seen,
+                                      const std::function<bool()>& is_enough) {
+  const std::optional<Batch> batch = copy(from, goal, seen, is_enough);
+  if (!batch) return std::nullopt;
+  if (batch->to == from) return from;
+  // The batch is durable, so if there is no mark yet, stop() will find it.
+  is_stopped_ = !listKeys(context_.repository.store(), stop_folder_).empty();
+  // The mark is removed with the copies, but only after the snapshot has become the head.
+  const std::vector<SnapshotInfo> heads = context_.repository.headsOf(context_.parameters.name);
+  is_stopped_ = is_stopped_ || (!heads.empty() && heads[0].sequence >= sequence);
+  if (is_stopped_) return std::nullopt;
+  logs_.clear(batch->to);
+  return batch->to;
+}
+
+std::vector<Stretch> LogCopies::copyRest(Duration patience, const Cut& seen) {
   Copied copied = load();
   std::optional<Batch> rest;
-  within(patience, [&] { tolerate(Fault::kUnavailable, [&] { rest = copyFrom(copied.end); }); });
+  const auto copyAll = [&] {
+    if (const std::optional<Cut> goal = logs_.cut(copied.end))
+      rest = copy(copied.end, *goal, seen, [] { return false; });
+  };
+  within(patience, [&] { tolerate(Fault::kUnavailable, copyAll); });
   if (rest) std::ranges::move(rest->stretches, std::back_inserter(copied.stretches));
   return std::move(copied.stretches);
 }
 
-void LogCopies::follow(uint64_t sequence) {
+void LogCopies::follow(uint64_t sequence, const Cut& seen) {
   std::optional<Cut> copied;
-  for (bool stopped = false; !stopped;) {
+  while (!is_stopped_) {
     sleepFor(kCopyInterval);
     // A gap is left for the catch-up to find, since this may only be another copier's clearing.
     tolerate(Fault::kUnavailable, [&] {
-      const Cut from = copied ? *copied : load().end;
-      const std::optional<Batch> batch = copyFrom(from);
-      copied = batch ? std::optional(batch->to) : std::nullopt;
-      if (!copied || *copied == from) return;
-      // The batch is durable, so if there is no mark yet, stop() will find it.
-      stopped = !keysIn("stop/").empty();
-      // The mark is removed with the copies, but only after the snapshot has become the head.
-      const std::vector<SnapshotInfo> heads = context_.repository.headsOf(context_.parameters.name);
-      stopped = stopped || (!heads.empty() && heads[0].sequence >= sequence);
-      if (!stopped) logs_.clear(*copied);
+      if (!copied) copied = load().end;
+      const std::optional<Cut> goal = logs_.cut(*copied);
+      if (!goal) copied.reset();
+      while (copied && copied != goal)
+        copied = advance(*copied, *goal, sequence, seen, [end = now() + kCopyInterval] { return now() >= end; });
     });
   }
 }
 
 LogCopies::Copied LogCopies::stop() {
-  put("stop/", {});
+  put(stop_folder_, {});
   return load();
 }
 
-void LogCopies::removeAll(BackupContext& context) {
-  std::vector<std::string> keys;
+void LogCopies::removeAll(BackupContext& context, uint64_t sequence) {
   Store& store = context.repository.store();
-  store.list(runFolder(context), [&](const Store::Entry& entry) { keys.push_back(entry.key); });
+  std::vector<std::string> keys = listKeys(store, runFolder(context));
+  if (const ChangeLog* log = context.source.changeLog(); log != nullptr && !log->traits().seeks_cheaply) {
+    const std::string folder = lastingFolder(context.parameters.name);
+    std::ranges::copy_if(listKeys(store, folder), std::back_inserter(keys),
+                         [next = folder + lastingEpoch(sequence + 1)](const std::string& key) { return key < next; });
+  }
   store.remove(keys);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Positions in the change logs, and the copies that let a long walk clear them.
+// Positions in the change logs, and the copies that let a run clear them before it ends.
 
 #include "backup/run/context.h"
 
@@ -20,7 +20,8 @@ struct Stretch {
 std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to);
 
 // All logs of the source, through the run's registration. Wherever a call returns nothing or false,
-// there is a gap. A silent log counts as whole, and as ending where it was last known to.
+// there is a gap. A silent log counts as whole, and as ending where it was last known to. So does one
+// that is behind, in a cut.
 class Logs {
  public:
   Logs(BackupContext& context, const CatchUpState& state);
@@ -39,6 +40,8 @@ class Logs {
   // The same, but it passes over the records that are gone.
   void readWhatIsLeft(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
   bool showOpens(const Cut& since);
+  // How many records each log has after its position, without reading. Zero at a gap.
+  std::vector<uint64_t> unreadAfter(const Cut& known);
   void clear(const Cut& cut);
   void logOpenFiles();
 
@@ -48,9 +51,11 @@ class Logs {
   bool hasReader(size_t log, LogPosition consumed);
   bool continues(size_t log, LogPosition position);
   std::optional<uint64_t> firstKept(size_t log, uint64_t from);
+  std::optional<LogPosition> positionAt(size_t log, uint64_t index);
   void clear(size_t log, LogPosition position);
 
   bool seekCheaply() const { return log_ != nullptr && log_->traits().seeks_cheaply; }
+  uint64_t mostUnread() const { return log_ != nullptr ? log_->traits().most_unread : 0; }
 
  private:
   // What body(the change log, the reader) returns, or `if_silent`.
@@ -67,11 +72,13 @@ class Logs {
   std::string epoch_;
   Cut opened_;  // empty while the run enrolls
   std::set<uint32_t> silent_;
-  std::set<uint32_t>* noted_ = nullptr;
+  std::set<uint32_t> behind_;
+  CatchUpState* noted_ = nullptr;
 };
 
 // Copies of the records that follow one opening, under "logs/<run>/<epoch>/". Any number of copiers
-// may work at once, also ones that do not know that their job was replaced.
+// may work at once, also ones that do not know that their job was replaced. Those of a lastingEpoch() lie apart from
+// the run, and serve the next one too if this one is lost.
 class LogCopies {
  public:
   struct Copied {
@@ -81,14 +88,23 @@ class LogCopies {
 
   LogCopies(BackupContext& context, Logs& logs, const std::string& epoch, Cut opened);
 
-  // Copies and clears until it is cancelled, or until someone has called stop(). `sequence` is the run's.
-  void follow(uint64_t sequence);
+  // Copies and clears until it is cancelled, or until someone has called stop(). `sequence` is the run's, and `seen`
+  // its CatchUpState::last_seen.
+  void follow(uint64_t sequence, const Cut& seen);
+  // Copies from `from` towards `goal` until `is_enough`, and clears that. Returns how far it has
+  // got. Nothing at a gap, and once it may no longer clear.
+  std::optional<Cut> advance(const Cut& from, const Cut& goal, uint64_t sequence, const Cut& seen,
+                             const std::function<bool()>& is_enough);
   // After this no copier clears past the result's `end`, which lies before any cut taken later.
   Copied stop();
   Copied load();
   // The stretches that have been copied, after one more try that clears nothing, and is given up after that time.
-  std::vector<Stretch> copyRest(Duration patience);
-  static void removeAll(BackupContext& context);
+  std::vector<Stretch> copyRest(Duration patience, const Cut& seen);
+  // Once the snapshot with that sequence is published.
+  static void removeAll(BackupContext& context, uint64_t sequence);
+  // For a run that goes on from the last snapshot's place in the logs, and is to publish that sequence.
+  static std::string lastingEpoch(uint64_t sequence);
+  static std::string lastingFolder(const std::string& source);
 
  private:
   // Its object is written after those of its stretches, so whatever it names is durable.
@@ -98,15 +114,18 @@ class LogCopies {
     std::vector<Stretch> stretches;
   };
 
-  std::vector<std::string> keysIn(const std::string& folder);
   std::string put(const std::string& folder, ByteView bytes);
+  std::optional<LogPosition> copyLog(const Stretch& whole, LogPosition goal, const std::function<bool()>& is_enough,
+                                     std::vector<Stretch>& copies);
   // With no stretches if nothing has been logged since.
-  std::optional<Batch> copyFrom(const Cut& from);
+  std::optional<Batch> copy(const Cut& from, const Cut& goal, const Cut& seen, const std::function<bool()>& is_enough);
 
   BackupContext& context_;
   Logs& logs_;
   std::string folder_;
+  std::string stop_folder_;
   Cut opened_;
+  bool is_stopped_ = false;
 };
 
 // Whether anything was logged since the position at which the logs were opened.

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/flatten.h"
+#include "backup/catchup/long_logs.h"
 #include "backup/catchup/new_rules.h"
 #include "backup/catchup/silent_logs.h"
 #include "backup/catchup/worker.h"
@@ -50,6 +51,7 @@ BackupRows refreshing(const Chores& chores) {
   return {
     {.id = "catch-up/new rules", .shown = "excluding", .flags = kNewRules, .due = followsLogWithNewRules,
      .writes = {kDirtyPlaces}, .plan = planNewRules},
+    {.id = "catch-up/copy", .shown = "reading logs", .due = mayHaveLongLogs, .plan = copyLongLogs},
     {.id = "catch-up/find end", .shown = "reading logs", .due = looksAhead, .plan = findEndAhead},
     {.id = "catch-up/read ahead", .shown = "reading logs", .flags = kCutReading,
      .due = readsAhead, .writes = {kDirtyObjects, kDirtyPlaces},

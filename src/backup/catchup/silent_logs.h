@@ -1,6 +1,7 @@
 #pragma once
 
-// A catch-up that lacks the log of a server which is down. The next night reads that from where this one would have.
+// A catch-up that lacks the log of a server which is down, or the rest of one that is too long (long_logs.h). The next
+// night reads that from where this one would have.
 //
 // The catalog may then have names that only this log could correct. So the way to each object that the other logs
 // mention is looked up again: nothing new is shown under a name that is seen to be left. What loses its name goes to

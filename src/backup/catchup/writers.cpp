@@ -101,7 +101,7 @@ void planCountingWriters(Planner& run) {
     if (!state.logged) to.position[each] = counted.value_or(LogPosition{});
   });
   for (const Stretch& stretch : stretches | std::views::join) planReading(run, stretch);
-  state.writers = {std::move(to), state.logged && state.mode != BackupMode::kLog ? state.catch_up.epoch : ""};
+  state.writers = {std::move(to), state.logged && state.copiesLogs() ? state.catch_up.epoch : ""};
 }
 
 void planSummingWriters(Planner& run) {

@@ -35,12 +35,15 @@ struct CatchUpState {
   bool undone = false;              // a server may have undone changes that the run has seen
   // The logs whose servers did not answer. The run keeps its place in them, and does without what follows.
   std::set<uint32_t> silent;
-  Cut last_seen;             // the last snapshot's Handover::log_seen
+  // Those that are too long for tonight. The run does without what follows its copies of them.
+  std::set<uint32_t> behind;
+  Cut last_seen;             // the last snapshot's Handover::log_seen, or the end of a log that is behind
   uint64_t rules_stamp = 0;  // at the end of the last of the rule_rounds
   Cut ahead;                 // the logs' ends in the run's first second, if it has asked
   // The run had lasted at least so long at its first cut.
   int64_t seconds_before_cut = 0;
 
+  bool mayBeLong() const { return persistent && !traits.seeks_cheaply; }
   // Whether the log shows which files are open for writing. One that begins with the run knows no older handle.
   bool knowsHandles() const { return traits.logs_opens && persistent; }
 };

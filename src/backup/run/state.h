@@ -57,8 +57,10 @@ struct BackupState {
   bool lacks_history = false;  // the source has snapshots, but damage hides what they hold
 
   bool during(RowFlag flag) const { return (cursor.flags & flag) != 0; }
-  // Whether a server has not given its part of the change log (backup/catchup/silent_logs.h).
-  bool lacksALog() const { return logged && !catch_up.silent.empty(); }
+  // Whether the run does without the rest of some server's change log (backup/catchup/silent_logs.h).
+  bool lacksALog() const { return logged && !(catch_up.silent.empty() && catch_up.behind.empty()); }
+  // Whether it may have copied records into the store, and cleared them.
+  bool copiesLogs() const { return mode != BackupMode::kLog || catch_up.mayBeLong(); }
   // Whether things may have moved that the run has no record of.
   bool missesRecords() const { return closing.lost_log || lacksALog(); }
   // Whether the night before is lost or given up. What that had met and mended is not known, so all is stored again.

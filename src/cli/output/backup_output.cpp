@@ -63,6 +63,8 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report, const Bac
   if (info.proof == Proof::kRelisting && info.unproved == 0 && info.pending == 0) {
     fmt::print("the directories were checked again at the end, to find what had moved during the run\n");
   }
+  if (result.log_is_behind)
+    fmt::print("the change log was too long to read in time, so its newest changes wait for the next backup\n");
   if (result.rescan_is_late && result.log_lacks_opens) {
     fmt::print("writes to open files may be missing (unproved), since the run could not check every file\n");
   } else if (result.rescan_is_late) {
@@ -174,6 +176,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     line["haste"] = counter(report.run.counters, kHasteCounter);
     line["leads"] = counter(report.run.counters, kLeadsCounter);
     if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
+    if (result.log_is_behind) line["log_behind"] = true;
     if (finished) line["projects"] = countsJson(result.projects);
     line["missed_changes"] = missed;
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();

@@ -38,6 +38,8 @@ struct LogTraits {
   bool logs_opens = true;     // a handle that can write is logged when it is opened, and not only at its close
   bool seeks_cheaply = true;  // if not, one task at a time reads a log, from start to end
   bool ids_migrate = false;   // so an id that cannot be opened may live on under another
+  // Without cheap seeks: more unread records than these make a log long (backup/catchup/long_logs.h).
+  uint64_t most_unread = 32768;
 };
 
 // One log for each metadata server, in no order with one another. A record can be read before its
@@ -60,7 +62,7 @@ class ChangeLog {
   // Has the server log the files that are open for writing now, if it can.
   virtual bool tellsOpenFiles() const { return false; }
   virtual void logOpenFiles(const std::string& /*reader*/, size_t /*log*/) {}
-  // Whether the server logs opens, by the records from that index on. Nothing if those do not tell.
+  // Whether the server logs opens, by some records from that index on. Nothing if those do not tell.
   virtual std::optional<bool> showsOpens(size_t /*log*/, uint64_t /*from*/) { return traits().logs_opens; }
   virtual void withdraw(const std::string& reader) = 0;
 
@@ -70,6 +72,13 @@ class ChangeLog {
   virtual std::optional<LogPosition> endAfter(const std::string& reader, size_t log, LogPosition /*known*/) {
     return end(reader, log);
   }
+  // The index of the end, without reading. It may miss a gap. `least` has been reached before.
+  virtual std::optional<uint64_t> length(const std::string& reader, size_t log, uint64_t least) {
+    const std::optional<LogPosition> found = end(reader, log);
+    return found && found->index >= least ? std::optional(found->index) : std::nullopt;
+  }
+  // Without cheap seeks: the position that read() has reached.
+  virtual std::optional<LogPosition> positionAt(size_t /*log*/, uint64_t /*index*/) { return std::nullopt; }
   // For a log whose end() cannot tell that the registration is lost. The caller has cleared up to `consumed` at most,
   // and needs no record before that.
   virtual bool hasReader(const std::string& /*reader*/, size_t /*log*/, uint64_t /*consumed*/) { return true; }

@@ -14,7 +14,6 @@ namespace sheaf::posix {
 namespace {
 
 constexpr std::string_view kDevicePrefix = "changelog-";
-constexpr size_t kReadBytes = 512 * kKiB;
 
 std::string deviceOf(const Bytes& target) { return fmt::format("/dev/{}{}", kDevicePrefix, target); }
 
@@ -34,8 +33,8 @@ class DeviceStream : public LustreDevices::Stream {
     if (::lseek(device_.get(), static_cast<off_t>(index), SEEK_SET) < 0) failOn(target_);
   }
 
-  Bytes read() override {
-    Bytes records(kReadBytes, '\0');
+  Bytes read(size_t room) override {
+    Bytes records(room, '\0');
     offload([&] {
       const ssize_t size = TEMP_FAILURE_RETRY(::read(device_.get(), records.data(), records.size()));
       if (size < 0) failOn(target_);

@@ -17,8 +17,8 @@ class LustreDevices {
   class Stream {
    public:
     virtual ~Stream() = default;
-    // Whole records in ascending order, which may have holes. Empty at the end.
-    virtual Bytes read() = 0;
+    // Whole records in ascending order, which may have holes. Empty at the end, or if the next one does not fit.
+    virtual Bytes read(size_t room) = 0;
   };
 
   virtual ~LustreDevices() = default;

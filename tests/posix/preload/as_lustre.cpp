@@ -253,6 +253,15 @@ off_t lseek(int fd, off_t offset, int whence) noexcept {
   return REAL(lseek)(fd, in_log ? (offset - 1) * kRecordBytes : offset, whence);
 }
 
+// /dev/read gets how many records each read of the log has given.
+ssize_t read(int fd, void* bytes, size_t room) {
+  static const auto real = REAL(read);
+  const ssize_t size = real(fd, bytes, room);
+  if (size >= kRecordBytes && size % kRecordBytes == 0 && isLog(fd))
+    std::ofstream(pathOf(fd).replace_filename("read"), std::ios::app) << size / kRecordBytes << '\n';
+  return size;
+}
+
 // The log keeps all else that is cleared, and /dev/cleared gets each such command of its one user.
 ssize_t write(int fd, const void* bytes, size_t size) {
   static const auto real = REAL(write);

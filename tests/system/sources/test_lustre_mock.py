@@ -52,6 +52,10 @@ class Mock:
         with self.log.open("ab") as log:
             log.write(head + target + parent + source + name.encode().ljust(room, b"\0"))
 
+    def records_read(self):
+        counts = self.devices / "read"
+        return sum(map(int, counts.read_text().split())) if counts.exists() else 0
+
     def night(self, *options, days_old=0, rolling=0):
         return self.repo.backup(self.path, "--changelog-user", "cl1", "--rescan-every", rolling, *FEW, *options,
                                 env={"LUSTRE_DAYS_OLD": str(days_old)})
@@ -112,6 +116,15 @@ def test_a_file_is_watched_from_its_logged_open_to_its_close(repo, lustre):
     write(file, b"after an idle week")
     assert lustre.night(days_old=5)["mode"] == "log"
     assert saved(repo, "results") == file.read_bytes()
+
+
+def test_metrics_tell_the_lag_without_reading_the_log(repo, lustre):
+    lustre.night()
+    for _ in range(500):
+        lustre.record(CLOSE, fid(lustre.path))
+    before = lustre.records_read()
+    assert re.search(r"^sheaf_log_lag_records\S* 500$", repo("metrics").stdout, re.M)
+    assert lustre.records_read() - before < 10
 
 
 def test_a_client_that_cannot_tell_of_a_new_start_follows_no_log(lustre):
