@@ -12,7 +12,7 @@ end, and clear up to an index for a user whose id it knows. A read from a cleare
 | A hole that stays | A gap. A new reader refuses the log while the hole is under an hour old, and then passes it. | The model remembers each such hole for ever, in case it fills. That takes a lasting record, for a server thread that stalls for an hour inside one transaction. |
 | A seek scans up to a whole log file | One task at a time reads a log, 32,768 records each, and the stream is kept open for the next | Copying the log into the store first would add a write and a read, for parallel parsing that is faster than the server anyway. A long walk still copies. |
 
-So a night reads its records twice: the lead to find the end, and then the tasks.
+So a night read its records twice: the lead to find the end, and then the tasks. [It now reads them once](long-logs.md).
 
 ## Migrations
 

@@ -11,5 +11,5 @@
 
 **Cost.** Three more requests a night for each log. From 2.15 on, the second check is needless, but such a log also grows without end.
 
-**Tests.** `test_an_acl_that_comes_late_in_a_night_is_saved_while_another_user_lags` and `test_an_acl_is_saved_while_another_user_has_never_cleared`, on the mock. No real Lustre was run.
+**Tests.** `test_an_acl_that_comes_late_in_a_night_is_saved_while_another_user_lags` and `test_an_acl_is_saved_while_another_user_has_never_cleared`, on the mock. [A real Lustre](../open-files-command.md#measured) has since shown the record, and its omission.
 They replace an expected failure that dropped the record of an old file with no cause, and switched the rolling rescan off.

@@ -24,7 +24,7 @@ Lustre logs no write, and no client can list the open files. A file that had bee
 | A read lease | It was the first guess. 2.12 refuses it if anybody has the file open. 2.15 to 2.17 refuse only if the count of writers is over 1 (`mdt_object_open_lock`), so one writer passes. |
 | A write lease | That would tell, but the backup must open each file for writing. A user's `exec` then fails, and a read-only mount refuses. |
 | An open for execution, which fails beside a writer | Only `exec` asks for one, and only of a file with an `x` bit. |
-| `exports.*.open_files` | Only on the servers |
+| `exports.*.open_files` | Only on the servers. [A site's command can now fetch it](../open-files-command.md), and then nothing below is needed. |
 | **A new start of the server** | Taken. Clients replay their opens, which pass through `mdd_open` and are logged. The client sees the start by the server's instance. |
 
 So the snapshot keeps each server's instance from the first night that showed opens, for as long as no gap follows (`rolling/unlogged_opens.h`). Until all have changed, and each file has had one more look after that, the rolling rescan owes every file.

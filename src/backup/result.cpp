@@ -6,26 +6,37 @@ namespace sheaf {
 namespace {
 
 constexpr const char* kLogLacksOpens =
-    "the change log shows no opens, and so no writes to open files. On the MGS, run `lctl set_param -P "
-    "mdd.*.changelog_mask=+OPEN`";
+    "the change log shows no writes to open files. Give --open-files-command, which asks the servers for those";
 constexpr const char* kOpensUnknown =
-    "files may be open that the change log has not shown. Between two backups, restart or fail over each metadata "
-    "target, which has them logged";
+    "files may be open that the change log has not shown. Give --open-files-command. Or, between two backups, restart "
+    "or fail over each metadata target, which has them logged";
+constexpr const char* kClosesUnknown =
+    "files may have been written and closed without a record: before the first list of open files, at a restart of a "
+    "metadata target, or with OPEN in the mask. One look at each file makes up for that";
 constexpr const char* kLogIsHeld =
     "another user of the change log has never cleared it, so it may leave out new ACLs and times. Have that user "
     "clear it, or deregister the user";
+
+// Why the rolling rescan owes all of the tree. Empty if that is only the last look after a failover.
+std::string whyAllIsOwed(const BackupState& state) {
+  const KnownOpens& opens = state.rolling.opens;
+  if (!state.catch_up.flaw_of_list.empty() && !opens.since) return state.catch_up.flaw_of_list;
+  if (opens.is_held) return kLogIsHeld;
+  if (opens.listed) return kClosesUnknown;
+  if (opens.since) return "";
+  return opens.lives.empty() ? kLogLacksOpens : kOpensUnknown;
+}
 
 }  // namespace
 
 BackupResult backupResultOf(ByteView state) {
   const auto own = decode<BackupState>(state);
   const bool lacks_opens = own.rolling.owes_all && own.mode == BackupMode::kLog;
-  const KnownOpens& opens = own.rolling.opens;
-  const char* why = opens.lives.empty() ? kLogLacksOpens : opens.is_held ? kLogIsHeld : kOpensUnknown;
+  const std::string why = lacks_opens ? whyAllIsOwed(own) : "";
   return {.snapshot = own.result,
           .base = own.base,
           .mode = own.mode,
-          .rescan_reason = lacks_opens && !opens.since ? why : own.rescan_reason,
+          .rescan_reason = why.empty() ? own.rescan_reason : why,
           .trust = own.closing.source.trust,
           .caveats = own.closing.source.caveats,
           .oldest_review = rotaAfter(own).oldestReview(),

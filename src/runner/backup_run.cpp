@@ -22,6 +22,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
                                                              : caller.repository().newestByLedger(parameters.name);
     if (head) requireKinship(caller.repository(), source, parameters, *head);
     parameters.changes = fetchChangeList(changes, caller.repository(), parameters);
+    parameters.open_files = fetchOpenFiles(changes, source, parameters);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
     if (ChangeLog* log = source.changeLog(); log && !log->persistent()) {
       parameters.reader = "sheaf-" + randomName();

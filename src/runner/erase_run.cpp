@@ -72,6 +72,7 @@ Bytes withoutPaths(ByteView encoded) {
   parameters.landmarks.clear();
   parameters.vantage.clear();
   parameters.bearings.clear();
+  parameters.open_files.reset();
   if (parameters.changes) parameters.changes->hints.clear();
   return encode(parameters);
 }

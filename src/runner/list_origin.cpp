@@ -1,15 +1,20 @@
 #include "runner/list_origin.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include "backup/run/handover.h"
 #include "base/retry.h"
+#include "base/warnings.h"
+#include "source/changes/change_log.h"
+#include "source/changes/lustre_open_files.h"
 
 namespace sheaf {
 namespace {
 
 constexpr Duration kLongestListing = 12h;
+constexpr Duration kLongestAskingServers = 10min;
 
 void streamFile(const std::string& path, const std::function<void(const ReadSome&)>& consume) {
   // A named pipe may have no writer yet, and then reads as empty until it is readable.
@@ -65,6 +70,32 @@ std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& 
   if (struct stat status{}; ::stat(origin.file.c_str(), &status) == 0 && S_ISREG(status.st_mode))
     list.made = {status.st_mtim.tv_sec, static_cast<uint32_t>(status.st_mtim.tv_nsec)};
   return list;
+}
+
+std::optional<OpenFiles> fetchOpenFiles(const ListOrigin& origin, Source& source, const BackupParameters& parameters) {
+  ChangeLog* log = source.changeLog();
+  if (origin.open_files_command.empty() || log == nullptr || !log->persistent() || log->traits().logs_opens)
+    return std::nullopt;
+  const std::vector<Bytes> targets = log->logs();
+  SiteCommand command{"the command that lists open files",
+                      origin.open_files_command,
+                      {"SHEAF_SOURCE=" + parameters.location, fmt::format("SHEAF_TARGETS={}", fmt::join(targets, " "))},
+                      kLongestAskingServers};
+  // One that hangs must leave the night its time.
+  if (parameters.stops_at) {
+    const Duration left = (parameters.stops_at->seconds - wallClock().seconds) * 1s;
+    command.limit = std::clamp<Duration>(left / 4, 1s, command.limit);
+  }
+  const Time asked = wallClock();
+  posix::LustreOpenFiles list(targets);
+  try {
+    streamSiteCommand(command, [&](const ReadSome& read) { list.read(read); });
+    return packOpenFiles(list.finish(), asked);
+  } catch (const Error& error) {
+    OpenFiles none{.flaw = fmt::format("the list of open files has failed: {}", error.what())};
+    warnUser(none.flaw);
+    return none;
+  }
 }
 
 }  // namespace sheaf

@@ -1,20 +1,24 @@
 #pragma once
 
-// Where a backup's list of changes comes from.
+// Where a backup's lists of changes and of open files come from.
 
 #include "backup/run/parameters.h"
 #include "repository/repository.h"
+#include "source/source.h"
 
 namespace sheaf {
 
-// At most one is set.
 struct ListOrigin {
+  // At most one of these is set.
   std::string file;
   std::string command;  // for the shell; it prints the list
+  std::string open_files_command;
 };
 
 // Reads the list into the store. Whatever is wrong with it becomes its flaw.
 std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& repository,
                                           const BackupParameters& parameters);
+// Likewise. Nothing without the command, or if the source's log has no use for it.
+std::optional<OpenFiles> fetchOpenFiles(const ListOrigin& origin, Source& source, const BackupParameters& parameters);
 
 }  // namespace sheaf

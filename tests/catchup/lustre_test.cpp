@@ -9,6 +9,8 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr const char* kLastingCopies = "parameters/log-memory/";
+
 void playOnLustre(const std::function<void(Scene&, MemoryFilesystem&, MemoryLustre&)>& test) {
   play(
       [&](Scene& scene, MemoryFilesystem& fs) {
@@ -64,7 +66,7 @@ TEST(Lustre, ANightReadsEachRecordLittleMoreThanOnce) {
       lustre.most_unread = most_unread;
       scene.night(BackupMode::kLog);
       EXPECT_LT(lustre.records_read, 3600);
-      EXPECT_EQ(scene.storedBytes("parameters/log-"), 0);
+      EXPECT_EQ(scene.storedBytes(kLastingCopies), 0);
     });
   }
 }
@@ -106,12 +108,60 @@ TEST(Lustre, WhatALostRunHasClearedServesTheNext) {
       EXPECT_FALSE(within(200s, [&] { scene.backUp(); }));
       EXPECT_LT(lustre.heldRecords(), 2 * 16 * 200);
       scene.store->remove(listKeys(*scene.store, stored::kLogCopies.folder()));
-      if (loses_copies) scene.store->remove({listKeys(*scene.store, "parameters/log-").front()});
+      if (loses_copies) scene.store->remove({listKeys(*scene.store, kLastingCopies).front()});
       fs.before_call = [](std::string_view) {};
       EXPECT_EQ(scene.night(loses_copies ? BackupMode::kRescan : BackupMode::kLog).info.files, 1);
-      EXPECT_EQ(scene.storedBytes("parameters/log-"), 0);
+      EXPECT_EQ(scene.storedBytes(kLastingCopies), 0);
     });
   }
+}
+
+// Whether the night has looked at every file.
+bool nightWithList(Scene& scene, const std::string& flaw = "") {
+  sleepFor(1h);
+  scene.parameters.rescan_seconds = 1000 * 86400;
+  scene.parameters.open_files =
+      flaw.empty() ? packOpenFiles(scene.filesystem.openFiles(), wallClock()) : OpenFiles{.flaw = flaw};
+  const Scene::Night night = scene.backUp();
+  EXPECT_EQ(night.broken, "");
+  EXPECT_EQ(night.info.verdict, Verdict::kComplete);
+  return night.operations >= night.info.files;
+}
+
+TEST(Lustre, AListOfOpenFilesSparesTheCheckOfAllUnlessItFailsOrAServerRestarts) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+    const std::vector<ObjectId> files = scene.fill(kRoot, 200);
+    const auto writeToOpen = [&](ObjectId file) {
+      fs.openForWriting(file);
+      fs.write(file);
+    };
+    sleepFor(72h);
+    EXPECT_TRUE(nightWithList(scene));
+    writeToOpen(files[0]);
+    EXPECT_FALSE(nightWithList(scene));
+    writeToOpen(files[1]);
+    EXPECT_TRUE(nightWithList(scene, "it has failed"));
+    EXPECT_FALSE(nightWithList(scene));
+    writeToOpen(files[3]);
+    for (const size_t log : {0, 1}) fs.dropHandles(log);
+    lustre.restart(1);
+    EXPECT_TRUE(nightWithList(scene));
+    EXPECT_FALSE(nightWithList(scene));
+  });
+}
+
+TEST(Lustre, OpenFilesComeBackFromTheirParts) {
+  std::vector<ObjectId> ids{{0x200000007, uint64_t{1} << 32}, {UINT64_MAX, UINT64_MAX}};
+  for (uint64_t number = 1; number < 70'000; ++number) ids.push_back({0x200000401 + number % 3, number << 32});
+  std::vector<ObjectId> found;
+  size_t bytes = 0;
+  for (const Bytes& part : packOpenFiles(ids, {}).parts) {
+    std::ranges::copy(unpackOpenFiles(part), std::back_inserter(found));
+    bytes += part.size();
+  }
+  std::ranges::sort(ids);
+  EXPECT_EQ(found, ids);
+  EXPECT_LT(bytes, 3 * ids.size());
 }
 
 TEST(Lustre, AHoleFarFromTheEndIsWaitedFor) {

@@ -29,7 +29,7 @@ class Trial {
     if (hazard(0.1)) error_share_ = oneOf({0.05, 0.05, 0.25});
     // These logs leave nothing out, so a rolling rescan must find no gap. It takes no draw from the other hazards.
     if (hazards != Hazards::kNone && seed % 3 == 0) site_.parameters.rescan_seconds = seed % 2 == 0 ? 1 : 4 * 3600;
-    if (hazards == Hazards::kLustre) becomeLustre();
+    if (hazards == Hazards::kLustre) becomeLustre(seed);
   }
 
   std::string run(ChurnRule omitted, Counters& tally) {
@@ -53,7 +53,7 @@ class Trial {
       mix_.migrate = migrate_;
       migration_ends_ = migrate_ > 0 ? random_() % kMostChangesOfAMigration : 0;
       // Unless the source does, only its recent changes tell of a handle that was opened before the logs were.
-      const bool told = filesystem.options.all_recent || filesystem.options.tells_open_files;
+      const bool told = filesystem.options.all_recent || filesystem.options.tells_open_files || lists_open_files_;
       mix_.hold = told || (night > 0 && gap_share_ == 0) ? hold : 0;
       site_.parameters.rescan = hazard(0.05);
       site_.parameters.full = hazard(0.03);
@@ -78,14 +78,17 @@ class Trial {
     return choices.begin()[random_() % choices.size()];
   }
 
-  void becomeLustre() {
+  void becomeLustre(uint64_t seed) {
     lustre_.emplace(site_.filesystem);
     for (int record = 0; record < 2; ++record) lustre_->mark();
     lustre_->hole_share = oneOf({0., 0.3, 0.9});
     site_.parameters.reader = MemoryLustre::kUser;
     mix_.exchange = gap_share_ = 0;
-    // Only a file's recent changes tell of a handle that is open.
-    if (!site_.filesystem.options.all_recent) mix_.hold = 0;
+    // These take no draw from the other hazards, and the rare seeds are without them.
+    lists_open_files_ = seed % 10 == 4 || seed % 10 == 6;
+    if (seed % 10 == 6 || seed % 10 == 8) lustre_->most_unread = 4;
+    // Without a list, only a file's recent changes tell of a handle that is open.
+    if (!site_.filesystem.options.all_recent) mix_.hold = lists_open_files_ ? 3 : 0;
     migrate_ = oneOf({0., 0., 1., 6.});
   }
 
@@ -150,7 +153,13 @@ class Trial {
   }
 
   std::string backUp(int number, Counters& tally) {
+    if (lists_open_files_) site_.parameters.open_files = packOpenFiles(site_.filesystem.openFiles(), wallClock());
+    if (lustre_ && lustre_->most_unread < LogTraits().most_unread) {
+      site_.parameters.has_deadline = number > 0 && rate_ > 0 && chance(0.5);
+      site_.deadline = {.closes_at_once = site_.parameters.has_deadline};
+    }
     const MemorySite::Night night = site_.backUp();
+    if (night.log_is_behind) addCounters(tally, {{"logs_behind", 1}});
     addCounters(tally, {{"runs", 1},
                         {"changes", night.changes},
                         {"stages", night.stages.size()},
@@ -158,8 +167,10 @@ class Trial {
                         {"rescans", night.info.mode == BackupMode::kRescan}});
     const uint64_t retakes = counter(night.counters, kLateMigrationsCounter) > 0;
     if (lustre_) addCounters(tally, {{"holes", std::exchange(lustre_->holes_seen, 0)}, {"late_migrations", retakes}});
-    const bool lost = lustre_ && std::exchange(lustre_->losses, 0) > 0;
+    // A night that leaves a log behind may not have come to the lost record.
+    const bool lost = lustre_ && (night.log_is_behind ? lustre_->losses : std::exchange(lustre_->losses, 0)) > 0;
     if (!night.broken.empty()) return night.broken;
+    if (night.info.verdict == Verdict::kIncomplete && !site_.parameters.has_deadline) return "incomplete with no cause";
     if (night.info.verdict == Verdict::kPartial && errors_ == 0 && night.retakes < kMostRetakes)
       return "partial without an error";
     const bool asked =
@@ -183,6 +194,7 @@ class Trial {
   double rate_ = 0;
   double cut_rate_ = oneOf<double>({0, 0.8, 0.9});
   bool new_rules_ = false;
+  bool lists_open_files_ = false;
   int changes_ = 0;
   int errors_ = 0;
   int gaps_ = 0;

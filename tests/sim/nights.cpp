@@ -57,6 +57,11 @@ class Site {
     filesystem_.options.misses_opens = filesystem_.options.names % 3 == 1;
     filesystem_.options.tells_open_files = !filesystem_.options.misses_opens;
     for (MemoryFilesystem::Log& log : filesystem_.logs) log.life = filesystem_.options.misses_opens ? 1 : 0;
+    // These take no draw from the seed's other hazards.
+    if (MemoryFilesystem::Options& options = filesystem_.options; options.misses_opens) {
+      options.logs_only_closes = options.page_entries > 1;
+      options.most_unread = options.width == 4 ? 0 : 3;
+    }
     ChurnMix growing = kGrowingMix;
     growing.hold = kEvenMix.hold;
     for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(growing);
@@ -90,7 +95,7 @@ class Site {
       // A copy is pulled before its origin's bundles go.
       (copies_ ? cluster_.mirror : cluster_).store.tape().archive(0.7);
       for (uint64_t left = world_.below(20); left > 0; --left) change();
-      if (filesystem_.options.misses_opens) restartServers();
+      if (filesystem_.options.misses_opens && (!listsOpenFiles() || filesystem_.random() % 4 == 0)) restartServers();
       if (world_.chance(0.2)) changeExcludes();
       if (world_.chance(0.05)) drawShape();
     }
@@ -214,12 +219,15 @@ class Site {
     new_excludes_ |= earlier != excludes_;
   }
 
-  // Their clients open their files again.
+  bool listsOpenFiles() const { return filesystem_.options.misses_opens && filesystem_.options.skew != 5; }
+
+  // Their clients open their files again, or never come back.
   void restartServers() {
     for (size_t log = 0; log < filesystem_.logs.size(); ++log) {
       if (!world_.chance(0.7)) continue;
       ++filesystem_.logs[log].life;
-      filesystem_.logOpenFiles(log);
+      if (!filesystem_.options.logs_only_closes) filesystem_.logOpenFiles(log);
+      if (filesystem_.options.logs_only_closes && log == 0) filesystem_.dropHandles(log);
     }
   }
 
@@ -258,6 +266,10 @@ class Site {
     if (world_.chance(0.1)) abort.spawn([this] { abortSoon(); });
     if (parameters.has_deadline) abort.spawn([this] { closeSoon(); });
     if (world_.chance(0.2)) drawOutage(parameters);
+    if (listsOpenFiles()) {
+      const bool fails = filesystem_.metadata_server_down || filesystem_.random() % 8 == 0;
+      parameters.open_files = fails ? OpenFiles{.flaw = "failed"} : packOpenFiles(filesystem_.openFiles(), wallClock());
+    }
     const Run run = cluster_.drive(
         jobs_, kBackupKind, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
           sources_.push_back(makeMemorySource(filesystem_));
@@ -270,6 +282,7 @@ class Site {
     if (run.state == Run::kClosed) {
       const SnapshotInfo info = decode<BackupState>(run.result).result;
       if (sweeps_ && last_rota_) checkSweep(run, info, misses, oracle);
+      noteLogs(decode<BackupState>(run.result));
       accept(info, parameters, oracle);
       last_rota_ = readHandover(cluster_.truth.load(info)).rota;
     }
@@ -291,6 +304,12 @@ class Site {
       if (cost.name == "catch-up/findings" && misses.mended() > 0) ++world_.seen["miss mended by a second seal"];
     }
     if (readHandover(cluster_.truth.load(info)).share_was_cut) ++world_.seen["sweep cut short"];
+  }
+
+  void noteLogs(const BackupState& state) {
+    if (!state.catch_up.behind.empty()) ++world_.seen["log left behind"];
+    if (state.mode == BackupMode::kLog && state.rolling.opens.listed && !state.rolling.owes_all)
+      ++world_.seen["night by open files"];
   }
 
   // For the whole night.

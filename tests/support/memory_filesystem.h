@@ -62,6 +62,8 @@ class MemoryFilesystem {
     int empty_listing = 0;           // the page with this number, counted from 1, ends its listing with no error
     bool tells_open_files = false;   // when a reader asks, as simfs does
     bool misses_opens = false;       // as Lustre: its log says that it may lack the opens of old handles
+    bool logs_only_closes = false;   // with that, as Lustre's default mask
+    uint64_t most_unread = 0;        // if set, its logs do not seek cheaply, and are long beyond so many records
     uint32_t owners = 1;             // the users who make its objects, by turns
     bool opening_is_a_call = false;  // of a directory, so that it can fail
     bool draws_rights = false;       // of what random changes make
@@ -106,6 +108,10 @@ class MemoryFilesystem {
   void openForWriting(ObjectId id);
   void close(ObjectId id);
   void logOpenFiles(size_t log);
+  // As a site's command lists them. Some of those that nobody writes have readers.
+  std::vector<ObjectId> openFiles() const;
+  // As when a client does not come back after the server's restart: its handles end, and nothing is logged.
+  void dropHandles(size_t log);
   // Changes the id by which sources and logs know an object, as `lfs migrate -m` does. The record has one of its names.
   void migrate(ObjectId id);
   // That id, and the one that this class goes on using.

@@ -24,9 +24,19 @@ class MemoryLog : public ChangeLog {
   }
   bool persistent() const override { return filesystem_.options.persistent; }
   LogTraits traits() const override {
-    return {.names_victims = !filesystem_.options.hides_victims, .logs_opens = !filesystem_.options.misses_opens};
+    const MemoryFilesystem::Options& options = filesystem_.options;
+    return {.names_victims = !options.hides_victims,
+            .logs_opens = !options.misses_opens,
+            .seeks_cheaply = options.most_unread == 0,
+            .most_unread = options.most_unread};
   }
-  std::optional<bool> showsOpens(size_t /*log*/, uint64_t /*from*/) override { return true; }
+  std::optional<bool> showsOpens(size_t /*log*/, uint64_t /*from*/) override {
+    return !filesystem_.options.logs_only_closes;
+  }
+  std::optional<LogPosition> positionAt(size_t log, uint64_t index) override {
+    const std::vector<uint64_t>& hashes = filesystem_.logs.at(log).hashes;
+    return index < hashes.size() ? std::optional(LogPosition{index, hashes[index]}) : std::nullopt;
+  }
 
   uint64_t life(size_t log) override {
     filesystem_.requireServer(log);
@@ -111,6 +121,16 @@ class MemorySource : public Source {
   const SourceInfo& info() const override { return info_; }
   ChangeLog* changeLog() override { return filesystem.options.logged ? log_.get() : nullptr; }
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
+
+  // Every real source with a log tells it, and the guard follows it from a directory that the catalog lacks.
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
+    if (!filesystem.options.logged) return Source::parentOf(directory, parent);
+    const MemoryFilesystem::Object* object = filesystem.find(MemoryFilesystem::firstId(directory.id));
+    if (object == nullptr) return {Outcome::kDeleted};
+    if (object->places.empty()) return {Outcome::kMountPoint};
+    parent = filesystem.currentId(object->places.begin()->parent);
+    return {};
+  }
 
   Outcome capture(const Handle& handle, FileType /*type*/, const CaptureRequest& request, Capture& capture) override {
     const MemoryFilesystem::Object* object = nullptr;

@@ -187,14 +187,14 @@ uint64_t Logs::readToGap(const Stretch& stretch, const std::function<void(const 
   return stretch.to;
 }
 
-bool Logs::showOpens(const Cut& since) {
+std::vector<std::optional<bool>> Logs::opensShown(const Cut& since) {
   std::vector<std::optional<bool>> shown(since.size());
   parallelFor(log_ != nullptr && log_->logs() == names_ ? since.size() : 0, kLogsAtOnce, [&](size_t log) {
     shown[log] = ask(log, std::optional<bool>(), [log, from = since[log].index](ChangeLog& logs, const std::string&) {
       return logs.showsOpens(log, from);
     });
   });
-  return std::ranges::count(shown, std::optional(true)) > 0 && std::ranges::count(shown, std::optional(false)) == 0;
+  return shown;
 }
 
 void Logs::logOpenFiles() {
@@ -276,6 +276,9 @@ std::optional<LogPosition> LogCopies::copyLog(const Stretch& whole, LogPosition 
 
 std::optional<LogCopies::Batch> LogCopies::copy(const Cut& from, const Cut& goal, const Cut& seen,
                                                 const std::function<bool()>& is_enough) {
+  // The log has lost its tail, or has another.
+  const auto leadsOn = [](LogPosition one, LogPosition other) { return one.index < other.index || one == other; };
+  if (!std::ranges::equal(from, goal, leadsOn)) return std::nullopt;
   Batch batch{from, from};
   const std::vector<Stretch> due = stretchesBetween(from, goal);
   if (due.empty()) return batch;

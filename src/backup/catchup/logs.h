@@ -39,7 +39,8 @@ class Logs {
   bool read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
   // The same, but it passes over the records that are gone.
   void readWhatIsLeft(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
-  bool showOpens(const Cut& since);
+  // ChangeLog::showsOpens() of each log.
+  std::vector<std::optional<bool>> opensShown(const Cut& since);
   // How many records each log has after its position, without reading. Zero at a gap.
   std::vector<uint64_t> unreadAfter(const Cut& known);
   void clear(const Cut& cut);

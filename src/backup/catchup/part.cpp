@@ -57,7 +57,7 @@ BackupRows refreshing(const Chores& chores) {
      .due = readsAhead, .writes = {kDirtyObjects, kDirtyPlaces},
      .plan = readAhead, .jumps = {{gapStartsOver, "open/after a gap"}}},
     {.id = "catch-up/read", .shown = "reading logs", .flags = kCutReading,
-     .writes = {kDirtyObjects, kDirtyPlaces, kEarlyNames, kMigrations}, .plan = readToTheCuts,
+     .writes = {kCarriedWriters, kDirtyObjects, kDirtyPlaces, kEarlyNames, kMigrations}, .plan = readToTheCuts,
      .jumps = {{gapStartsOver, "open/after a gap"}}},
     {.id = "catch-up/migrations", .shown = "refreshing", .due = has<kMigrations>, .reads = {kCatalog, kMigrations},
      .writes = {kDirtyPlaces, kReusableTable}, .plan = planJoin<BackupTask::kJoinMigrations>},
@@ -147,7 +147,7 @@ BackupRows countingCopiedWriters() {
 void addCatchUpTasks(TaskKinds& kinds, const TaskContext& task) {
   addFlattenTasks(kinds, task);
   addNewRuleTasks(kinds, task.context, task.walk);
-  addWriterTasks(kinds, task.walk);
+  addWriterTasks(kinds, task.context.parameters, task.walk);
   addSilentLogTasks(kinds, task.walk);
   if (task.walk.state.during(kCatchUpPhase) || task.walk.state.during(kWritersPhase))
     addJoinTasks(kinds, kinds.own<CatchUpTools>(task.context, task.stage, task.walk));

@@ -109,7 +109,22 @@ void planSummingWriters(Planner& run) {
   run.partition(inputOf(kKnownWriters), summing(run.width));
 }
 
-void addWriterTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kSumWriters, walk, sumWriters); }
+void planMarkingOpenFiles(Planner& run) {
+  const std::optional<OpenFiles>& open = run.context.parameters.open_files;
+  for (uint64_t part = 0; open && part < open->parts.size(); ++part)
+    run.stage.tasks.push_back(makeTask(BackupTask::kMarkOpenFiles, part, taskWeight(run.context)));
+}
+
+void addWriterTasks(TaskKinds& kinds, const BackupParameters& parameters, Walk& walk) {
+  kinds.add(BackupTask::kSumWriters, walk, sumWriters);
+  kinds.add(BackupTask::kMarkOpenFiles, [&parameters](const Task& task, Step& step) {
+    for (const ObjectId id : unpackOpenFiles(parameters.open_files.value().parts.at(decode<uint64_t>(task.state)))) {
+      markObject(step, id, ObjectChanges::kChanged);
+      // With opens in the log, the close of a handle that is older than those has no record.
+      markObject(step, id, ObjectChanges::kChanged, kCarriedWriters);
+    }
+  });
+}
 
 void handOnWriters(const Planner& run, Handover& next) {
   if (next.logs) return;

@@ -23,7 +23,10 @@ bool leftCopiesUnread(Planner& run);
 void planCountingCopiedWriters(Planner& run);
 // Takes kKnownWriters and what those two have put into kDirtyObjects.
 void planSummingWriters(Planner& run);
-void addWriterTasks(TaskKinds& kinds, Walk& walk);
+// Beside the reading up to the cuts: the files that the site's command has listed count as changed, tonight and in the
+// next night.
+void planMarkingOpenFiles(Planner& run);
+void addWriterTasks(TaskKinds& kinds, const BackupParameters& parameters, Walk& walk);
 
 // After carryTables().
 void handOnWriters(const Planner& run, Handover& next);

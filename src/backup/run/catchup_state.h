@@ -42,6 +42,7 @@ struct CatchUpState {
   Cut ahead;                 // the logs' ends in the run's first second, if it has asked
   // The run had lasted at least so long at its first cut.
   int64_t seconds_before_cut = 0;
+  std::string flaw_of_list;  // OpenFiles::flaw
 
   bool mayBeLong() const { return persistent && !traits.seeks_cheaply; }
   // Whether the log shows which files are open for writing. One that begins with the run knows no older handle.

@@ -121,6 +121,7 @@ enum class BackupTask : uint8_t {
   kCountStranded,         // kLateMarks
   kGuard,                 // kSuspects
   kSumWriters,            // kKnownWriters
+  kMarkOpenFiles,         // the index of one of OpenFiles::parts
   kDoubtWays,             // kDirtyObjects
   kFindHanging,           // a KeyRange
   kPlaceHanging,          // likewise

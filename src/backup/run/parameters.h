@@ -3,6 +3,7 @@
 // What a backup is asked to do. Its run keeps that in the ledger.
 
 #include "backup/run/change_list.h"
+#include "backup/run/open_files.h"
 #include "format/snapshot.h"
 #include "source/view.h"
 
@@ -49,6 +50,7 @@ struct BackupParameters {
   std::optional<Time> stops_at;  // as the opening command saw it. It only orders the work.
   Bytes bearings;                // for SourceOptions, if the source could not be opened without
   Bytes birth;                   // SourceInfo::birth
+  std::optional<OpenFiles> open_files;
 };
 
 }  // namespace sheaf

@@ -55,6 +55,15 @@ struct KnownOpens {
   std::vector<uint64_t> lives;
   std::optional<Time> since;  // all servers have had a later life, so that every open file is known
   bool is_held = false;       // a server may be leaving new times and ACLs out, whatever is known of opens
+  // What the site's lists of open files have shown, in the place of opens (open_files.h).
+  struct Listed {
+    std::vector<uint64_t> lives;  // of the servers, which have lasted
+    Time since;                   // each later write has a record, or its file has been listed
+    bool beside_opens = false;    // the logs have shown opens, and so may leave out closes
+    bool has_failed = false;      // the last list
+    bool operator==(const Listed&) const = default;
+  };
+  std::optional<Listed> listed;
   bool operator==(const KnownOpens&) const = default;
 };
 

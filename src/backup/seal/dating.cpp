@@ -75,6 +75,9 @@ std::optional<Time> timeOfContents(const BackupParameters& parameters, const Bac
   std::optional<Time> time = state.closing.source.made;
   // A write through a handle that the log does not know may have come just after the walk had read its file.
   if (!time && state.logged) time = state.catch_up.knowsHandles() ? state.catch_up_began : state.walk_began;
+  // Or through one that was opened just after the servers were asked.
+  if (const auto& open = parameters.open_files; time && open && open->flaw.empty() && state.mode == BackupMode::kLog)
+    time = std::min(*time, std::max(open->asked, state.base->time()));
   if (state.mode != BackupMode::kList) return time;
   // What has changed since the list was made is left to the next.
   return std::min(time.value_or(parameters.started), std::max(parameters.changes->made, state.base->time()));

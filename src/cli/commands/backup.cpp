@@ -63,6 +63,8 @@ Exit tryOut(Session& session, Options& options) {
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
   Exit exit = Exit::kIncomplete;
   const auto stopped = unlessStopped(session, options.runner.stop_at, 0s, [&] {
+    // It warns if the command fails.
+    fetchOpenFiles(options.changes, *source, parameters);
     race({[&] { holdToLimits(source->throttle(), options.limits.over({})); },
           [&] { exit = printDryRun(session, *source, parameters); }});
   });
@@ -291,6 +293,9 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
         return std::regex_match(users, std::regex("cl[0-9]{1,9}(,cl[0-9]{1,9})*")) ? ""
                                                                                    : "give ids such as cl1 or cl1,cl4";
       });
+  app.add_option("--open-files-command", options->changes.open_files_command,
+                 "Ask Lustre's servers with this shell command which files are open, so as not to check all")
+      ->type_name("COMMAND");
   app.add_flag("-n,--dry-run", options->dry_run,
                "Store nothing: show what each rule leaves out, and predict the stored size");
   app.add_flag("--detailed-exit-code", options->detailed_exit,

@@ -21,6 +21,8 @@ constexpr uint64_t kLeastPosition = 2;
 constexpr size_t kRecordsPerRead = 4096;
 // A cut reads so many, to wait for the holes among them.
 constexpr uint64_t kTailRecords = 16;
+// A large job may close that many files in a row.
+constexpr uint64_t kMostRecordsWithoutOpen = uint64_t{1} << 20;
 // Most streams are opened for one record, so a stream asks for little at first.
 constexpr size_t kLeastReadBytes = 512;
 constexpr size_t kMostReadBytes = 512 * kKiB;
@@ -142,9 +144,12 @@ class LustreLog : public ChangeLog {
     const std::optional<std::string> user = userOf(reader, log);
     if (!user) return false;
     const Bytes target = logs().at(log);
+    const auto accepts = [&](uint64_t index) {
+      return devices_->clear(target, *user, index) && (accepted_[{target, *user}] = index) > 0;
+    };
+    if (const uint64_t last = accepted_[{target, *user}]; last > 0 && accepts(last)) return true;
     const std::optional<LustreRecord> first = Records(*devices_, target, 0).next();
     const uint64_t gone = first && first->index > 1 ? first->index - 1 : 1;
-    const auto accepts = [&](uint64_t index) { return devices_->clear(target, *user, index); };
     return accepts(gone) || (first && consumed > gone && (accepts(consumed - 1) || accepts(consumed)));
   }
 
@@ -168,7 +173,7 @@ class LustreLog : public ChangeLog {
     Records records(*devices_, logs().at(log), from + 1);
     std::optional<bool> shown;
     std::optional<LustreRecord> record;
-    for (uint64_t left = most_unread_; left > 0 && (record = records.next()); --left) {
+    for (uint64_t left = kMostRecordsWithoutOpen; left > 0 && (record = records.next()); --left) {
       if (record->handling == LustreRecord::kOpen) return true;
       if (record->handling == LustreRecord::kClose) shown = false;
     }
@@ -297,6 +302,8 @@ class LustreLog : public ChangeLog {
   std::unique_ptr<LustreDevices> devices_;
   std::unique_ptr<LustreNames> names_;
   uint64_t most_unread_;
+  // The last clear that has shown each user. To repeat it takes no seek.
+  std::map<std::pair<Bytes, std::string>, uint64_t> accepted_;
   // Where each log was last read to. A seek would scan what lies before.
   std::map<size_t, std::pair<LogPosition, Records>> parked_;
 };

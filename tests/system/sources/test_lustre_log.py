@@ -3,6 +3,7 @@
 These tests register users of the logs, so the metadata servers must be on this machine.
 """
 
+import mmap
 import os
 import random
 import re
@@ -11,11 +12,12 @@ from pathlib import Path
 
 import pytest
 
-from programs import run
+from programs import BIN, run
 from sources.test_lustre import FEW, Tree, drop_locks, lfs
 from trees import MIB, write
 
 pytestmark = pytest.mark.skipif("SHEAF_LUSTRE" not in os.environ, reason="set SHEAF_LUSTRE to a directory on Lustre")
+OPEN_FILES = Path(__file__).parents[3] / "packaging/examples/lustre_open_files.sh"
 NIGHTS = int(os.environ.get("SHEAF_LUSTRE_NIGHTS", 4))
 
 
@@ -92,6 +94,44 @@ def test_a_migrated_tree_is_not_stored_again(repo, tree, owned, tmp_path):
     night = repo.backup(tree.path, *option, *FEW)
     assert (night["mode"], night["files"]) == ("log", 27) and night["bytes_stored"] < MIB
     assert_restores(repo, tree, tmp_path / "copy")
+
+
+@pytest.fixture
+def night_by_list(repo, tree, owned, tmp_path):
+    """A night with the shipped command, to which all files seem too old to be watched."""
+    shell = write(tmp_path / "shell", b'#!/bin/sh\nexec sh -c "$2"')
+    shell.chmod(0o755)
+    options = (*owned(Registration, tree).option, "--open-files-command", f"REMOTE_SHELL={shell} {OPEN_FILES} here")
+    repo.env["LD_PRELOAD"] = str(BIN / "old_ctimes.so")
+
+    def night():
+        summary = repo.backup(tree.path, *options, "--rescan-every", "1000d", *FEW)
+        assert "rescan_reason" not in summary and summary["missed_changes"] == 0
+        return summary
+
+    night()
+    return night
+
+
+def test_files_that_are_written_and_stay_open_are_saved_with_the_default_mask(repo, tree, night_by_list):
+    with (tree.theirs / "d0/file0").open("ab", 0) as first, (tree.theirs / "d1/file0").open("r+b") as second:
+        with mmap.mmap(second.fileno(), 0) as mapping:
+            for text in (b"one", b"two"):
+                first.write(text)
+                mapping[:3] = text
+                assert night_by_list()["files_read"] == 2
+                assert repo("dump", "latest", "d0/file0").out.endswith(text)
+                assert repo("dump", "latest", "d1/file0").out.startswith(text)
+
+
+def test_new_access_acls_are_saved(repo, tree, night_by_list, tmp_path):
+    names = ("d0/file0", "d1/file0", "d2")
+    for users in ((1234,), (1235, 1236)):
+        for user in users:
+            run("setfacl", "-m", f"user:{user}:r", *(tree.theirs / name for name in names))
+        assert night_by_list()["mode"] == "log"
+        repo("restore", "latest", copy := tmp_path / str(user), "--no-layouts", *FEW)
+        assert all(f"user:{user}:r" in run("getfacl", "-n", copy / name).stdout for name in names)
 
 
 def test_nights_under_churn_and_migrations(repo, tree, owned, tmp_path):

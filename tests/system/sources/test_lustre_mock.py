@@ -5,6 +5,7 @@ import os
 import re
 import struct
 import time
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +16,7 @@ from trees import MIB, write
 
 pytestmark = needs_root
 CREATE, MKDIR, UNLINK, RENAME, OPEN, CLOSE, CTIME = 1, 2, 6, 8, 10, 11, 18
+OPEN_FILES = Path(__file__).parents[3] / "packaging/examples/lustre_open_files.sh"
 FOR_WRITING, HAS_SOURCE, RECORD_BYTES = 2, 0x2000, 256
 
 
@@ -160,7 +162,102 @@ def test_an_old_file_that_is_written_and_stays_open_is_saved_by_a_log_without_op
     write(file, b"today")
     night = lustre.night(rolling="7d")
     assert saved(repo, "results") == b"today"
-    assert night["verdict"] == "complete" and "-P mdd.*.changelog_mask=+OPEN" in night["rescan_reason"]
+    assert night["verdict"] == "complete" and "--open-files-command" in night["rescan_reason"]
+
+
+def printed(path):
+    return "[%#x:%#x:0x%x]" % struct.unpack("QII", fid(path))
+
+
+def listing(*paths):
+    """As lctl prints it."""
+    return "mdt.mock-MDT0000.exports.10.0.0.7@o2ib.open_files=\n" + "".join(printed(path) + "\n" for path in paths)
+
+
+def night_with_list(lustre, text, after=""):
+    file = write(lustre.devices.parent / "listing", text if isinstance(text, bytes) else text.encode())
+    return lustre.night("--open-files-command", f"cat {file}{after}", days_old=5, rolling="1000d")
+
+
+def has_checked_all(night, before):
+    return night["oldest_look"] != before["oldest_look"]
+
+
+def test_with_a_list_of_open_files_a_night_follows_its_changes(repo, lustre):
+    files = [write(lustre.path / f"d{number // 50}/{number}", b"last week") for number in range(2000)]
+    first = night_with_list(lustre, listing(lustre.path))
+    for file in files[::100]:
+        write(file, b"today")
+        for _ in range(25):
+            lustre.record(CLOSE, fid(file), flags=FOR_WRITING)
+    write(files[1], b"through a handle that is never closed")
+    before = lustre.records_read()
+    night = night_with_list(lustre, listing(lustre.path, files[1], files[2]))
+    assert lustre.records_read() - before <= 1.2 * 500
+    assert (night["verdict"], night["files_read"]) == ("complete", 21) and "rescan_reason" not in night
+    assert saved(repo, "d0/1") == files[1].read_bytes() and not has_checked_all(night, first)
+    assert night["source_operations"] < lustre.night(days_old=5, rolling="1000d")["source_operations"] / 6
+
+
+def test_a_list_that_fails_has_every_file_checked_and_is_named(repo, lustre):
+    file = write(lustre.path / "results", b"last week")
+    good = listing(lustre.path)
+    night_with_list(lustre, good)
+    for text, after, reason in [(good, "; exit 3", "exited with 3"), ("", "", "no answer from mock-MDT0000"),
+                                (good + "[0x2000", "", 'line 3 is no FID: "[0x2000"')]:
+        write(file, reason.encode())
+        night = night_with_list(lustre, text, after)
+        assert night["verdict"] == "complete" and reason in night["rescan_reason"]
+        assert saved(repo, "results") == reason.encode()
+    assert not has_checked_all(night_with_list(lustre, good), night)
+
+
+@pytest.mark.parametrize("cause", ["first list", "restart", "opens come", "listed beside opens", "failed beside opens"])
+def test_a_handle_that_ends_without_a_record_is_made_up_for(repo, lustre, cause):
+    file = write(lustre.path / "results", b"last week")
+
+    def night(*paths, after=""):
+        lustre.record(OPEN if has_opens else CLOSE, fid(lustre.path))
+        return night_with_list(lustre, listing(lustre.path, *paths), after)
+
+    has_opens = cause.endswith("beside opens")
+    lustre.night(days_old=5) if cause == "first list" else night(*[file] * has_opens)
+    if cause == "failed beside opens":
+        night(after="; false")
+    if cause == "restart":
+        lustre.start_server(8)
+    has_opens |= cause == "opens come"
+    write(file, b"today")
+    made_up = night()
+    assert saved(repo, "results") == b"today"
+    assert ("without a record" in made_up.get("rescan_reason", "")) == (cause != "listed beside opens")
+    assert not has_checked_all(night(), made_up)
+
+
+def test_the_shipped_command_passes_over_a_server_that_fails(repo, lustre, tmp_path):
+    file = write(lustre.path / "results", b"last week")
+    write(tmp_path / "active", ("Welcome\n" + listing(lustre.path, file)).encode())
+    write(tmp_path / "cut", (listing(lustre.path) + "[0x2").encode())
+    shell = write(tmp_path / "shell", f"""#!/bin/sh
+[ "$2" = "lctl get_param 'mdt.mock-MDT*.exports.*.open_files' 'mdt.mock-MDT*.exports.*.uuid'" ] &&
+cat {tmp_path}/$1 && [ $1 = active ]""".encode())
+    shell.chmod(0o755)
+
+    def night(hosts):
+        write(tmp_path / "sheaf.toml", f"""[[source]]
+name = "home"
+path = "{lustre.path}"
+changelog-user = "cl1"
+rescan-every = "1000d"
+open-files-command = "REMOTE_SHELL={shell} {OPEN_FILES} {hosts}"
+""".encode())
+        return repo.backup("home", *FEW, env={"LUSTRE_DAYS_OLD": "5", "SHEAF_CONFIG": str(tmp_path / "sheaf.toml")})
+
+    first = night("active")
+    write(file, b"today")
+    assert not has_checked_all(night("cut active standby active"), first)
+    assert saved(repo, "results") == b"today"
+    assert "no answer from mock-MDT0000" in night("cut standby")["rescan_reason"]
 
 
 def night_with_opens(lustre, days_old=5):
