@@ -162,10 +162,16 @@ void Auditor::run(const Task& task, Step& step, const AuditHooks& hooks) {
   const Partitioning& how = names ? name_tasks_ : object_tasks_;
   TableReader& changed = names ? changed_names_ : changed_objects_;
   if (spawnPartitions(changed, range, how, step)) return;
-  names ? auditNames(range, step, hooks) : auditObjects(range, step, hooks);
+  Cursor rows = changed.scan(range, Deletions::kShow);
+  names ? auditNames(range, std::move(rows), step, hooks) : auditObjects(range, std::move(rows), step, hooks);
 }
 
-void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks) {
+void Auditor::runOn(TableId table, const KeyRange& range, Step& step, const AuditHooks& hooks) {
+  if (table == kNamesTable) return auditNames(range, changed_names_.scanWhole(range, Deletions::kShow), step, hooks);
+  auditObjects(range, changed_objects_.scanWhole(range, Deletions::kShow), step, hooks);
+}
+
+void Auditor::auditNames(const KeyRange& range, Cursor rows, Step& step, const AuditHooks& hooks) {
   uint64_t sum = 0;
   std::optional<ObjectId> checked;
   Lookups lookups;
@@ -193,7 +199,7 @@ void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& ho
   };
   Cursor copied = copied_names_.scan(range);
   // A row of this run beats every row of the base, so the winner among them is the catalog's.
-  for (Changes changes(changed_names_, range, base_stamp_); changes.row(); changes.next()) {
+  for (Changes changes(std::move(rows), base_stamp_); changes.row(); changes.next()) {
     const Row& row = *changes.row();
     if (!row.deleted) sum += hashName(row.key, row.value);
     if (const std::optional<BaseName> old = base_stamp_ == 0 ? BaseName{} : seekCopiedName(copied, row.key)) {
@@ -217,7 +223,7 @@ std::optional<ObjectId> Auditor::newParent(ObjectId directory) {
   return std::nullopt;
 }
 
-void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks) {
+void Auditor::auditObjects(const KeyRange& range, Cursor rows, Step& step, const AuditHooks& hooks) {
   ObjectSums now;
   ObjectSums then;
   Lookups lookups;
@@ -247,7 +253,7 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
   };
   std::vector<Bytes> uncopied;
   Cursor copied = copied_objects_.scan(range);
-  for (Changes changes(changed_objects_, range, base_stamp_); changes.row();) {
+  for (Changes changes(std::move(rows), base_stamp_); changes.row();) {
     const ByteView id = changes.row()->key.substr(0, kIdBytes);
     if (base_stamp_ == 0 || seekCopiedObject(copied, id)) {
       auditNext(changes, copied);

@@ -68,11 +68,15 @@ class Auditor {
   static bool runs(const Task& task);
   // Writes only to kParentsTable.
   void run(const Task& task, Step& step, const AuditHooks& hooks);
-  // For a caller that cuts the tables itself, in place of tasks() and run(). It must keep each object's rows together.
-  void auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks);
-  void auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks);
+  // For a caller that cuts the tables itself, in place of tasks() and run(). It must keep each object's rows together,
+  // and the range small enough to hold.
+  void runOn(TableId table, const KeyRange& range, Step& step, const AuditHooks& hooks);
 
  private:
+  // `rows` is of the changed table, with deletions.
+  void auditNames(const KeyRange& range, Cursor rows, Step& step, const AuditHooks& hooks);
+  void auditObjects(const KeyRange& range, Cursor rows, Step& step, const AuditHooks& hooks);
+
   std::optional<ObjectId> newParent(ObjectId directory);
 
   SegmentCache& cache_;

@@ -110,6 +110,7 @@ void auditBySegments(BackupContext& context, const BackupState& state, const Tab
     for (Task& each : parts) step.spawn(std::move(each));
     return;
   }
+  Budget::Lease turn = cache.state().arriving.take(storedBytes(objects));
   append(objects, lists);
   objects = writtenBy(objects, context.services.run);
   std::vector<std::shared_ptr<const Bytes>> held(objects.size());
@@ -124,6 +125,7 @@ void auditBySegments(BackupContext& context, const BackupState& state, const Tab
         held[i] = cache.hold(key, store.getRange(key, 0, size));
     });
   });
+  turn.release();
   audit(part);
   parallelFor(objects.size(), kTwinsInTask, [&](size_t i) {
     if (held[i]) tolerateBadObject([&] { store.put(twinKey(objects[i].object), *held[i]); });
