@@ -120,7 +120,9 @@ uint64_t pieceWork(SegmentCache& cache, const Table& table) {
   constexpr uint64_t kPiecesWanted = 96;
   constexpr uint64_t kLeastPiece = 256 * kKiB;
   constexpr uint64_t kMostPiece = 24 * kMiB;
-  const uint64_t slice = 2 * cache.state().pageBytes();
+  // Larger requests save the store more, but leave a table of some hundred MB too few pieces to keep walkers busy.
+  constexpr uint64_t kMostSlice = 256 * kKiB;
+  const uint64_t slice = std::min(2 * cache.state().pageBytes(), kMostSlice);
   return std::min(std::max({mergeWork(table) / kPiecesWanted, kLeastPiece, overlapDepth(table) * slice}), kMostPiece);
 }
 
