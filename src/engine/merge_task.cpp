@@ -132,9 +132,7 @@ void rewrite(Merge merge, const Table& inputs, Step& step, Services& services, O
   std::optional<ExcerptWriter> excerpt;
   if (merge.hidden_stamp && !merge.wanted.empty())
     excerpt.emplace(services.cache, merge.excerpt, merge.wanted, merge.range, step);
-  Budget::Lease turn = services.cache.state().arriving.take(std::min(storedBytes(inputs), merge.piece));
-  Cursor rows = reader.scanWhole(merge.range, Deletions::kShow);
-  for (turn.release(); rows.row() != nullptr; rows.next()) {
+  for (Cursor rows = reader.scanWhole(merge.range, Deletions::kShow); rows.row() != nullptr; rows.next()) {
     const Row& row = *rows.row();
     if (excerpt) excerpt->pass(row);
     if (!row.deleted || !merge.hidden_stamp || row.stamp > *merge.hidden_stamp) writer.add(row);

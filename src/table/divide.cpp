@@ -120,9 +120,7 @@ uint64_t pieceWork(SegmentCache& cache, const Table& table) {
   constexpr uint64_t kPiecesWanted = 96;
   constexpr uint64_t kLeastPiece = 256 * kKiB;
   constexpr uint64_t kMostPiece = 24 * kMiB;
-  // Larger requests save the store more, but leave a table of some hundred MB too few pieces to keep walkers busy.
-  constexpr uint64_t kMostSlice = 256 * kKiB;
-  const uint64_t slice = std::min(2 * cache.state().pageBytes(), kMostSlice);
+  const uint64_t slice = 2 * cache.state().pageBytes();
   return std::min(std::max({mergeWork(table) / kPiecesWanted, kLeastPiece, overlapDepth(table) * slice}), kMostPiece);
 }
 
