@@ -120,8 +120,14 @@ uint64_t pieceWork(SegmentCache& cache, const Table& table) {
   constexpr uint64_t kPiecesWanted = 96;
   constexpr uint64_t kLeastPiece = 256 * kKiB;
   constexpr uint64_t kMostPiece = 24 * kMiB;
-  const uint64_t slice = 2 * cache.state().pageBytes();
-  return std::min(std::max({mergeWork(table) / kPiecesWanted, kLeastPiece, overlapDepth(table) * slice}), kMostPiece);
+  // Rather than leave one walker with all of a small table, requests may be this small.
+  constexpr uint64_t kFewestPieces = 8;
+  constexpr uint64_t kLeastSlice = 256 * kKiB;
+  const uint64_t work = mergeWork(table);
+  const uint64_t depth = overlapDepth(table);
+  const uint64_t by_requests =
+      std::min(depth * 2 * cache.state().pageBytes(), std::max(work / kFewestPieces, depth * kLeastSlice));
+  return std::min(std::max({work / kPiecesWanted, kLeastPiece, by_requests}), kMostPiece);
 }
 
 std::vector<KeyRange> divideChains(SegmentCache::State& cache, const std::vector<Chain>& chains, const KeyRange& range,
