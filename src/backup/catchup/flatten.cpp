@@ -40,6 +40,11 @@ bool wantsExcerpts(Planner& run) {
          !run.has(kCoveredObjects) && overlapDepth(objects) > kFlatEnough && storedBytes(objects) >= least;
 }
 
+void thinCatalog(Planner& run) {
+  const auto isDeep = [&](TableId id) { return overlapDepth(run.stage.tables[id]) > run.stage.merge_fan_in; };
+  if (isDeep(kNamesTable) || isDeep(kObjectsTable)) run.mergeCatalog(run.stage.merge_fan_in, 1);
+}
+
 void planWantedKeys(Planner& run) {
   const CatchUpState& state = run.state.catch_up;
   Logs logs(run.context, state);

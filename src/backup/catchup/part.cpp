@@ -40,6 +40,7 @@ BackupRows countingSkippedWriters() {
 
 BackupRows flattening() {
   return {
+    {.id = "walk/thin", .shown = "walk", .due = wantsExcerpts, .plan = thinCatalog, .repeats = true},
     {.id = "walk/read ahead", .shown = "walk", .due = wantsExcerpts, .writes = {kWantedNames, kWantedObjects},
      .plan = planWantedKeys},
     {.id = "walk/flatten", .shown = "walk", .due = lacksBase, .reads = {kWantedNames, kWantedObjects},
