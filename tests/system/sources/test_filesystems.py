@@ -5,9 +5,10 @@ import shutil
 
 import pytest
 
+from ceph import Ceph
 from churning import Churn
 from event_clock import on_clock
-from mounts import AS_NOBODY, LOCAL_KINDS, NOBODY, Ceph, Local, Overlay, SimfsMount, needs_root
+from mounts import AS_NOBODY, LOCAL_KINDS, NOBODY, Local, Overlay, SimfsMount, needs_root
 from programs import BIN, PASSWORD, run, simfs
 from trees import MIB, allocated, assert_identical, describe, make_plain_tree, make_rich_tree, settle, write
 
