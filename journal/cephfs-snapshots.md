@@ -24,7 +24,7 @@ A file gets the id that it has in the live tree, so a change between the two cos
 
 ## A removed snapshot reads as zeros
 
-After one client removed a snapshot, another still found it by its path, and a file of 9 MiB read as zeros with no error. A new snapshot under the same name even showed the old time. Only a listing of `.snap` asks the server. So each process lists that when it opens the view, as does the check before publishing. That is not enough for `abort --keep`, which has no source. So a range with a whole stripe unit of zeros is also checked at once. It costs sparse files one listing for each such chunk.
+After one client removed a snapshot, another still found it by its path, and a file of 9 MiB that was already open read as zeros with no error. A new open fails on ceph-fuse; the kernel's client was not tried. A new snapshot under the same name even showed the old time. Only a listing of `.snap` asks the server. So each process lists that when it opens the view, as does the check before publishing. That is not enough for `abort --keep`, which has no source. So a range with a whole stripe unit of zeros is also checked at once. It costs sparse files one listing for each such chunk. The test passes without this last check too, since there some call fails with ENOENT.
 
 ## Five seconds for each file
 

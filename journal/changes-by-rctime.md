@@ -41,3 +41,16 @@ Requests to the metadata server for the list alone, with three changed files, an
 The guess was that the second rctime cost most. But ceph-fuse never caches a name in `.snap`, so each call by an absolute path cost two requests more. What is left is one for each directory, since an rctime is never cached.
 
 With 32 threads, a list of all 37,000 entries took 13.6 s, and 17.6 s with one. The servers, the clients and the script shared three crowded cores, so that says little of a network.
+
+## Whole nights
+
+Three files were written, one was made, one directory was removed and one moved. Each night had a new mount, and no rolling rescan.
+
+| 86,177 files in 7,849 directories | Sheaf's requests | Requests to the metadata server, the script's included |
+|---|---|---|
+| A rescan of a snapshot | 109,734 | 100,556 |
+| From the list | 348 | 1,187 |
+
+With 33,871 files, a rescan made 43,609 and only 13,535, since the client's cache then held what each listing brought. The same list would be about an eleventh of the latter. A list's cost follows the width of the directories on the way to the changes, and not the size of the tree.
+
+Seven nights were run on 8,000 files, with `--margin 5 --wait 20`. Through the other client, users renamed and rewrote about 20 times a second, and a job appended to an open log. Each night they also changed a quota, wrote a file with a layout, wrote through a second link whose first lay outside, and overwrote a file dated 2096. All seven were `complete` and followed their lists. Each restore exited with 0, and equalled its view in bytes, modes, owners, mtimes, layouts and quotas.
