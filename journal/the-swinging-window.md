@@ -92,3 +92,6 @@ One server; 64 walkers unless stated. `Window.DISABLED_Figures` prints this, of 
 | Skew | 10.7; 1.00 | 9.0; 1.00 | 10.1; 1.00 | 14.7; 1.00 | 37.7; 1.00 |
 | Slowed | 1.6; 0.81 | 1.6; 0.83 | 1.6; 0.88 | 1.9; 0.95 | 29.7; 1.02 |
 
+## On several machines
+
+**The question.** The tight window passed on one machine and collapsed on several. One machine has one steady clock, and its uneven link is a model. Does this one keep its share and spare users when the walkers are on machines whose clocks differ, behind a network with uneven delays?
