@@ -28,6 +28,8 @@ constexpr double kFloorsOfQuick = 2;
 constexpr double kMostRoom = 0.8;
 constexpr double kGain = 0.3;
 constexpr double kMostGrowth = 0.25;
+// After so many pairs in a row with room, twice that.
+constexpr int kLongStreak = 4;
 // From pair to pair, the room strays by up to this much even on a quiet machine.
 constexpr double kUsualNoise = 0.3;
 // The swing is to arrive at the servers by at least this part.
@@ -35,8 +37,10 @@ constexpr double kLeastReach = 0.2;
 
 constexpr double kLeastWindow = 3;
 constexpr double kLargestWindow = 1e7;
-// Walkers that hold shares without using them would one day all use them at once.
-constexpr double kMostUnusedWindow = 2;
+// Walkers that hold shares without using them would one day all use them at once. So a window grows to at most so many
+// times what is in flight: unless the swing has shown room, and if it has.
+constexpr double kMostUnusedUnproved = 2;
+constexpr double kMostUnusedProved = 6;
 // A cap is spread evenly by a window that only just lets it through.
 constexpr double kWindowOverCap = 1.3;
 
@@ -63,7 +67,7 @@ constexpr Duration kCongestionMemory = 2s;
 
 constexpr int64_t kLeastPhaseSlices = 8;
 constexpr int64_t kMostPhaseSlices = 1024;
-constexpr double kRoundTripsInPhase = 4;
+constexpr double kRoundTripsInPhase = 3;
 constexpr double kRoundTripsInTurn = 8;
 // A window goes to the walkers in about so many pieces. Smaller ones would make each request a packet of its own.
 constexpr double kPieces = 8;
@@ -81,6 +85,8 @@ Pace paceOf(const Limits& limits, Pace haste) {
 }
 
 double WindowControl::Sums::mean() const { return std::exp(log_sum / count / SliceSums::kUnit) / 1e6; }
+
+double WindowControl::Dial::tolerance() const { return std::max(std::log(kTooLong), 3 * spread); }
 
 void WindowControl::hear(const Delays& delays) {
   if (delays.walkers > 0) own_ = delays.own;
@@ -113,9 +119,9 @@ double WindowControl::aim(DelayKind kind) const {
   return kind == DelayKind::kMetadata ? aim : std::max(aim, kLeastAimOfUnevenWork);
 }
 
-bool WindowControl::mayGrow() const {
+bool WindowControl::mayGrow(double most_unused) const {
   const double used = std::max(in_flight_, rate_ * floor()) * static_cast<double>(terms_.walkers);
-  return terms_.held_back > 0 && window_ * static_cast<double>(terms_.held_back) < kMostUnusedWindow * used;
+  return terms_.held_back > 0 && window_ * static_cast<double>(terms_.held_back) < most_unused * used;
 }
 
 // Whether there is news of a kind that steers.
@@ -134,7 +140,7 @@ bool WindowControl::readDials() {
     }
     dial.read_at = now();
     const double before = std::exchange(dial.delay, fresh.mean());
-    if (before > 0) smooth(dial.spread, std::min(std::abs(std::log(dial.delay / before)), 1.0), 80);
+    if (before > 0) smooth(dial.spread, std::min(std::abs(std::log(dial.delay / before)), 1.0), starting_ ? 8 : 80);
     // A least that is too high would never show while the run fills the queue up to it.
     if (terms_.held_back == 0 && !is_open_) dial.least *= std::pow(kRiseOfLeast, seconds);
     dial.least = before > 0 ? std::min(dial.least, dial.delay) : dial.delay;
@@ -153,6 +159,9 @@ void WindowControl::keepUnderCeiling() {
     if (dial.delay > ceiling && window_ <= kLeastWindowAtCeiling && !is_open_) dial.least = dial.delay / 2;
     height = std::max(height, dial.delay / ceiling);
   }
+  // A queue stands, while a stall of the network passes.
+  if (height <= 1) under_ceiling_at_ = now();
+  if (height > 1 && now() - under_ceiling_at_ < phase_slices_ * kWindowTick) return;
   if (is_open_ && height < 2) return;
   // By Little's law. Unlike the delay, this is right while an old queue drains.
   const double fitting = std::max(in_flight_ / height, kLeastWindowAtCeiling);
@@ -167,17 +176,19 @@ void WindowControl::keepUnderCeiling() {
 
 void WindowControl::start() {
   double rise = 0;
+  bool is_late = false;
   for (const DelayKind kind : kAllKinds) {
     Dial& dial = dials_.at(indexOf(kind));
     if (!steers(kind) || dial.delay == 0) continue;
     // The first calls are unlike the rest, so the least is soon forgotten.
     dial.usual = std::min(dial.usual * (terms_.held_back > 0 ? 1.02 : 1.15), std::max(dial.delay, floor()));
     rise = std::max(rise, dial.delay / dial.usual);
+    is_late |= std::log(dial.delay / dial.usual) > dial.tolerance();
   }
-  late_ = rise > kTooLong ? late_ + 1 : 0;
+  late_ = is_late ? late_ + 1 : 0;
   // What it does shows only some ticks and a round trip later.
   const double tick = toSeconds(kWindowTick);
-  if (late_ == 0 && mayGrow()) window_ *= std::pow(kQuickGrowth, tick / (tick + held_for_));
+  if (late_ == 0 && mayGrow(kMostUnusedUnproved)) window_ *= std::pow(kQuickGrowth, tick / (tick + held_for_));
   if (late_ < kLastingTicks) return;
   late_ = 0;
   starting_ = false;
@@ -193,7 +204,7 @@ void WindowControl::brake() {
     Dial& dial = dials_.at(indexOf(kind));
     if (!steers(kind) || dial.delay == 0) continue;
     const double rise = std::log(std::max(dial.delay, floor()) / dial.usual);
-    excess = std::max(excess, rise - std::max(std::log(kTooLong), 3 * dial.spread));
+    excess = std::max(excess, rise - dial.tolerance());
     // One quick tick among slow ones says little.
     longest = std::max({longest, dial.delay, dial.usual > floor() * 1.02 ? dial.usual : 0});
     dial.usual *= std::exp(std::clamp(rise, -0.7, 0.7) / (late_ < kLastingTicks + kCuttingTicks ? 40 : 8));
@@ -201,26 +212,33 @@ void WindowControl::brake() {
   brake_ = std::max(std::exp(-2 * excess), kHardestBrake);
   late_ = excess > 0 ? late_ + 1 : 0;
   // What lasts is taken into the window, but only once. If that does not help, the server itself has become slower.
-  if (late_ >= kLastingTicks && late_ < kLastingTicks + kCuttingTicks) window_ *= std::pow(brake_, 1.0 / kCuttingTicks);
+  // Where the swing keeps finding room, it was the network that stalled.
+  if (late_ >= kLastingTicks && late_ < kLastingTicks + kCuttingTicks && room_ < aim(DelayKind::kMetadata) / 2)
+    window_ *= std::pow(brake_, 1.0 / kCuttingTicks);
   const double free = kFreeShare * floor();
-  if (longest < free && mayGrow()) window_ *= std::min(std::sqrt(free / longest), kQuickGrowth);
+  if (longest < free && mayGrow(kMostUnusedUnproved)) window_ *= std::min(std::sqrt(free / longest), kQuickGrowth);
+}
+
+// The part of the swing that has arrived at the server. What is in flight there is the rate times the delay. Beyond
+// these bounds it was the work that came and went.
+double WindowControl::reachBy(DelayKind kind, const Pair& pair) const {
+  const auto& [few, many] = pair.sums.at(indexOf(own_));
+  const auto& [narrow, wide] = pair.sums.at(indexOf(kind));
+  return std::clamp(std::log(many.count / few.count * wide.mean() / narrow.mean()) / swing(), 0.0, 2.0);
 }
 
 // How far the elasticity is below the aim. With no swing at the server it is 0, so a window cannot run away.
 std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) const {
-  const auto& [few, many] = pair.sums.at(indexOf(own_));
   const auto& [narrow, wide] = pair.sums.at(indexOf(kind));
   if (!steers(kind) || std::min(narrow.count, wide.count) < kLeastAnswersInAPhase / 2) return std::nullopt;
   if (kind != own_ && kind == DelayKind::kData && steers(DelayKind::kMetadata) && wide.mean() < floor())
     return std::nullopt;
-  // What is in flight is the rate times the delay.
-  const double more = std::log(many.count / few.count * wide.mean() / narrow.mean());
   const double free = kFreeShare * floor();
   const double slower = std::log(std::max(wide.mean(), free) / std::max(narrow.mean(), free));
   const double floors = dials_.at(indexOf(kind)).least < floor() / 2 ? kFloorsOfQuick : 1;
   const bool is_unnoticed = std::sqrt(narrow.mean() * wide.mean()) < floors * floor();
   const double aim = std::max(this->aim(kind), is_unnoticed ? kLeastAimUnnoticed : 0);
-  return std::clamp((aim * more - slower) / swing(), -kMostRoom, kMostRoom);
+  return std::clamp(aim * reachBy(kind, pair) - slower / swing(), -kMostRoom, kMostRoom);
 }
 
 // It is chosen by its past, or noise would always find a bad one.
@@ -244,7 +262,6 @@ void WindowControl::judge(const Pair& pair) {
   const auto worst = worstOf(pair);
   if (!worst) return;
   auto [kind, room] = *worst;
-  const auto& [few, many] = pair.sums.at(indexOf(own_));
   const auto& [narrow, wide] = pair.sums.at(indexOf(kind));
   if (!pair.held_back) {
     // Such a window tells nothing. If a queue has grown all the same, it must come to hold.
@@ -254,7 +271,7 @@ void WindowControl::judge(const Pair& pair) {
   }
   smooth(noise_, std::abs(room - std::exchange(last_room_, room)), 12);
   smooth(room_, room, 4);
-  smooth(reach_, std::log(many.count / few.count * wide.mean() / narrow.mean()) / swing(), 4);
+  smooth(reach_, reachBy(kind, pair), 4);
   // Where delays vary much by themselves, as on a crowded machine, chance must not wear the window down.
   if (room_ > -kUsualNoise) room += std::clamp(noise_ - kUsualNoise, 0.0, kUsualNoise);
   // A client that is full hides the swing, while many such may fill a server.
@@ -265,7 +282,8 @@ void WindowControl::judge(const Pair& pair) {
   const double aim = this->aim(kind);
   streak_ = room > aim / 2 ? streak_ + 1 : 0;
   const double haste = (room > 0 && room_ > aim * 2 / 3 ? 2.5 : 1) + std::max(streak_ - 2, 0);
-  if (room < 0 || mayGrow()) window_ *= std::exp(std::min(kGain * room * haste, kMostGrowth));
+  const double step = std::min(kGain * room * haste, (streak_ < kLongStreak ? 1 : 2) * kMostGrowth);
+  if (step < 0 || mayGrow(room_ > aim / 2 ? kMostUnusedProved : kMostUnusedUnproved)) window_ *= std::exp(step);
   if (room_ < aim / 2 && reach_ > 0.5) congested_until_ = now() + kCongestionMemory;
 }
 
@@ -299,7 +317,7 @@ void WindowControl::fitTimes() {
     first_open_pair_ = terms_.time / (phase_slices_ * kWindowTick) / 2 + 1;
   }
   const auto walkers = static_cast<double>(std::max<size_t>(terms_.walkers, 1));
-  const double holders = std::min(window_ / static_cast<double>(share(1, 1).piece), walkers);
+  const double holders = std::min(window_ / static_cast<double>(share(terms_.walkers, 1).piece), walkers);
   const double turn = std::clamp(kRoundTripsInTurn * held_for_, 1e-3, 0.2);
   const double ring = std::clamp(turn * walkers / holders, 4e-3, toSeconds(kLongestRing));
   if (ring > 2 * toSeconds(ring_) || ring < toSeconds(ring_) / 2) ring_ = static_cast<int64_t>(ring * 1e6) * 1us;
@@ -332,9 +350,11 @@ WindowShare WindowControl::share(size_t walkers, size_t all) const {
   const auto each = [&](size_t of) {
     return static_cast<uint64_t>(window / static_cast<double>(of) * WindowShare::kUnit);
   };
+  // A walker may have too little to send for a piece that is much larger than its share.
+  const double largest = std::clamp(window_ / static_cast<double>(walkers), kLargestPiece / 2, kLargestPiece);
   const bool has_packets = own_ != DelayKind::kCalls && terms_.most_rate == 0;
   return {.requests = each(walkers),
-          .piece = has_packets ? static_cast<uint64_t>(std::clamp(window_ / kPieces, 1.0, kLargestPiece)) : 1,
+          .piece = has_packets ? static_cast<uint64_t>(std::clamp(window_ / kPieces, 1.0, largest)) : 1,
           .ring_us = static_cast<uint64_t>(ring_ / 1us),
           .walkers = walkers,
           .phase_slices = terms_.pace == Pace::kGreedy ? 0 : static_cast<uint64_t>(phase_slices_),

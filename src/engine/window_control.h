@@ -67,6 +67,9 @@ class WindowControl {
     double usual = 0;   // over the last second
     double spread = 0;  // how far the delay strays from tick to tick, as a logarithm
     double room = 0;    // over the last pairs; see roomBy()
+
+    // By how much the delay must pass the usual one to be too long, as a logarithm.
+    double tolerance() const;
   };
   static constexpr size_t kKinds = 3;
   // The narrow phases and the wide ones, by kind.
@@ -78,11 +81,12 @@ class WindowControl {
   bool steers(DelayKind kind) const;
   double floor() const;
   double aim(DelayKind kind) const;
-  bool mayGrow() const;
+  bool mayGrow(double most_unused) const;
   bool readDials();
   void keepUnderCeiling();
   void start();
   void brake();
+  double reachBy(DelayKind kind, const Pair& pair) const;
   std::optional<double> roomBy(DelayKind kind, const Pair& pair) const;
   std::optional<std::pair<DelayKind, double>> worstOf(const Pair& pair);
   void judge(const Pair& pair);
@@ -115,6 +119,7 @@ class WindowControl {
   double noise_ = 0;  // how far a pair's room strays from the one before
   double reach_ = 1;  // the part of the swing that has lately arrived at the servers
   int streak_ = 0;    // pairs in a row that clearly had room
+  Instant under_ceiling_at_;
   Instant congested_until_;
 };
 

@@ -23,6 +23,7 @@ struct Scene {
   size_t slots = 9;
   Duration service = 1500us;
   Duration network = 50us;  // the walkers' least round trip. It is up to twice that, and now and then ten times.
+  Duration gusts{};         // a further delay of up to so much, which changes every 70 ms
   Pace pace = Pace::kUsual;
   bool mounted = false;  // a call then makes three requests, and each waits as long again on its own machine
   bool has_counters = true;
@@ -62,6 +63,9 @@ class Site {
     }
     fibers.spawn([this] { control(); });
     if (scene_.lateness > 0s) fibers.spawn([this] { starve(); });
+    fibers.spawn([this] {
+      for (;; sleepFor(70ms)) gust_ = times(scene_.gusts, std::pow(uniform(), 3));
+    });
     sleepFor(scene_.warm_up);
     is_warm_ = true;
     walkers_served_ = 0;
@@ -90,7 +94,7 @@ class Site {
   void ask() {
     const Instant sent = now();
     const bool stalled = now().time_since_epoch() / 40ms % 23 == 0;
-    sleepFor(book() + scene_.network * (stalled ? 10 : 1) + times(scene_.network, uniform()));
+    sleepFor(book() + scene_.network * (stalled ? 10 : 1) + times(scene_.network, uniform()) + gust_);
     if (now() < runs_again_at_) sleepFor(runs_again_at_ - now());
     ++walkers_served_;
     ++counters_.metadata[0].count;
@@ -168,6 +172,7 @@ class Site {
   std::vector<Instant> slots_;
   size_t next_slot_ = 0;
   Instant runs_again_at_;
+  Duration gust_{};
   ClientCounters counters_{std::vector<RoundTrips>(1)};
   bool is_warm_ = false;
   size_t hung_ = 0;
@@ -212,6 +217,15 @@ TEST(Window, HoldsAThousandWalkersToAFewRequests) {
 TEST(Window, AnUnevenNetworkIsNotTakenForAQueue) {
   EXPECT_GT(play({.load = 0.25, .network = 3ms}).share, 0.7);
   EXPECT_GT(play({.load = 0.25, .network = 3ms, .mounted = true}).share, 0.55);
+}
+
+// As between virtual machines on busy hosts. Calls take 60 ms there, so the window is judged only once a second.
+TEST(Window, GustsOfDelayDoNotKeepItSmall) {
+  double share = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed)
+    share +=
+        play({.load = 0.25, .network = 10ms, .gusts = 30ms, .mounted = true, .warm_up = 15s, .seed = seed}).share / 4;
+  EXPECT_GT(share, 0.4);
 }
 
 TEST(Window, AQuickServerIsKeptFullUnlessTheRunIsGentle) {
