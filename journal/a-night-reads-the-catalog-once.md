@@ -41,4 +41,4 @@ On S3 each object [takes three requests](../docs/storage.md), which is most of t
 - Three stages did nothing but merge a few hundred KB. A scratch table of up to 4 MiB is now read up to a depth of 32. That saved three stages of twelve.
 - That made another fault plain. A cursor fetched each layer only when it reached that layer's first key, one after another. Small layers are now fetched together: 65 round trips became 54 in the four stages that read most.
 
-What is left is 30 round trips of planning, 38 of concluding, and a join's own pages, which it reads one after another.
+What is left is 30 round trips of planning, 38 of concluding, and a join's own pages, which it read one after another until [joins planned their reads](joins-plan-their-reads.md).

@@ -72,6 +72,8 @@ whose cost depends on their number and not on the size of a page.
 
 ## What is left
 
+The lookups below have since become [a block each, not a page](joins-plan-their-reads.md).
+
 - A mover that cannot keep its row still climbs, and so does each new directory if a rule depends on the path.
 - Each round of following reads a page for every scattered object that moved during the round before.
 - A removed directory costs a lookup in both tables.
