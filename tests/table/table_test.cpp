@@ -187,8 +187,8 @@ TEST(Table, AJoinFetchesItsBlocksSideBySideAndNearOnesTogether) {
     EXPECT_LE(far.join(0, FarTable::kRows, 4000), 6);
     EXPECT_LE(store.reads, 106);
     EXPECT_LT(store.bytes_read, 2 * kMiB);
-    // Every third block of a twentieth.
-    EXPECT_EQ(far.join(0, FarTable::kRows / 20, 450), 2);
+    // Every second block of a twentieth.
+    EXPECT_EQ(far.join(0, FarTable::kRows / 20, 300), 2);
     EXPECT_EQ(store.reads, 2);
     EXPECT_LT(store.bytes_read, storedBytes(far.table) / 19);
     far.join(0, FarTable::kRows, 10);
