@@ -120,13 +120,11 @@ uint64_t pieceWork(SegmentCache& cache, const Table& table) {
   constexpr uint64_t kPiecesWanted = 96;
   constexpr uint64_t kLeastPiece = 256 * kKiB;
   constexpr uint64_t kMostPiece = 24 * kMiB;
-  // Rather than leave one walker with all of a small table, requests may be this small.
+  // Rather than leave one walker with all of a small table, requests may have a quarter of their worth.
   constexpr uint64_t kFewestPieces = 8;
-  constexpr uint64_t kLeastSlice = 256 * kKiB;
   const uint64_t work = mergeWork(table);
-  const uint64_t depth = overlapDepth(table);
-  const uint64_t by_requests =
-      std::min(depth * 2 * cache.state().pageBytes(), std::max(work / kFewestPieces, depth * kLeastSlice));
+  const uint64_t worth = overlapDepth(table) * 2 * cache.state().pageBytes();
+  const uint64_t by_requests = std::clamp(work / kFewestPieces, worth / 4, worth);
   return std::min(std::max({work / kPiecesWanted, kLeastPiece, by_requests}), kMostPiece);
 }
 
