@@ -32,5 +32,8 @@ struct Visit {
 //
 // A name that one stage listed twice may leave a backlink whose row in `names` is another object's.
 std::optional<FileType> visitObject(Walk& walk, const Visit& visit, Step& step);
+// The same with one call to the source, which costs less CPU. It says which it has visited. The others have had no
+// plain answer, or the source takes no batches, and they are left to visitObject().
+std::vector<bool> visitTogether(Walk& walk, std::span<const Visit> visits, Step& step);
 
 }  // namespace sheaf
