@@ -12,7 +12,7 @@ a few times, not once for each page. A late change should cost a block in each s
 
 | Change | Where |
 |---|---|
-| `scanKeys()` finds its keys' blocks in the indexes, and fetches 2 MiB of them at a time, 32 requests side by side. Blocks up to 64 KiB apart share a request. It is an ordinary cursor otherwise, so a wrong plan costs only requests. | `table/read_plan.h`; every join of the catch-up, the summaries, the audit's reads of the base, the sums |
+| `scanKeys()` finds its keys' blocks in the indexes, and fetches 2 MiB of them at a time, 32 requests side by side. Blocks up to 32 KiB apart share a request. It is an ordinary cursor otherwise, so a wrong plan costs only requests. | `table/read_plan.h`; every join of the catch-up, the summaries, the audit's reads of the base, the sums |
 | A *scattered* lookup fetches its block alone. The fourth to miss one page fetches the page, so a dense run of lookups costs four requests a page at most. Restores and browsing keep their pages, since their next lookup is near. | `expectScatteredLookups()`, in the catch-up and a night's audit |
 | Climbs fetch a level of all their ways at once. | `CatalogView::prefetchWaysUp()`: tidying, arbitration, guard |
 | The guard asks tonight's rows first. A file that the night has not read holds no late bytes, and most suspects are such. | `catchup/guard.cpp` |
@@ -22,7 +22,7 @@ a few times, not once for each page. A late change should cost a block in each s
 ## Measured
 
 16 million tiny files in simfs, MinIO behind 20 ms and 45 MB/s, 16 walkers on 4 cores of a crowded machine. 1% changed in the day, 66 changes a second during the run, no rolling rescan. A *catalog* is 880 MB.
-The nights followed each other in one repository, so each had other changes and older layers. One night each; the day's join alone varies from 0.35 to 0.53 catalogs between them. Seconds are mostly the link's.
+The nights followed each other in one repository, so each had other changes and older layers. One night each; the day's join alone varies from 0.35 to 0.53 catalogs between them. Seconds are mostly the link's. Gaps were joined up to 64 KiB.
 
 | Catalogs; reads | Before | Plans, single blocks, larger tasks, guard | Also copies by following, and exact ranges in the audit | Also climbs by levels |
 |---|---|---|---|---|
@@ -39,16 +39,19 @@ The nights followed each other in one repository, so each had other changes and 
 The changes of the second column were not built one by one, but they fall on different rows: the day's joins gain by the plans alone, and arbitration by single blocks alone.
 Climbing by levels gains the least, a hundredth of a catalog in each of its stages, and the audit's difference in that column is chance. simfs keeps the ids of directories together, so a real filesystem should gain more.
 
-FRESH
+**Small segments.** A segment of up to 2 MiB was one page, so each walker that met a night's seven small layers fetched 7 MB, for a few rows. That was 0.27 of the last column's 0.93 catalogs. Such a segment now is a page like
+any other: blocks first, and all of it at the fourth miss. Later nights, in another repository, read 0.90 and 0.68 catalogs for 1%, and 0.26 to 0.30 for 0.1%. The draws differ by more than this gains.
 
-**The gap.** Quiet nights with 0.1% changed, each with another draw of changes:
+**The gap.** The first guess was 64 KiB, from nights that each had another draw. That misled, since one draw of 0.1% reads 0.09 catalogs and the next 0.30. So the planner was made to count, for the same blocks, what each gap would cost:
 
-| Blocks share a request up to | 32 KiB | 64 KiB | 128 KiB | 256 KiB | Before |
+| Catalogs; requests, of the joins alone | 0 | 16 KiB | 32 KiB | 64 KiB | 128 KiB |
 |---|---|---|---|---|---|
-| Catalogs | 0.28 | 0.24 | 0.40 | 0.64 | 1.18 |
-| Reads | 4,934 | 2,893 | 2,318 | 1,803 | 1,956 |
+| 0.1% changed | 0.10; 8,890 | 0.13; 5,698 | 0.17; 4,233 | 0.25; 2,704 | 0.35; 1,751 |
+| 0.1%, another draw | 0.08; 7,458 | 0.11; 4,869 | 0.14; 3,763 | 0.20; 2,544 | 0.29; 1,667 |
+| 1% changed, under churn | 0.24; 13,832 | 0.31; 6,915 | 0.37; 4,640 | 0.47; 2,711 | 0.54; 2,039 |
 
-64 KiB is the knee. It values a request at far less than the megabyte that sizes merges and pages. That figure is what a waiting cursor loses, and a planned request waits beside 31 others.
+There is no knee, only a price. With 32 KiB that night of 1% makes about 5,900 requests in all, which leaves the rolling rescan 3,000 of the 8,900 that 0.6.0 made. It values a request at far less than the megabyte that sizes merges and pages.
+That figure is what a waiting cursor loses, and a planned request waits beside 31 others. On a store that is short of requests and not of bytes, a larger gap would be better.
 
 ## What failed, or was not built
 
@@ -58,10 +61,23 @@ FRESH
 - **Leaving a late mover's row unwritten** where it stands anyway. That would spare the audit a lookup in the names for each, its largest item now. But the stamp of that row tells the seal that the night has seen the name.
 - **Merging the night's layers after the refresh,** so that later stages meet one. It costs a stage, and saves only what single blocks from small segments save too.
 
-LARGE
+## A night that is bound by the CPU
+
+10% of 12 million files changed, in a directory store in memory, on 32 idle cores. With the plans it took 4.48, 4.77 and 4.82 s, and the [baseline](baseline.md) 4.64, 4.86 and 5.47. Of that, 0.8 s is the wait for the guard's second,
+1.8 s the objects, 0.3 s a merge of the changed names and 0.6 s their lookups. The profile is flat, at about 30 µs for each changed file, of which zstd has a fifth.
+
+| Trial, three runs each | Result |
+|---|---|
+| Read scratch tables up to a depth of 128, not 48 | No gain: the changed names lie deeper still |
+| Fewer captures in flight, for warmer stacks: a quarter; an eighth | The objects took 2.06 s for 1.95; 2.37 |
+| Joins four times as large | No gain |
+| **Capture known files in batches,** with no fiber for each | The night's user CPU fell from 7.8 and 8.2 s to 7.1 and 6.6 s (200,000 changes, a crowded machine, two runs each). Only simfs takes batches. |
+| **Cut that merge into up to eight pieces** in a directory too. By its number of layers it gets only two or three. | On paper 0.2 s. It has not been timed. |
+
+The first profile showed `std::string::_M_data` as a function, and nearly twice the CPU. A build without `SHEAF_LTO` [links unoptimised copies](restore-speed.md) of inline functions.
 
 ## What is left
 
-- The day's join fetches the gaps between near blocks, about half of its bytes.
+- The day's join fetches the gaps between near blocks, a third of its bytes.
 - A join spawns its captures only when it ends, so on a slow link the source waits for the first seconds of the stage.
 - Once older nights have been merged with tonight's rows, the audit scans those too.
