@@ -33,4 +33,6 @@ Copying stops when a third of the time that it has taken would bring the run to 
 
 **A cost that the tests caught.** The copier's cut took a night from 36 seeks, the test's bound, to 42. Each cut had sought the log's first record to probe the registration. It now repeats the last probe that was accepted.
 
+**A loop that they caught.** Batches were repeated until they reached the cut. Where a log had lost its tail, the cut lay behind the copies, and the copier spun for ever. That is now a gap.
+
 **What is left.** Records that come during a run are read by tasks, with no limit of time, and again by the next night. A seek still scans up to one log file of about 260,000 records in the client's kernel, which the mock does not count. On a real 2.17 with 1,000 files, a night fetched 112 blocks of the logs where 0.6.0 fetched 147.

@@ -38,6 +38,6 @@ A real Lustre 2.17.0 in one emulated machine, with two MDTs, the default mask, a
 
 That is a ninth of the requests, and most of the rest do not grow with the tree. The files were made to seem old. On a real site, the two days of watching check each changed file on up to three nights.
 
-**Access ACLs** were tried there too, since an earlier test had seen no record for them. Setting, changing and removing one gave a `CTIME` record after a clear, for files and directories. A second change before the next clear gave none. That is what [the reading of the source](bugs/an-acl-that-lustre-did-not-log.md) had said, and the earlier test had met the second case.
+**Access ACLs** were tried there too, since an earlier test had seen no record for them. Setting, changing and removing one gave a `CTIME` record after a clear, for files and directories. A second change before the next clear gave none. That is what [the reading of the source](bugs/an-acl-that-lustre-did-not-log.md) had said, and the earlier test had probably met the second case. But [a striped directory's was not saved](bugs/an-acl-of-a-striped-directory.md).
 
 **Tests.** `LustreOpenFiles.*` has the output of `lctl`, `pdsh` and `clush`. `test_lustre_mock.py` has each row above but the eviction, and `test_lustre_log.py` needs a real Lustre. A fifth of the seeded Lustre trials hold old files open and list them. In `simulate nights`, lists fail, and restarts drop handles without a record.

@@ -3,7 +3,8 @@
 // of 0.
 //
 // Files have xattrs for what a tmpfs lacks:
-//   trusted.lmv        a directory has two stripes, whose FIDs have the versions 1 and 2, and cannot be opened
+//   trusted.lmv        a directory has two stripes, whose FIDs have the versions 1 and 2, and cannot be opened. A new
+//                      xattr leaves its ctime as it was.
 //   trusted.encrypted  a directory is encrypted
 //   trusted.lov        a file's layout. Its data version then differs from process to process, as that of a mirror may.
 //   trusted.projid     a project. A directory passes its own on.
@@ -171,6 +172,7 @@ int statx(int fd, const char* name, int flags, unsigned mask, struct statx* stat
   if (result != 0 || !isMock(fd)) return result;
   if (folds()) status->stx_ino += kSequence << 24;
   if (has(fd, "trusted.encrypted")) status->stx_attributes |= STATX_ATTR_ENCRYPTED;
+  if (*name == '\0' && has(fd, "trusted.lmv")) status->stx_ctime = status->stx_mtime;
   if (const char* days = std::getenv("LUSTRE_DAYS_OLD")) status->stx_ctime.tv_sec -= std::stol(days) * 86400;
   if (const char* born = std::getenv("LUSTRE_BORN")) status->stx_btime.tv_sec = std::stol(born);
   return 0;

@@ -91,6 +91,9 @@ def test_a_migrated_tree_is_not_stored_again(repo, tree, owned, tmp_path):
     os.link(tree.theirs / "d0/file1", tree.theirs / "link")
     repo.backup(tree.path, *option, *FEW)
     lfs("migrate", "-m", 1, tree.theirs / "d0")
+    # A client that has cached a file with several links can now give any program EIO for it.
+    drop_locks()
+    Path("/proc/sys/vm/drop_caches").write_text("2")
     night = repo.backup(tree.path, *option, *FEW)
     assert (night["mode"], night["files"]) == ("log", 27) and night["bytes_stored"] < MIB
     assert_restores(repo, tree, tmp_path / "copy")

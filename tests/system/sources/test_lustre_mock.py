@@ -321,6 +321,16 @@ def test_a_new_access_acl_is_saved(repo, lustre, tmp_path, name, days_old, logge
     assert "user:1234:r" in run("getfacl", "-n", tmp_path / "copy" / name).stdout
 
 
+def test_a_new_access_acl_of_a_striped_directory_is_saved(repo, lustre, tmp_path):
+    os.setxattr(striped := lustre.path / "one", "trusted.lmv", struct.pack("I", 0x0CD20CD0))
+    lustre.night(days_old=5)
+    run("setfacl", "-m", "user:1234:r", striped)
+    lustre.record(CTIME, fid(striped))
+    lustre.night(days_old=5)
+    repo("restore", "latest", tmp_path / "copy", *FEW, code=None)
+    assert "user:1234:r" in run("getfacl", "-n", tmp_path / "copy/one").stdout
+
+
 def has_acl(repo, tmp_path):
     repo("restore", "latest", tmp_path / "copy", *FEW, code=None)
     return "user:1234:r" in run("getfacl", "-n", tmp_path / "copy/results").stdout
