@@ -11,7 +11,7 @@ The figures are from 100,000 tiny files on simfs, MinIO behind a relay that adds
 | Opening and concluding ask side by side and once; the lead's first resume point is stored beside the first stage | 95 | 2.4 to 2.7 | 38 |
 | A segment and its twin are looked for side by side | 92 | 2.51 | 38 |
 
-That is 0.71 of 0.6.0's time, and the goal was 0.5. A night with 100 changes takes 3.7 s for 4.9. About 15 of the 92 are the rolling rescan's reads.
+That is 0.71 of 0.6.0's time, and the goal was 0.5. A night with 100 changes takes 3.7 s for 4.9. About 15 of the 92 are the rolling rescan's reads. With that beside the night, it is 85 round trips and 0.68.
 
 ## One PUT
 
@@ -57,7 +57,7 @@ Ceph's gateway sends a body only once its head is acknowledged, and Linux delays
 | And a stage earns its steals: 4 and one for each job, and one more for each job every 4 s | 4,971 | 69 | 2.6 |
 | Or 8, and one for each job every 2 s | 4,977 | 64 | 2.6 |
 
-The rule that was kept lies between the two: 16, one for every second job, and one for each job every 4 s. With 32 jobs it is about the first, and it leaves a machine of four jobs more. Behind a proxy that hides MinIO's name the ratio is 2.7.
+The rule that was kept lies between the two: 16, one for every second job, and one for each job every 4 s. With 32 jobs it is about the first, and it leaves a machine of four jobs more. Behind a proxy that hides MinIO's name the ratio is 2.7. Steals are earned by time, so a starved run gains little: with the 4 s as they are, a walk of 44 s on those four cores made 211 steals, and 4.4 times the requests.
 
 The first guess was to deal a stage to few jobs by its input's bytes. But the stages after the walk already got few jobs, by their tasks. Most requests came from the walk's last moments, when every idle job stole a crumb and sealed four segments for it. And an input's bytes say little: two megabytes of changed ids are a whole night's calls to the source.
 
