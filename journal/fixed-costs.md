@@ -66,3 +66,15 @@ What is left above 8 walkers' count is two segments from each walker, a second m
 ## A local backup
 
 100,000 files and 1.5 GB on a tmpfs take 8 s of CPU: zstd 40%, and the kernel 29%. A tenth is the [look for shared mappings](torn-copies.md), and about 7% is reading and hashing each file again. Both are what keeps copies from a tmpfs whole, and they stay. `strace` showed no timer that the run waits for. Each process spends 13 ms on loading its libraries, and the password takes 90 ms.
+
+**It has not become faster.** On 32 idle cores, in turn with 184e464, three runs each:
+
+| Seconds | 184e464 | fca3863f | Ratio of the medians |
+|---|---|---|---|
+| That local backup | 0.91 to 1.01 | 1.42 to 1.54 | 1.55, where the aim was 1.2 |
+| A full run of 12 million tiny files | 11.8 to 12.7 | 14.6 to 15.2 | 1.22 |
+| A night with 1% changed | 1.21 to 1.40 | 2.16 to 2.22 | 1.78 |
+| A night with 10% changed | 5.0 to 5.4 | 5.5 to 5.9 | 1.14 |
+| A restore of a million files into simfs | 3.2 | 14.9 to 17.6 | 4.8 |
+
+Where the local backup loses its half second on 32 cores is not known: on four, its CPU time was 1.0 to 1.2 of 0.2.0's. The night includes the guard's second. For the restore, single runs of 200,000 files on four crowded cores gave 4.7 s with 0.2.0, 11.2 with 0.6.0, 12.2 with `--greedy`, and 16.8 by default.
