@@ -109,8 +109,9 @@ class Storm:
         shutil.rmtree(target, ignore_errors=True)
 
     def night(self, name: str, *options: object) -> Line:
+        period = self.chance.choice(["60s", "60s", "10min"]) if name == "sim" else "10min"
         asked = self.site.ask("backup", name, *self.configured, *self.always[name], "--checkpoint-interval", 0.3,
-                              "--rescan-every", "10min", *options, source=name)
+                              "--rescan-every", period, *options, source=name)
         for snapshot in [line["snapshot"] for line in lines(asked, "summary") if line["snapshot"]]:
             for words in (("snapshots",), ("projects", snapshot, "--all")):
                 any(self.site.ask(*words, snapshot=snapshot)["code"] in (0, 3) for _ in range(TRIES))
@@ -166,6 +167,16 @@ class Storm:
             self.users[name].step()
         # Bursts, ordinary work, and pauses in which a night without a log can be proved.
         time.sleep(self.chance.expovariate([60, 8, 8, 0.3][int(time.time() / 8) % 4]))
+
+    def hide_a_change(self) -> None:
+        if len(self.users["sim"].untouched) > 1:
+            with self.site.mute_log():
+                self.users["sim"].step_unlogged()
+        self.site.calm.wait(self.chance.uniform(2, 20))
+
+    def strike_sweep(self) -> None:
+        self.site.strike_sweep("sim", self.chance)
+        self.site.calm.wait(self.chance.uniform(0, 12))
 
     def upkeep(self) -> None:
         self.site.ask("forget", *self.configured, host="job0")
@@ -227,6 +238,7 @@ class Storm:
     def rage(self) -> None:
         site = self.site
         parts: list[tuple[object, ...]] = [(self.upkeep,), (self.read_again,), (self.pull,)]
+        parts += [(self.hide_a_change,), (self.strike_sweep,)]
         parts += [(work, name) for work in (self.churn, self.nights) for name in self.sources]
         parts += [(self.lend, host) for host in site.hosts.jobs]
         parts += [(self.lock,)] * bool(site.servers)

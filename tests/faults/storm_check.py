@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Iterator
 
 from programs import Line
-from storm_files import Files, History, seconds
+from storm_files import Files, History, seconds, start_of
 from storm_plants import PLANTS
 from storm_users import Found
 
@@ -55,13 +55,31 @@ class Checker:
         for line in record:
             self.of[line["type"]].append(line)
         self.numbered = {asked["number"]: asked for asked in self.of["request"]}
-        self.histories = {source: History([line for line in self.of["change"] if line["source"] == source])
-                          for source in {line["source"] for line in self.of["change"]}}
         # A vault numbers its snapshots anew, so the origin has the last word.
         self.snapshots = {line["id"]: line for repo in ("vault", "origin") for command in ("snapshots", "forget")
                           for _, line in self.answers(command, "snapshot", repo)}
+        changes = [self.as_owed(line) for line in self.of["change"]]
+        self.unlogged = [change for change in changes if change.get("unlogged")]
+        self.histories = {source: History([line for line in changes if line["source"] == source])
+                          for source in {line["source"] for line in changes}}
         self.calm = min((line["at"] for line in self.of["calm"]), default=NEVER)
         self.only: Line | None = None  # the snapshot in which a fault is planted
+
+    def as_owed(self, change: Line) -> Line:
+        """A change without a record counts as under way until a night says that it has looked at everything since."""
+        if not change.get("unlogged"):
+            return change
+        starts = [start_of(self.snapshots[line["snapshot"]]) for _, line in self.answers("backup", "summary")
+                  if line["source"] == change["source"] and line["snapshot"] in self.snapshots
+                  and line.get("oldest_look") and seconds(line["oldest_look"]) > change["ended"]]
+        return {**change, "ended": max(change["ended"], min(starts, default=NEVER) - 1e-3)}
+
+    def may_find_misses(self, asked: Line, summary: Line) -> bool:
+        """Whether a change without a record may still have been waiting as the night began."""
+        snapshot = self.snapshots.get(summary["snapshot"])
+        since = start_of(snapshot) - 1 if snapshot else 0
+        return summary["source"] == "sim" and any(
+            change["began"] < asked["ended"] and change["ended"] > since for change in self.unlogged)
 
     @functools.lru_cache(32)
     def requests(self, command: str, repo: str = "origin") -> list[Line]:
@@ -143,6 +161,8 @@ class Checker:
             command, code, who = asked["words"][0], asked["code"], f"request {asked['number']} ({asked['words'][0]})"
             self.counts[f"{command} {'killed' if code < 0 else code}"] += 1
             summary: Line = next((line for line in reversed(asked["lines"]) if line["type"] == "summary"), {})
+            self.counts["nights with a sweep beside them"] += bool(asked.get("sweeps_beside"))
+            self.counts["unlogged changes that a sweep found"] += summary.get("missed_changes") or 0
             if asked["left"] and command != "join":
                 yield f"stuck: {who} did not end"
             elif code < 0 and not asked["struck"] and not asked["left"]:
@@ -156,7 +176,7 @@ class Checker:
             elif any(summary.get(kind) for kind in ("damaged", "failed", "unread", "overwritten")) or (
                     command == "check" and summary.get("problems")):
                 yield f"damage: {who} says {asked['lines'][:2]}"
-            elif summary.get("missed_changes"):
+            elif summary.get("missed_changes") and not self.may_find_misses(asked, summary):
                 yield f"missed: {who} says that the log left out {summary['missed_changes']} changes"
             elif code in (1, 2) and not self.may_fail(asked) or (
                     code == 4 and command != "backup" and asked["began"] > self.calm):
@@ -278,6 +298,7 @@ class Checker:
     def findings(self) -> Iterator[str]:
         self.counts.update(f"faults: {line['fault']}" for line in self.of["fault"])
         self.counts.update({kind: len(self.of[kind]) for kind in ("fault", "change", "erased")})
+        self.counts["unlogged changes owed"] = sum(change["ended"] < NEVER for change in self.unlogged)
         return itertools.chain(self.endings(), self.retention(), self.outages(), self.vault(), self.restores())
 
 

@@ -19,6 +19,10 @@ def seconds(text: str) -> float:
     return datetime.fromisoformat(text).timestamp()
 
 
+def start_of(snapshot: Line) -> float:
+    return min(seconds(snapshot["started"]), seconds(snapshot["time"]))
+
+
 def lies_in(path: str, directory: str) -> bool:
     return directory in ("", ".") or f"{path}/".startswith(f"{directory}/")
 
@@ -80,7 +84,7 @@ class Files:
                  skipped: list[Line], counts: collections.Counter[str]) -> None:
         self.history, self.snapshot, self.files, self.erasable = history, snapshot, files, erasable
         self.skipped, self.counts = skipped, counts
-        self.start = min(seconds(snapshot["started"]), seconds(snapshot["time"]))
+        self.start = start_of(snapshot)
         self.end, self.complete = seconds(snapshot["finished"]), snapshot["verdict"] == "complete"
         self.in_tree: dict[int, list[Found]] = collections.defaultdict(list)
         for file in files:

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Callable
 
 from programs import Line
-from storm_files import seconds
+from storm_files import seconds, start_of
 from storm_users import LINE_BYTES, Found, contents, inventory
 
 if TYPE_CHECKING:
@@ -86,6 +86,24 @@ def miss_a_write(checker: "Checker") -> None:
     files.append(file)
     for history in checker.histories.values():
         history.changes[file.serial].append({**history.changes[file.serial][0], "change": "write", "version": 1})
+
+
+@brings("stale")
+def sweep_past_an_unlogged_write(checker: "Checker") -> None:
+    for line in checker.of["restored"]:
+        snapshot = checker.snapshots[checker.numbered[line["request"]]["snapshot"]]
+        owed = {change["serial"] for change in checker.unlogged if change["ended"] < start_of(snapshot)}
+        if (snapshot["source"], snapshot["verdict"]) == ("sim", "complete") and (
+                rows := [row for row in line["files"] if row[1] in owed and row[2] == 1]):
+            rows[0][2], checker.only = 0, snapshot
+            return
+    raise StopIteration
+
+
+@brings("missed")
+def find_a_miss_that_there_never_was(checker: "Checker") -> None:
+    checker.unlogged.clear()
+    next(line for _, line in checker.answers("backup", "summary") if line["source"] == "sim")["missed_changes"] = 1
 
 
 @brings("mode")

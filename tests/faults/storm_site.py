@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import threading
@@ -44,7 +45,7 @@ class Site:
         self.calm = threading.Event()
         self.power = threading.Lock()  # no command starts without it
         self.source_up = threading.Lock()  # the users wait out an outage, so that their record is exact
-        self.running: dict[Background, str] = {}
+        self.running: dict[Background, tuple[str, tuple[object, ...]]] = {}  # with its host and words
         self.struck: set[Background] = set()
         self.work.mkdir()
         run("mount", "-t", "tmpfs", "storm", self.work)
@@ -97,7 +98,7 @@ class Site:
             began = time.time()
             command = Background([*self.hosts.prefix(host), self.program, "-r", self.places[repo], *words, "--json"],
                                  self.folder / f"logs/{number}", {**self.env, "XDG_CACHE_HOME": str(self.work / host)})
-            self.running[command] = host
+            self.running[command] = host, words
         while command.running() and not (
                 self.calm.is_set() if words[0] == "join" else time.time() > began + PATIENCE_SECONDS):
             time.sleep(0.05)
@@ -106,15 +107,16 @@ class Site:
         del self.running[command]
         lines = [{key: len(value) if key == "stages" else value for key, value in line.items()}
                  for line in command.lines() if line["type"] not in ("progress", "checkpoint", "steal")]
+        stages = [stage["name"] for line in command.lines("summary") for stage in line.get("stages") or ()]
         asked: Line = dict(
             number=number, repo=repo, host=host, words=list(map(str, words)), began=began, ended=time.time(),
             code=command.process.returncode, left=left, struck=command in self.struck, lines=lines,
-            said=command.err.read_text(errors="replace")[-1500:], **more)
+            sweeps_beside="sweep" in stages, said=command.err.read_text(errors="replace")[-1500:], **more)
         self.note("request", **asked)
         return asked
 
     def commands_on(self, hosts: Sequence[str]) -> list[Background]:
-        return [command for command, host in list(self.running.items()) if host in hosts]
+        return [command for command, (host, _) in list(self.running.items()) if host in hosts]
 
     def crash(self, hosts: Sequence[str]) -> None:
         for command in self.commands_on(hosts):
@@ -163,12 +165,51 @@ class Site:
                     pause(chance.choice(list(self.servers.values())).background.pids(), seconds)
                 case "log":
                     with self.source_up:
-                        run(*self.simfs.prefix, BIN / "simfs", "set", self.simfs, "--drop-readers")
+                        self.set_source("--drop-readers")
                 case "abort":
                     self.ask("abort", f"backup-{chance.choice(['sim', 'disk'])}", *chance.choice([(), ("--keep",)]),
                              unchecked=True)
                 case "ledger":
                     self.lose_ledger()
+
+    def set_source(self, *options: str) -> None:
+        run(*self.simfs.prefix, BIN / "simfs", "set", self.simfs, *options)
+
+    @contextlib.contextmanager
+    def mute_log(self) -> Iterator[None]:
+        with self.source_up:
+            self.set_source("--change-log", "mute")
+            yield
+            self.set_source("--change-log", "on")
+
+    def commands_for(self, *words: str) -> list[Background]:
+        return [command for command, (_, asked) in list(self.running.items()) if asked[:len(words)] == words]
+
+    def leads(self) -> set[int]:
+        """The jobs that have taken a connection."""
+        found = set()
+        for host in self.hosts.jobs:
+            sockets = [row.split() for row in run(*self.hosts.prefix(host), "ss", "-Htanp").stdout.splitlines()]
+            ports = {row[3].rpartition(":")[2] for row in sockets if row[0] == "LISTEN"}
+            found |= {int(pid) for row in sockets if row[0] == "ESTAB" and row[3].rpartition(":")[2] in ports
+                      for pid in re.findall(r"pid=(\d+)", row[-1])}
+        return found
+
+    def strike_sweep(self, name: str, chance: random.Random) -> None:
+        """Waits until a night of the source commits a part of its rolling rescan, and kills its lead or a job."""
+        seen: dict[Background, int] = {}
+        while not self.calm.wait(0.05):
+            for command in self.commands_for("backup", name):
+                count = sum(line["phase"] == "rolling rescan" for line in command.lines("checkpoint"))
+                if count <= seen.setdefault(command, count):
+                    continue
+                jobs = {pid for each in [command, *self.commands_for("join", name)] for pid in each.pids("job")}
+                leads = jobs & self.leads()
+                kind, victims = chance.choice([("sweep's lead", leads), ("sweep's job", jobs - leads)])
+                if victims:
+                    with self.lasting(kind):
+                        send([chance.choice(sorted(victims))], signal.SIGKILL)
+                    return
 
     @contextlib.contextmanager
     def without_a_server(self, chance: random.Random) -> Iterator[None]:

@@ -60,10 +60,13 @@ class Users:
         self.chance, self.serials = random.Random(seed), itertools.count(1)
         self.places: dict[int, Place] = {}
         self.versions: dict[int, int] = {}
+        self.is_unlogged = False
         self.root.mkdir()
         above = self.make_directory(0, "p")
         self.projects = [self.make_directory(above, f"p{number}") for number in range(PROJECTS)]
-        self.fill(self.projects[:QUIET_PROJECTS], 20, 300)
+        quiet = self.fill(self.projects[:QUIET_PROJECTS], 20, 300)
+        self.untouched = [serial for serial in quiet
+                          if self.projects[1] in self.ancestry(serial) and not is_large(serial)]
         self.busy = self.projects[QUIET_PROJECTS:]
         files = self.fill(self.busy, 80, 700)
         self.hot = files[:150] + [serial for serial in files[150:] if is_large(serial)]
@@ -85,7 +88,7 @@ class Users:
         began = time.time()
         call()
         self.note("change", source=self.source, change=change, serial=serial, began=began, ended=time.time(),
-                  version=self.versions.get(serial), **self.places[serial]._asdict())
+                  version=self.versions.get(serial), unlogged=self.is_unlogged, **self.places[serial]._asdict())
 
     def make_directory(self, parent: int, name: str = "") -> int:
         serial = next(self.serials)
@@ -119,6 +122,18 @@ class Users:
 
     def delete(self, serial: int) -> None:
         self.do("delete", serial, lambda: (os.unlink if serial in self.versions else os.rmdir)(self.path(serial)))
+
+    def step_unlogged(self) -> None:
+        """For while the log is mute. No other change touches the file, so only a rescan can find this one."""
+        serial, self.is_unlogged = self.untouched.pop(), True
+        match self.chance.choice([*6 * ["write"], "move", "delete"]):
+            case "write":
+                self.write(serial)
+            case "move":
+                self.move(serial, self.places[self.chance.choice(self.untouched)].parent)
+            case "delete":
+                self.delete(serial)
+        self.is_unlogged = False
 
     def step(self) -> None:
         chance, index = self.chance, self.chance.randrange(len(self.hot))

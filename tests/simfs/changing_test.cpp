@@ -279,6 +279,13 @@ TEST(Log, KeepsRecordsForItsSlowestReaderUntilItLagsTooFar) {
     ASSERT_EQ(client.logPoint(0, "quick", before.index, after), 0);
     EXPECT_NE(after.hash, before.hash);
 
+    cluster.set([](Settings& settings) { settings.mutes_log = true; });
+    change(2);
+    cluster.set([](Settings& settings) { settings.mutes_log = false; });
+    cluster.start(0);
+    ASSERT_EQ(client.logPoint(0, "quick", std::nullopt, before), 0);
+    EXPECT_EQ(before, after);
+
     ASSERT_EQ(client.deregisterReader(0, "quick"), 0);
     change(1);
     ASSERT_EQ(client.registerReader(0, "quick"), 0);

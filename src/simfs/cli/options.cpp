@@ -79,7 +79,8 @@ void SettingsOptions::define(CLI::App& app) {
   group_->add_option("--cookies", cookies_, "Whether directory cookies can be computed")
       ->check(CLI::IsMember({"computed", "opaque"}));
   group_->add_option("--hash-bits", hash_bits_, "Bits of a cookie; few make names collide")->check(CLI::Range(8, 63));
-  group_->add_option("--change-log", change_log_, "Whether changes are logged")->check(CLI::IsMember({"on", "off"}));
+  group_->add_option("--change-log", change_log_, "Whether changes are logged")
+      ->check(CLI::IsMember({"on", "off", "mute"}));
   group_->add_option("--log-limit", log_limit_, "Records that a reader may lag before it loses its registration");
 }
 
@@ -93,7 +94,8 @@ void SettingsOptions::applyTo(Settings& settings, bool metadata_server) const {
   settings.in_flight = in_flight_.value_or(settings.in_flight);
   if (cookies_) settings.opaque_cookies = *cookies_ == "opaque";
   settings.hash_bits = hash_bits_.value_or(settings.hash_bits);
-  if (change_log_) settings.change_log = *change_log_ == "on";
+  if (change_log_) settings.change_log = *change_log_ != "off";
+  if (change_log_) settings.mutes_log = *change_log_ == "mute";
   settings.log_limit = log_limit_.value_or(settings.log_limit);
 }
 

@@ -25,6 +25,7 @@ struct Settings {
   uint64_t log_limit = 1'000'000'000;  // a reader that lags by more records loses its registration
   std::vector<Id> failed_files;        // reading their data gives EIO
   std::vector<FailedStripe> failed_stripes;
+  bool mutes_log = false;  // changes get no record, and no reader can tell
 };
 
 constexpr uint64_t kMetadataLatencyNs = 150'000;

@@ -15,8 +15,9 @@ bool ChangeLog::add(Stamp stamp, const Record& record) {
   if (const auto open = writers_.find(record.id); record.kind == Record::kClose && open != writers_.end()) {
     if (--open->second == 0) writers_.erase(open);
   }
-  if (!readers_.empty()) append(stamp, record);
-  return !readers_.empty() || record.kind == Record::kOpen || record.kind == Record::kClose;
+  const bool is_logged = !readers_.empty() && !muted_;
+  if (is_logged) append(stamp, record);
+  return is_logged || record.kind == Record::kOpen || record.kind == Record::kClose;
 }
 
 void ChangeLog::append(Stamp stamp, const Record& record) {
@@ -93,6 +94,7 @@ void ChangeLog::loseTail(uint64_t records) {
 
 void ChangeLog::adopt(const Settings& settings) {
   enabled_ = settings.change_log;
+  muted_ = settings.mutes_log;
   limit_ = settings.log_limit;
   if (!enabled_) readers_.clear();
   trim();

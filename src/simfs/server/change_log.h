@@ -33,6 +33,7 @@ class ChangeLog {
   void trim();
 
   bool enabled_ = true;
+  bool muted_ = false;
   uint64_t limit_ = UINT64_MAX;
   std::map<Bytes, uint64_t, std::less<>> readers_;  // how far each has cleared
   std::map<Id, uint32_t> writers_;                  // the handles of each file that is open for writing
