@@ -23,7 +23,7 @@ from typing import Callable
 
 from programs import BIN, Line, run
 from storm_check import KEPT, judge
-from storm_files import CLASS
+from storm_files import CLASS, seconds
 from storm_site import Site
 from storm_users import Users, inventory
 from tapes import Hsm
@@ -62,7 +62,7 @@ class Storm:
                                  projects=[f"/{project}" for project in CLASS])
             for name, path in self.sources.items()))
         self.tape, self.tape_lock = Hsm(Path(site.places["vault"]), site.work / "tapes"), threading.Lock()
-        self.recalls_served = 0
+        self.recalls_served, self.oldest_look = 0, time.time()
         self.erased_in_origin: queue.Queue[tuple[str, int, list[str]]] = queue.Queue()
         self.locks: list[Line] = []
         self.listed: set[str] = set()  # the snapshots whose list of skipped entries is in the record
@@ -109,9 +109,15 @@ class Storm:
         shutil.rmtree(target, ignore_errors=True)
 
     def night(self, name: str, *options: object) -> Line:
-        period = self.chance.choice(["60s", "60s", "10min"]) if name == "sim" else "10min"
+        period = "10min"
+        if name == "sim" and self.chance.random() < 0.7:
+            # Most of the tree is then due, and none of it is late.
+            period = f"{int(0.6 * (time.time() - self.oldest_look)) + 3}s"
         asked = self.site.ask("backup", name, *self.configured, *self.always[name], "--checkpoint-interval", 0.3,
                               "--rescan-every", period, *options, source=name)
+        for line in lines(asked, "summary"):
+            if name == "sim" and line.get("oldest_look"):
+                self.oldest_look = seconds(line["oldest_look"])
         for snapshot in [line["snapshot"] for line in lines(asked, "summary") if line["snapshot"]]:
             for words in (("snapshots",), ("projects", snapshot, "--all")):
                 any(self.site.ask(*words, snapshot=snapshot)["code"] in (0, 3) for _ in range(TRIES))
@@ -142,6 +148,8 @@ class Storm:
                 with site.lasting("source"), site.without_a_server(chance):
                     asked = self.night(name, *kind, *UNCAPPED, "--stop-at", "30s")
             else:
+                if name == "sim" and not kind:
+                    self.hide_changes(3)
                 asked = self.night(name, *kind, *chance.choice([*3 * [short], UNCAPPED, ("--max-ops", 1500)]))
             if not any(line.get("snapshot") for line in lines(asked, "summary")):
                 kind = () if asked["code"] == 2 else kind
@@ -168,11 +176,14 @@ class Storm:
         # Bursts, ordinary work, and pauses in which a night without a log can be proved.
         time.sleep(self.chance.expovariate([60, 8, 8, 0.3][int(time.time() / 8) % 4]))
 
-    def hide_a_change(self) -> None:
-        if len(self.users["sim"].untouched) > 1:
-            with self.site.mute_log():
+    def hide_changes(self, count: int) -> None:
+        with self.site.mute_log():
+            for _ in range(min(count, len(self.users["sim"].untouched) - 1)):
                 self.users["sim"].step_unlogged()
-        self.site.calm.wait(self.chance.uniform(2, 20))
+
+    def hide_a_change(self) -> None:
+        self.site.calm.wait(self.chance.uniform(2, 30))
+        self.hide_changes(1)
 
     def strike_sweep(self) -> None:
         self.site.strike_sweep("sim", self.chance)

@@ -126,7 +126,7 @@ class Checker:
 
         if "anew: repeat the command" in asked["said"]:
             return any(overlap(erasure, asked) for erasure in self.requests("erase", asked["repo"]))
-        if says("restore", "has been forgotten"):
+        if says("restore", "has been forgotten") or says("skipped", "has been forgotten"):
             return bool(self.forgotten(asked["repo"]).get(asked["snapshot"], NEVER) < asked["ended"])
         if found := says("erase", r"snapshot (\w+) is held, and has some of it"):
             return self.may_be_held(found[1], asked)

@@ -126,7 +126,7 @@ class Users:
     def step_unlogged(self) -> None:
         """For while the log is mute. No other change touches the file, so only a rescan can find this one."""
         serial, self.is_unlogged = self.untouched.pop(), True
-        match self.chance.choice([*6 * ["write"], "move", "delete"]):
+        match self.chance.choice([*12 * ["write"], "move", "delete"]):
             case "write":
                 self.write(serial)
             case "move":
