@@ -51,8 +51,8 @@ class Storm:
     def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         self.options, self.chance = options, random.Random(options.seed + 1)
         self.site = site = Site(options, stack)
-        self.users = {name: Users(name, top, options.seed, site.note)
-                      for name, top in (("sim", site.mount), ("disk", site.disk.path))}
+        self.users = {name: Users(name, top, options.seed, site.note, long_ago) for name, top, long_ago in (
+            ("sim", site.mount, site.a_week_ago()), ("disk", site.disk.path, contextlib.nullcontext()))}
         self.sources = {"sim": f"{site.simfs}/site", "disk": str(site.disk.path / "site")}
         # With --cross-mounts the disk has no log, and nothing opens by its id, as on NFS.
         self.always: dict[str, list[str]] = {"sim": [], "disk": ["--cross-mounts"] if options.seed % 4 else []}

@@ -176,6 +176,13 @@ class Site:
         run(*self.simfs.prefix, BIN / "simfs", "set", self.simfs, *options)
 
     @contextlib.contextmanager
+    def a_week_ago(self) -> Iterator[None]:
+        self.set_source(f"--clock-skew={-7 * 86400}")
+        yield
+        for kind, number in itertools.product(("mds", "oss"), range(3)):
+            self.set_source("--server", f"{kind}{number}", f"--clock-skew={self.chance.uniform(-2, 2):.3f}")
+
+    @contextlib.contextmanager
     def mute_log(self) -> Iterator[None]:
         with self.source_up:
             self.set_source("--change-log", "mute")

@@ -9,7 +9,7 @@ import random
 import re
 import time
 from pathlib import Path
-from typing import Any, Callable, NamedTuple
+from typing import Any, Callable, ContextManager, NamedTuple
 
 LINE_BYTES = 32
 QUIET_PROJECTS, PROJECTS, LEAVERS = 2, 6, 8
@@ -55,7 +55,8 @@ def inventory(root: Path) -> list[Found]:
 class Users:
     """They work in `top/site`, and make new files beside it, so that none is ever seen half written."""
 
-    def __init__(self, source: str, top: Path, seed: int, note: Callable[..., None]) -> None:
+    def __init__(self, source: str, top: Path, seed: int, note: Callable[..., None],
+                 long_ago: ContextManager[None]) -> None:
         self.source, self.root, self.draft, self.note = source, top / "site", top / "draft", note
         self.chance, self.serials = random.Random(seed), itertools.count(1)
         self.places: dict[int, Place] = {}
@@ -64,7 +65,8 @@ class Users:
         self.root.mkdir()
         above = self.make_directory(0, "p")
         self.projects = [self.make_directory(above, f"p{number}") for number in range(PROJECTS)]
-        quiet = self.fill(self.projects[:QUIET_PROJECTS], 20, 300)
+        with long_ago:  # Every night looks at a young file, which may be open since before the log.
+            quiet = self.fill(self.projects[:QUIET_PROJECTS], 20, 300)
         self.untouched = [serial for serial in quiet
                           if self.projects[1] in self.ancestry(serial) and not is_large(serial)]
         self.busy = self.projects[QUIET_PROJECTS:]
