@@ -148,9 +148,11 @@ class Storm:
                 with site.lasting("source"), site.without_a_server(chance):
                     asked = self.night(name, *kind, *UNCAPPED, "--stop-at", "30s")
             else:
+                paces = [*3 * [short], UNCAPPED, ("--max-ops", 1500)]
                 if name == "sim" and not kind:
                     self.hide_changes(3)
-                asked = self.night(name, *kind, *chance.choice([*3 * [short], UNCAPPED, ("--max-ops", 1500)]))
+                    paces += 3 * [("--max-ops", 500)]  # with time for the sweep to end
+                asked = self.night(name, *kind, *chance.choice(paces))
             if not any(line.get("snapshot") for line in lines(asked, "summary")):
                 kind = () if asked["code"] == 2 else kind
                 continue
