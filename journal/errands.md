@@ -31,7 +31,7 @@ Results are adopted all at once. A program that wants to know which errands a de
 | The mean is taken over five ticks, not two, and the stage aims at 1.1 windows | **0.93 to 0.97** |
 | Under a cap: errands are paid last; are paid as equals | 1.00; 0.54 in one seed |
 
-Alone, also while the lead plans, errands get 0.99 to 1.00.
+These figures are with the loose window that was the default then. Alone, also while the lead plans, errands get 0.99 to 1.00.
 
 **Why the stage's share must grow.** By itself, a stage with one busy walker gets a larger window until that walker fills the server. With errands the server is always full, so the controller sees no room.
 
@@ -41,20 +41,19 @@ A window that errands keep full must not stop the stage's steals or speculative 
 
 ## The first nights had no window at all
 
-With 4 million files and a floor of 20 s, on four cores of a crowded machine:
+With 4 million files and a floor of 20 s, on four cores of a crowded machine, with [joins that plan their reads](joins-plan-their-reads.md). Each figure is of one run, or the range of three:
 
 | | Refreshing objects and names | The night |
 |---|---|---|
 | Without a sweep | 11.5 s | 22 s |
 | With errands, as first measured | 24 to 26 s | 39 to 43 s |
-| After the mend below | 16.0 s | 31.5 s |
-| The same with `--greedy` | 14.2 s | 28.5 s |
+| After the mend below | 16.0 s | 31.5 s, or 1.58 floors |
+| The same with `--greedy` | 14.2 s | 28.5 s, or 1.43 |
 
 The windows had grown to 2,000 to 7,000 requests, half a second of queue. I suspected the controller, since the sweep sends bursts to one server at a time. But every delay that it heard was zero.
 A walker deducts the time for which an answer has lain in its socket, by the kernel's stamp. The benchmark's nights shift the date by a preloaded library, so each answer seemed to have lain there for a day.
 `ArrivalClock` now bounds the difference between the two calendars by when the socket was last empty. That also covers a clock that is set during a run. The controller before had the same fault, so no earlier night of that benchmark had a window.
 
-BENCH
 ## What the tests catch
 
 Each rule was taken out in turn. Of 60 seeds, so many then failed:
@@ -66,7 +65,10 @@ Each rule was taken out in turn. Of 60 seeds, so many then failed:
 | The errands' checkpoints in a resume point | `errands-ledger` | 51 |
 | Dividing the window; paying errands last | `errands-priority` | 30; 30 |
 
+With 10 and with 150 simulated jobs, and 20 errands for each, a run took 20.8 and 21.6 s. The [storms](storms.md#sweeps-and-unlogged-changes) kill real leads and jobs in mid-sweep.
+
 ## Left open
 
+No run of 1,000 jobs has had errands yet.
 Errands have no lower priority at the store or on the cores. The sweep reads 0.2 catalogs, a sixth of a night's bytes.
 While errands are out, the run's record has a field that 0.6.0 cannot read, so that release calls it damaged.

@@ -52,6 +52,19 @@ All five are mended.
 The night without a base was first laid to the ledger, which had been lost a second before it. The cause lay 15 s and one night earlier.
 A vault was expected to keep for 7 days what release 0.4.0 had copied into it. That noted no time of arrival, so only the policy keeps those.
 
+## Sweeps and unlogged changes
+
+Before most nights that follow the log, and now and then during one, a few quiet files are written, moved or deleted while simfs's log is mute. Such a change counts as under way until a summary's `oldest_look` is later, and from then on every snapshot must have it.
+`missed_changes` is a finding unless one was waiting. Whenever the rolling rescan commits, its lead or another of its jobs may be killed. With a lead that threw the [errands'](errands.md) rows away, the first storm reported stale files.
+
+| Try | Changes that a rolling rescan found |
+|---|---|
+| One change every 11 s, at any time | None of 14: gaps, erasures and `--full` led to a rescan first. |
+| Three before each night by the log | 30 of 99, but few of them by errands. Every night looks at a young file anyway, since it may be open since before the log, and saved most without counting a miss. |
+| The quiet files are made while the servers' clocks are a week back | Only the sweep or a rescan finds them. |
+
+One of those storms listed a snapshot's skipped entries just as a `forget` dropped it. The checker now takes that refusal on the same evidence as a restore's.
+
 ## The check for 0.5.0
 
 Five storms ran side by side on one machine, on 56eb377d, each with 270 s of faults. Two were on S3, and two began with release 0.4.0. Their seeds were 4131 to 4135. Each record holds.
