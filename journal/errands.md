@@ -41,7 +41,7 @@ A window that errands keep full must not stop the stage's steals or speculative 
 
 ## The first nights had no window at all
 
-With 4 million files and a floor of 20 s, on four cores of a crowded machine, with [joins that plan their reads](joins-plan-their-reads.md). Each figure is of one run, or the range of three:
+With 4 million files and a floor of 20 s, on four cores of a crowded machine, with joins that plan their reads. Each figure is of one run, or the range of three:
 
 | | Refreshing objects and names | The night |
 |---|---|---|
