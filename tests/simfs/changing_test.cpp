@@ -279,6 +279,7 @@ TEST(Log, KeepsRecordsForItsSlowestReaderUntilItLagsTooFar) {
     ASSERT_EQ(client.logPoint(0, "quick", before.index, after), 0);
     EXPECT_NE(after.hash, before.hash);
 
+    ASSERT_EQ(client.logPoint(0, "quick", std::nullopt, after), 0);
     cluster.set([](Settings& settings) { settings.mutes_log = true; });
     change(2);
     cluster.set([](Settings& settings) { settings.mutes_log = false; });
