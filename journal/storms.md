@@ -64,6 +64,8 @@ Before most nights that follow the log, and now and then during one, a few quiet
 | The quiet files are made while the servers' clocks are a week back | Only the sweep or a rescan finds them. |
 
 One of those storms listed a snapshot's skipped entries just as a `forget` dropped it. The checker now takes that refusal on the same evidence as a restore's.
+In another, a dead server hid all projects from the very first night, and `forget` refused since its class selected nothing. That is as the manual says, and is now taken until a night has been complete.
+Five storms of 180 s, two of them on S3, then held, with 12 leads and 16 other jobs killed in mid-sweep.
 
 ## The check for 0.5.0
 

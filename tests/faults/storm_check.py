@@ -138,6 +138,10 @@ class Checker:
         if found := says("forget", r"\.long has had a sharp fall, from (\d+) in snapshot (\w+) to (\d+) in (\w+)"):
             before, after = int(found[1]), int(found[3])
             return before > 2 * after and before in self.file_counts(found[2]) and after in self.file_counts(found[4])
+        if found := says("forget", r"nothing of (\w+) is forgotten, since in its newest snapshot the pattern"):
+            # The first nights may have been kept from the projects.
+            return not any(night["source"] == found[1] and night["code"] == 0 and night["ended"] < asked["began"]
+                           for night in self.requests("backup"))
         if found := says("forget", r"no snapshot of (\w+)"):
             return not any(night["source"] == found[1] and has_concluded(night) and night["ended"] < asked["began"]
                            for night in self.requests("backup"))

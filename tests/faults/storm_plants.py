@@ -228,6 +228,12 @@ def make_up_a_fall(checker: "Checker") -> None:
 
 
 @brings("failure")
+def miss_a_project_after_complete_nights(checker: "Checker") -> None:
+    said = 'nothing of sim is forgotten, since in its newest snapshot the pattern "/p/p0" selects no directory'
+    refuse(checker, "forget", said).update(began=2 * checker.calm, ended=2 * checker.calm)
+
+
+@brings("failure")
 def fail_a_join_otherwise_as_the_ledger_is_lost(checker: "Checker") -> None:
     checker.of["fault"].append({**refuse(checker, "join", "a segment is damaged"), "fault": "ledger"})
 
