@@ -34,7 +34,7 @@ Misses::~Misses() {
   for (const Miss& miss : misses_) {
     if (saved_.contains(miss.id) && !miss.made) continue;
     if (miss.made && filesystem_.find(miss.made->parent) != nullptr) filesystem_.chgrp(miss.made->parent);
-    if (miss.made && filesystem_.at(*miss.made) == miss.id && !saved_.contains(miss.id)) filesystem_.remove(*miss.made);
+    if (miss.made && filesystem_.at(*miss.made) == miss.id && !miss.is_named) filesystem_.remove(*miss.made);
     if (filesystem_.find(miss.id) != nullptr && !hasRecord(miss.id, /*in_place=*/true)) filesystem_.chgrp(miss.id);
   }
 }
@@ -60,7 +60,8 @@ std::string Misses::check(Repository& repository, const Rota& earlier, const Sna
   const Rota rota = readHandover(repository.load(info)).rota;
   const SnapshotRows rows(repository, info);
   std::set<ObjectId> lacking;
-  for (const Miss& miss : misses_) {
+  for (Miss& miss : misses_) {
+    miss.is_named = miss.made && rows.names.contains(*miss.made);
     const auto record = rows.records.find(miss.id);
     const bool is_saved = record != rows.records.end() && record->second.version >= miss.after.version &&
                           record->second.attributes.gid >= miss.after.attributes.gid;

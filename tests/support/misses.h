@@ -31,6 +31,7 @@ class Misses {
     ObjectId id;
     std::optional<Place> made;
     MemoryFilesystem::Object after;
+    bool is_named = false;  // by the snapshot, at `made`. A logged link may have saved it under another name alone.
   };
 
   bool hasRecord(ObjectId id, bool in_place = false) const;
