@@ -20,9 +20,9 @@ constexpr double kLeastAimOfUnevenWork = 0.5;
 // Under the floor, a window grows for as long as the rate does. Under this part of it, it grows anyway, and fast.
 constexpr double kLeastAimUnnoticed = 0.8;
 constexpr double kFreeShare = 0.5;
-// A server that can answer in half of the floor is full only with a queue, since processes take as long to wake. Its
-// floor is so many times as high.
-constexpr double kFloorsOfQuick = 2;
+// A server that can answer in half of the floor is full only with a queue, since processes take as long to wake, and
+// gain by large batches. Its floor is so many times as high, and the free part of that half as large.
+constexpr double kFloorsOfQuick = 4;
 
 // A pair's *room* is how far its elasticity is below the aim. The window moves by a part of that, as a logarithm.
 constexpr double kMostRoom = 0.8;
@@ -74,6 +74,8 @@ constexpr double kPieces = 8;
 constexpr double kLargestPiece = 32;
 
 constexpr std::array kAllKinds{DelayKind::kMetadata, DelayKind::kData, DelayKind::kCalls};
+double usualFloor(Pace pace) { return kManners.at(static_cast<size_t>(pace)).floor; }
+double freeDelay(Pace pace, double floor) { return kFreeShare * std::max(usualFloor(pace), floor / 2); }
 size_t indexOf(DelayKind kind) { return static_cast<size_t>(kind); }
 double swing() { return -std::log(kNarrowShare); }
 void smooth(double& mean, double value, double steps) { mean += (value - mean) / steps; }
@@ -112,7 +114,12 @@ bool WindowControl::steers(DelayKind kind) const {
   return dial.delay > 0 && dials_[indexOf(own_)].read_at - dial.read_at < kCountersLast + 2 * counters_every_;
 }
 
-double WindowControl::floor() const { return kManners.at(static_cast<size_t>(terms_.pace)).floor; }
+double WindowControl::floor() const {
+  const double least = dials_[indexOf(steers(DelayKind::kMetadata) ? DelayKind::kMetadata : own_)].least;
+  const double floor = usualFloor(terms_.pace);
+  const bool is_quick = least > 0 && least < kFloor / 2 && terms_.pace != Pace::kGentle;
+  return is_quick ? std::max(floor, kFloorsOfQuick * kFloor) : floor;
+}
 
 double WindowControl::aim(DelayKind kind) const {
   const double aim = kManners.at(static_cast<size_t>(terms_.pace)).aim;
@@ -215,7 +222,7 @@ void WindowControl::brake() {
   // Where the swing keeps finding room, it was the network that stalled.
   if (late_ >= kLastingTicks && late_ < kLastingTicks + kCuttingTicks && room_ < aim(DelayKind::kMetadata) / 2)
     window_ *= std::pow(brake_, 1.0 / kCuttingTicks);
-  const double free = kFreeShare * floor();
+  const double free = freeDelay(terms_.pace, floor());
   if (longest < free && mayGrow(kMostUnusedUnproved)) window_ *= std::min(std::sqrt(free / longest), kQuickGrowth);
 }
 
@@ -233,10 +240,9 @@ std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) co
   if (!steers(kind) || std::min(narrow.count, wide.count) < kLeastAnswersInAPhase / 2) return std::nullopt;
   if (kind != own_ && kind == DelayKind::kData && steers(DelayKind::kMetadata) && wide.mean() < floor())
     return std::nullopt;
-  const double free = kFreeShare * floor();
+  const double free = freeDelay(terms_.pace, floor());
   const double slower = std::log(std::max(wide.mean(), free) / std::max(narrow.mean(), free));
-  const double floors = dials_.at(indexOf(kind)).least < floor() / 2 ? kFloorsOfQuick : 1;
-  const bool is_unnoticed = std::sqrt(narrow.mean() * wide.mean()) < floors * floor();
+  const bool is_unnoticed = std::sqrt(narrow.mean() * wide.mean()) < floor();
   const double aim = std::max(this->aim(kind), is_unnoticed ? kLeastAimUnnoticed : 0);
   return std::clamp(aim * reachBy(kind, pair) - slower / swing(), -kMostRoom, kMostRoom);
 }
@@ -273,7 +279,8 @@ void WindowControl::judge(const Pair& pair) {
   smooth(room_, room, 4);
   smooth(reach_, reachBy(kind, pair), 4);
   // Where delays vary much by themselves, as on a crowded machine, chance must not wear the window down.
-  if (room_ > -kUsualNoise) room += std::clamp(noise_ - kUsualNoise, 0.0, kUsualNoise);
+  // Under the floor the aim is too near to 1 for that.
+  if (room_ > -kUsualNoise && wide.mean() > floor()) room += std::clamp(noise_ - kUsualNoise, 0.0, kUsualNoise);
   // A client that is full hides the swing, while many such may fill a server.
   if (kind != own_ && terms_.most_rate == 0 && narrow.mean() > floor())
     room -= std::clamp(kLeastReach - reach_, 0.0, kLeastReach) / 2;
