@@ -40,4 +40,4 @@ That is a ninth of the requests, and most of the rest do not grow with the tree.
 
 **Access ACLs** were tried there too, since an earlier test had seen no record for them. Setting, changing and removing one gave a `CTIME` record after a clear, for files and directories. A second change before the next clear gave none. That is what [the reading of the source](bugs/an-acl-that-lustre-did-not-log.md) had said, and the earlier test had probably met the second case. But [a striped directory's was not saved](bugs/an-acl-of-a-striped-directory.md).
 
-**Tests.** `LustreOpenFiles.*` has the output of `lctl`, `pdsh` and `clush`. `test_lustre_mock.py` has each row above but the eviction, and `test_lustre_log.py` needs a real Lustre. A fifth of the seeded Lustre trials hold old files open and list them. In `simulate nights`, lists fail, and restarts drop handles without a record.
+**Tests.** `LustreOpenFiles.*` has the output of `lctl`, `pdsh` and `clush`. `test_lustre_mock.py` has each row above but the eviction, and `test_lustre_log.py` needs a real Lustre. A fifth of the seeded Lustre trials hold old files open and list them. In `simulate nights`, lists fail, and restarts drop handles without a record. Without the check after a restart, 11 of 1,200 seeds fail, and none of the first 300, so the mock is what guards that rule in a short run.

@@ -227,8 +227,20 @@ class Site {
       if (!world_.chance(0.7)) continue;
       ++filesystem_.logs[log].life;
       if (!filesystem_.options.logs_only_closes) filesystem_.logOpenFiles(log);
-      if (filesystem_.options.logs_only_closes && log == 0) filesystem_.dropHandles(log);
+      if (filesystem_.options.logs_only_closes && log == 0) loseClient(log);
     }
+  }
+
+  // It has opened and written a file since the last night.
+  void loseClient(size_t log) {
+    for (const auto& [id, object] : filesystem_.objects()) {
+      const bool is_inside = !object.places.empty() && filesystem_.holds(MemoryFilesystem::kRoot, id);
+      if (object.attributes.type != FileType::kRegular || filesystem_.serverOf(id) != log || !is_inside) continue;
+      filesystem_.openForWriting(id);
+      filesystem_.write(id);
+      break;
+    }
+    filesystem_.dropHandles(log);
   }
 
   void change() {
