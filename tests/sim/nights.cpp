@@ -277,6 +277,11 @@ class Site {
     was_closed_ = false;
     if (world_.chance(0.1)) abort.spawn([this] { abortSoon(); });
     if (parameters.has_deadline) abort.spawn([this] { closeSoon(); });
+    Group late_deadline;
+    if (sweeps_ && !parameters.has_deadline && world_.chance(0.4)) {
+      parameters.has_deadline = true;
+      late_deadline.spawn([this] { closeInSweep(); });
+    }
     if (world_.chance(0.2)) drawOutage(parameters);
     if (listsOpenFiles()) {
       const bool fails = filesystem_.metadata_server_down || filesystem_.random() % 8 == 0;
@@ -352,6 +357,19 @@ class Site {
       was_closed_ = true;
       changeDeadline(workspace, run->id, [](Deadline& deadline) { deadline.closes_at_once = true; });
     });
+  }
+
+  // Closing begins while the run waits for its errands, if it comes to that. It has minutes to end.
+  void closeInSweep() {
+    std::optional<Run> run;
+    const auto awaits = [&] {
+      run = findRun(cluster_.records, kBackupKind);
+      return run && run->state == Run::kOpen && loadStage(cluster_.records, *run).errands == Errands::kAwaited;
+    };
+    while (!awaits()) sleepFor(world_.spread(20ms, 500ms));
+    const Deadline::Window window{{run->started.seconds - 86400}, {run->started.seconds + 1190}, true};
+    was_closed_ = true;
+    changeDeadline(cluster_.records, run->id, [&](Deadline& deadline) { deadline.window = window; });
   }
 
   std::string describeNotes(const SnapshotInfo& info) {
