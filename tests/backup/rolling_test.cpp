@@ -318,6 +318,26 @@ TEST(Rolling, FindsANameInADirectoryThatTheLastNightLeftPending) {
   });
 }
 
+TEST(Rolling, BlamesNoFileForTheOneThatHasTakenItsName) {
+  for (const bool dies : {false, true}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.rescan_seconds = kHour;
+      site.parameters.patience_ms = 1000;
+      const ObjectId file = filesystem.make({kRoot, "name"}, FileType::kRegular);
+      backUp(site);
+      sleepFor(3h);
+      beforeRow(site, "catch-up/share", [&] {
+        dies ? filesystem.remove({kRoot, "name"}) : void(filesystem.rename({kRoot, "name"}, {kRoot, "other"}));
+        filesystem.data_server_down = filesystem.make({kRoot, "name"}, FileType::kRegular).low % 4;
+      });
+      const MemorySite::Night night = site.backUp();
+      EXPECT_EQ(night.broken, "");
+      for (const SnapshotRows rows(site.repository, night.info); const Note& note : rows.notes)
+        EXPECT_FALSE(note.id == file && note.error == EHOSTDOWN);
+    });
+  }
+}
+
 // Describes the first broken promise of some nights that each owe all of the tree, or a part of it.
 std::string nightsWithMisses(uint64_t seed, ChurnRule omitted, uint64_t& mended) {
   std::string broken;
