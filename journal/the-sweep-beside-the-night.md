@@ -56,3 +56,40 @@ link go. 1 seed of 1,500 then kept an unlogged change for a further lap. Such a 
 
 **Wrong guess:** that a night lists again each directory which its base has as old, so that the sweep may pass over it. One that a deadline has left pending only gets its attributes, since the log covers its names. 3 of 3,000 seeds of the simulator
 kept an unlogged name there. After a night that has left anything pending, the share is now a stage.
+
+**An older fault.** A review seeks a changed object under the name that it had. If a file on a silent server had taken that name, the object was listed as unreadable, though it had answered by its id or was deleted. No seed had drawn a review
+beside an outage before. Now only the name is listed, and the object is owed a visit.
+
+| Planted mistake | Seeds of `nights` that fail, of the first 1,000 |
+|---|---|
+| `sweep-forgets-findings`: what is left after striking is not reviewed | 37 |
+| `cut-sweep-counts`: a deadline leaves no stretch due | CUT |
+
+The second failed none until the simulator's deadlines also fell into the wait for the errands, and began gently. The seeded nights of `backup_test` catch both.
+
+## Measured
+
+All of this is from a very crowded machine, with 4 cores for Sheaf and all servers, and each figure is one run. 8 million tiny files under churn, a floor of 30 s, MinIO at 20 ms. The sweep reads 0.20 catalogs. Striking takes 0.4 to 0.6 s with
+the last reading of the logs. No night went back, also with a churn by Zipf's law.
+
+| | Floors | Catalogs read |
+|---|---|---|
+| 0.6.0, as measured earlier with 16 million | 3.7 | 4.5 |
+| The sweep as errands, while a fault of the benchmark's clock kept every window open, so without priority | 1.91, 2.33 | 2.2, 2.8 |
+| With priority, planned reads and the swinging window | 1.61, 1.84 | 0.9, 1.0 |
+| The same with `--greedy` | 1.48, 1.55, 1.58 | 0.9, 1.0 |
+| By Zipf's law, with two sites and the simulator on those cores. An even churn beside it took 2.03 and 2.34. | 2.24, 2.31 | 1.7, 1.8 |
+
+The trial of the plan had given the batched captures 4.3 µs an object for 6.8. That was not measured again.
+
+**The next bottleneck: servers without a stretch.** Each server was busy for 33 s, but at any time one or two were idle. A stretch lies on one server, and three filled a walker's width, so 4 walkers had 12 stretches for 8 servers.
+
+| With `--greedy` | Floors |
+|---|---|
+| As it was | 1.48, 1.55 |
+| The tasks tell their server, so that a walker passes over one that lags | 1.58 |
+| 16 calls for each batch and not 64, so that a walker has four times the stretches | 1.51 |
+| **Both** | 1.37 |
+
+Both were kept, since the servers' loads were then even but for the last seconds. The differences are within the noise of that machine, and with the swinging window it showed none. The price is larger checkpoints: 0.45 catalogs written for 0.2. A batch that
+mixes stretches would be even by itself, but needs pieces of many stretches in memory, or much smaller reads.

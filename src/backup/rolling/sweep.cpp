@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kRowsPerSweep = 65536;
 constexpr uint64_t kMostHeldBytes = 4 * kMiB;
 constexpr size_t kPage = 2048;
+// Neighbouring ids lie on one server. With few calls for each batch, a walker is at work on several stretches.
+constexpr size_t kCheckConcurrency = 16;
 
 uint64_t hashOfBytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -152,7 +154,7 @@ class Sweep {
 
   void spawnChecks() {
     if (batch_.empty()) return;
-    const uint32_t weight = walk_.weighRequests(std::min(batch_.size(), kBatchConcurrency));
+    const uint32_t weight = walk_.weighRequests(std::min(batch_.size(), kCheckConcurrency));
     step_.spawn(makeTask(BackupTask::kCheckShare, std::exchange(batch_, {}), weight));
     names_in_batch_ = 0;
   }
@@ -191,7 +193,7 @@ Finding::Object compare(const Expected& expected, const ObjectCapture& asked) {
 // Those at `places`.
 void compareObjects(Walk& walk, const std::vector<Expected>& batch, std::span<const size_t> places,
                     std::vector<Finding>& findings) {
-  const size_t width = walk.weighRequests(kBatchConcurrency);
+  const size_t width = walk.weighRequests(kCheckConcurrency);
   for (std::vector<ObjectCapture> run; !places.empty(); run.clear()) {
     for (const size_t i : places | std::views::take(width)) run.push_back(askFor(batch[i]));
     if (!walk.source.captureAll(run)) break;
@@ -253,10 +255,10 @@ void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
     if (expected.type == FileType::kDirectory && !expected.names) finding.names = Finding::kTooMany;
   }
   {
-    const Budget::Lease requests = walk.requests.take(walk.weighRequests(std::min(batch.size(), kBatchConcurrency)));
+    const Budget::Lease requests = walk.requests.take(walk.weighRequests(std::min(batch.size(), kCheckConcurrency)));
     // The names come first, so that a directory which goes meanwhile is missed as an object.
     std::vector<bool> is_same(batch.size());
-    parallelFor(directories.size(), walk.weighRequests(kBatchConcurrency), [&](size_t k) {
+    parallelFor(directories.size(), walk.weighRequests(kCheckConcurrency), [&](size_t k) {
       is_same[directories[k]] = compareDirectory(walk, batch[directories[k]], findings[directories[k]]);
     });
     std::vector<size_t> places;
@@ -291,6 +293,12 @@ KeyRange keysOf(const Rota& rota, uint32_t place) {
 Task makeSweepTask(const KeyRange& ids, size_t width) {
   const Partitioning how = sweeping(width);
   return makeTask(how.kind.value, ids, how.weight);
+}
+
+ObjectId firstSweptId(const Task& task) {
+  if (task.kind == AnyKind(BackupTask::kSweepShare).value) return keyId(decode<KeyRange>(task.state).from);
+  if (task.kind == AnyKind(BackupTask::kCheckShare).value) return decode<std::vector<Expected>>(task.state)[0].id;
+  return {};
 }
 
 void addSweepTasks(TaskKinds& kinds, Walk& walk) {

@@ -17,6 +17,8 @@ constexpr uint64_t kMostSweptNames = 65536;
 
 KeyRange keysOf(const Rota& rota, uint32_t place);
 Task makeSweepTask(const KeyRange& ids, size_t width);
+// Zero for any other task. Neighbouring ids lie on one server.
+ObjectId firstSweptId(const Task& task);
 void addSweepTasks(TaskKinds& kinds, Walk& walk);
 
 }  // namespace sheaf

@@ -13,7 +13,7 @@ SHARED_HEADERS = {
     "relist": "project_proofs proof tasks",
     "catchup": "catch_up log_watch logs writers",
     "list": "following",
-    "rolling": "rolling unlogged_opens",
+    "rolling": "rolling sweep unlogged_opens",
     "projects": "rows sums",
     "seal": "stored_objects",
 }
