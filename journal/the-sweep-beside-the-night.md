@@ -63,9 +63,9 @@ beside an outage before. Now only the name is listed, and the object is owed a v
 | Planted mistake | Seeds of `nights` that fail, of the first 1,000 |
 |---|---|
 | `sweep-forgets-findings`: what is left after striking is not reviewed | 37 |
-| `cut-sweep-counts`: a deadline leaves no stretch due | CUT |
+| `cut-sweep-counts`: a deadline leaves no stretch due | 2, of the first 400 |
 
-The second failed none until the simulator's deadlines also fell into the wait for the errands, and began gently. The seeded nights of `backup_test` catch both.
+The second failed none until the simulator's deadlines also fell into the wait for slowed errands, and began gently. The seeded nights of `backup_test` catch both.
 
 ## Measured
 

@@ -65,7 +65,9 @@ class Site {
     ChurnMix growing = kGrowingMix;
     growing.hold = kEvenMix.hold;
     for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(growing);
-    filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
+    filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view call) {
+      // In a night from the log, that makes the sweep outlast the stages.
+      if (lists_slowly_ && call == "list") sleepFor(world_.spread(200ms, 1s));
       sleepFor(world_.spread(longest / 10, longest) * (is_slow_ && world_.chance(0.25) ? 10 : 1));
       visit(world_, kSource);
       for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) {
@@ -280,6 +282,7 @@ class Site {
     Group late_deadline;
     if (sweeps_ && !parameters.has_deadline && world_.chance(0.4)) {
       parameters.has_deadline = true;
+      lists_slowly_ = last_rota_ && !parameters.rescan && !parameters.full;
       late_deadline.spawn([this] { closeInSweep(); });
     }
     if (world_.chance(0.2)) drawOutage(parameters);
@@ -294,7 +297,7 @@ class Site {
         });
     abort.wait();
     changes_left_ = 0;
-    is_slow_ = false;
+    is_slow_ = lists_slowly_ = false;
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
     if (run.state == Run::kClosed) {
       const SnapshotInfo info = decode<BackupState>(run.result).result;
@@ -595,6 +598,7 @@ class Site {
   std::set<Place> silent_names_;           // that have led to the server that is down tonight
   // It takes no draw. Days pass between the nights of such a site, and its logs miss changes.
   const bool sweeps_ = filesystem_.options.names % 2 == 0;
+  bool lists_slowly_ = false;
   bool may_miss_name_ = false;  // tonight
   std::optional<Rota> last_rota_;
   bool copies_ = world_.chance(0.4);

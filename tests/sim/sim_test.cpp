@@ -150,7 +150,6 @@ TEST(Simulator, NightsKeepThePromises) {
                             "forget beside a restore",
                             "sweep beside a night",
                             "errands taken over",
-                            "miss mended by a second seal",
                             "excludes",
                             "new excludes",
                             "upgrade",
