@@ -56,6 +56,8 @@ void announce() { dial().newcomers[dial().newcomer_count++ % dial().newcomers.si
   struct sigaction action{};
   action.sa_handler = [](int) { was_alarmed = 1; };
   ::sigaction(kAlarm, &action, nullptr);
+  // Two threads that came to its first call together would wait for each other by that very function, without end.
+  ::syscall(SYS_getpid);
   ::pthread_atfork(nullptr, nullptr, announce);
   announce();
 }
