@@ -53,6 +53,9 @@ any other: blocks first, and all of it at the fourth miss. Later nights, in anot
 There is no knee, only a price. With 32 KiB that night of 1% makes about 5,900 requests in all, which leaves the rolling rescan 3,000 of the 8,900 that 0.6.0 made. It values a request at far less than the megabyte that sizes merges and pages.
 That figure is what a waiting cursor loses, and a planned request waits beside 31 others. On a store that is short of requests and not of bytes, a larger gap would be better.
 
+**With all of it,** and the rolling rescan beside the night: 8 million files, 8 walkers, the same crowded machine. A default night under churn read 1.02 catalogs with 5,881 requests, and the stages after the names took 11 s.
+Four quiet nights of 0.1% followed, with 0.31, 0.20, 0.21 and 0.12 catalogs. The first still had changes of the churn to take. The judge agreed with the last snapshot.
+
 ## What failed, or was not built
 
 - **Smaller pages for everybody,** as the first trial had it (128 KiB: 1.64 catalogs for 3.4). A restore would make four times the requests, one after another.
@@ -72,7 +75,10 @@ That figure is what a waiting cursor loses, and a planned request waits beside 3
 | Fewer captures in flight, for warmer stacks: a quarter; an eighth | The objects took 2.06 s for 1.95; 2.37 |
 | Joins four times as large | No gain |
 | **Capture known files in batches,** with no fiber for each | The night's user CPU fell from 7.8 and 8.2 s to 7.1 and 6.6 s (200,000 changes, a crowded machine, two runs each). Only simfs takes batches. |
-| **Cut that merge into up to eight pieces** in a directory too. By its number of layers it gets only two or three. | On paper 0.2 s. It has not been timed. |
+| **Cut that merge into up to eight pieces** in a directory too. By its number of layers it gets only two or three. | No gain: it still took 0.3 s. So either the pieces are not its limit, or the table is too small for even those. |
+
+With both, and with the window that had meanwhile become the default, the night took 4.68, 4.74 and 4.87 s, and the baseline 4.40, 4.46 and 4.77. User CPU had fallen from 49 to 43 s, but the kernel's had risen from 9 to 13,
+and the objects took 2.06 s. The full run, which has no such batches, had slowed from 12.0 to 13.3 s too. The causes were not separated. **So this night is no faster than the baseline.**
 
 The first profile showed `std::string::_M_data` as a function, and nearly twice the CPU. A build without `SHEAF_LTO` [links unoptimised copies](restore-speed.md) of inline functions.
 
