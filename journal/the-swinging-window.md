@@ -55,10 +55,10 @@ It was a patch on 0.6.0, with one window for a whole mount. The cells are the us
 | The least delay should be forgotten upwards, in case a server has become slower. | The run fills the queue up to the ceiling, the least follows, and the ceiling with it. With wrong clocks users saw 23 times, and rising. It now rises only while nobody is held back: 9 times, and steady. |
 | Shrink faster after several bad pairs. | A step shows only a pair later, so it overshot. On a mount the share was 0.63, against 0.69 with a later haste and 0.71 with none (virtual time, means of 8 seeds). |
 | The brake may cut for as long as the delay is high. | A server that turned ten times slower was left at 0.58 of its capacity. With no lasting cut at all, users of a mount saw 2.7 times for 2.3. One cut gives 0.83 and 2.3. |
-| A floor of 1 ms keeps all quick servers full. | On 2 slots of 177 µs a walk took 1.14 floors, and 2.2 on a host that took a quarter of the cores' time away; 0.6.0 took 1.05 there. Waking a process then costs more than the service, and a batch waits for itself, so the elasticity is 0.6 at half of the capacity. With an aim of 0.8 up to 2 ms it took 1.08. |
+| A floor of 1 ms keeps all quick servers full. | On 2 slots of 177 µs a walk took 1.14 floors, and 2.2 on a host that took a quarter of the cores' time away; 0.6.0 took 1.05 there. Waking a process then costs more than the service, and a batch waits for itself, so the elasticity is 0.6 at half of the capacity. With an aim of 0.8 up to 2 ms it took 1.08; the bound is now 4 ms. |
 | Two requests keep one slot full. | Not at 0.7 of two. On one slot of 710 µs a walk took 1.17 floors, and 1.10 with a least window of 3. |
-| A queue under the floor is free. | It bought nothing, and users of 150 µs servers saw 9.5 times. Growing only while the rate does gives 7.0, with the same share (virtual time). |
-| Shares that are not used do no harm, up to 8 times what is in flight. | With 64 walkers on four cores, windows of 700 to 2,500 where 300 would do. The bound is now 2. |
+| A queue under the floor is free. | It bought nothing, and users of 150 µs servers saw 9.5 times. Growing only while the rate does gave 7.0, with the same share (virtual time, and a floor of 2 ms). |
+| Shares that are not used do no harm, up to 8 times what is in flight. | With 64 walkers on four cores, windows of 700 to 2,500 where 300 would do. The bound is now 2, or 6 once the swing has shown room. |
 
 We looked for a sign that nobody else is there, and found none. A client sees only its own delays, and a user who takes 3% of a server does not show in those. simfs could tell, but no real filesystem does.
 So an idle slow server gives 0.87 of its capacity, and the deadline rule makes up for that.
@@ -70,28 +70,77 @@ At shares of 0.7, 0.89 and 0.97, the times of 0.2, 0.35 and 0.8 lose 0.06 + 0.01
 
 ## Both sides, in virtual time
 
-One server; 64 walkers unless stated. `Window.DISABLED_Figures` prints this, of one seed. The users arrive all at once, so their p99 includes the controller's reaction.
+One server, of 9 slots of 1.5 ms unless the scene says otherwise. `Window.DISABLED_Figures` prints this, of one seed. The users arrive all at once, so their p99 includes the controller's reaction.
 
 | Scene | `--no-greedy` | Default | Step 1 | Step 2 | `--greedy` |
 |---|---|---|---|---|---|
-| Half | 2.0; 0.80 | 2.0; 0.84 | 2.7; 0.95 | 3.4; 1.00 | 21.4; 1.00 |
-| Lone | 1.5; 0.87 | 1.4; 0.87 | 1.8; 0.97 | 2.3; 1.00 | 18.8; 1.00 |
-| One walker | 2.1; 0.98 | 2.0; 0.99 | 2.2; 0.99 | 3.6; 1.00 | 18.9; 1.00 |
-| 1000 walkers | 2.2; 0.83 | 2.2; 0.78 | 2.6; 0.94 | 3.6; 0.99 | 15.0; 1.00 |
-| Wide | 1.9; 0.87 | 2.0; 0.86 | 2.2; 0.94 | 2.5; 0.97 | 7.7; 1.00 |
-| Far | 3.4; 0.78 | 3.5; 0.76 | 4.1; 0.88 | 5.0; 0.92 | 19.7; 1.00 |
-| Fast | 1.8; 0.86 | 7.0; 1.00 | 10.5; 1.00 | 19.8; 1.00 | 66.6; 1.00 |
-| One slot | 4.8; 1.00 | 3.9; 1.00 | 2.6; 1.00 | 5.8; 1.00 | 155.4; 1.00 |
-| Two slots | 2.5; 0.99 | 2.4; 0.99 | 2.4; 0.99 | 2.6; 0.99 | 90.3; 1.00 |
-| Mount | 2.4; 0.72 | 2.2; 0.75 | 2.6; 0.89 | 5.9; 0.98 | 61.7; 1.02 |
-| Mount, lone | 1.6; 0.81 | 1.6; 0.80 | 2.1; 0.94 | 2.9; 0.99 | 37.0; 1.00 |
-| Mount, wide | 2.3; 0.86 | 2.2; 0.87 | 2.7; 0.93 | 3.2; 0.96 | 34.4; 1.03 |
-| Mount, far | 2.5; 0.69 | 2.7; 0.66 | 4.1; 0.80 | 5.5; 0.91 | 46.5; 1.00 |
-| No counters | 3.2; 0.88 | 3.3; 0.92 | 9.5; 0.98 | 18.8; 1.00 | 61.3; 1.02 |
-| Starved | 1.9; 0.48 | 2.6; 0.54 | 2.6; 0.53 | 9.6; 0.73 | 27.9; 0.99 |
-| Skew | 10.7; 1.00 | 9.0; 1.00 | 10.1; 1.00 | 14.7; 1.00 | 37.7; 1.00 |
-| Slowed | 1.6; 0.81 | 1.6; 0.83 | 1.6; 0.88 | 1.9; 0.95 | 29.7; 1.02 |
+| Half | 2.1; 0.80 | 1.9; 0.82 | 2.6; 0.94 | 5.8; 1.00 | 27.2; 1.00 |
+| Lone | 1.4; 0.87 | 1.4; 0.87 | 1.8; 0.96 | 3.8; 1.00 | 22.8; 1.00 |
+| One walker | 2.2; 0.98 | 2.1; 0.98 | 2.1; 0.99 | 3.6; 1.00 | 21.4; 1.00 |
+| 1000 walkers | 2.3; 0.80 | 2.2; 0.79 | 2.7; 0.94 | 2.9; 0.99 | 12.3; 1.00 |
+| Wide | 1.9; 0.87 | 1.9; 0.85 | 2.1; 0.91 | 2.4; 0.96 | 7.9; 1.01 |
+| Far | 4.7; 0.78 | 4.3; 0.80 | 4.4; 0.88 | 5.1; 0.95 | 27.9; 1.00 |
+| Fast | 1.8; 0.87 | 20.9; 1.00 | 22.1; 1.00 | 29.0; 1.00 | 66.6; 1.00 |
+| One slot | 5.4; 1.00 | 4.9; 1.00 | 2.5; 1.00 | 5.9; 1.00 | 175.7; 1.00 |
+| Two slots | 2.6; 0.99 | 2.4; 0.99 | 2.4; 0.99 | 2.5; 0.99 | 122.9; 1.00 |
+| Mount | 2.5; 0.72 | 2.6; 0.72 | 2.7; 0.89 | 5.4; 0.98 | 61.3; 1.02 |
+| Mount, lone | 1.5; 0.80 | 1.5; 0.80 | 2.1; 0.93 | 2.9; 0.99 | 37.0; 1.00 |
+| Mount, wide | 2.2; 0.87 | 2.6; 0.85 | 2.4; 0.93 | 3.3; 0.97 | 34.1; 1.03 |
+| Mount, far | 4.1; 0.69 | 3.3; 0.71 | 5.2; 0.86 | 7.9; 0.94 | 46.5; 1.00 |
+| No counters | 3.0; 0.92 | 2.8; 0.90 | 5.1; 0.97 | 10.8; 1.00 | 61.3; 1.02 |
+| Starved | 1.9; 0.53 | 1.9; 0.51 | 2.8; 0.59 | 11.9; 0.85 | 17.9; 0.95 |
+| Skew | 23.9; 1.00 | 12.0; 1.00 | 23.1; 1.00 | 20.7; 1.00 | 37.2; 1.00 |
+| Slowed | 1.5; 0.82 | 1.5; 0.82 | 1.7; 0.89 | 2.8; 0.94 | 32.0; 1.02 |
+
+## On real processes
+
+All are single runs on six cores of a crowded machine, which also lengthens the p99 without a run. They were taken as the design settled, and not all with its last form.
+
+| Scene | Users' p99; the run's share |
+|---|---|
+| `simfs://`: users take half; the same of 64 slots of 6 ms; far | 1.4; 0.82. 1.5; 0.87. 4.7; 0.76 |
+| The mount: half; 3%; wide; three runs; far | 1.5; 0.73. 2.6; 0.73. 2.2; 0.94. 1.6; 0.94. 4.2; 0.63 |
+| 1,000 jobs of one walker, users take a quarter | 2.7 to 3.2; 0.77 to 0.79, from half a minute after the start |
+| Servers of 150 µs | 36; 0.97 |
+
+| With no users | Speed, over that of `--greedy` or 0.6.0 |
+|---|---|
+| A backup from default servers; a restore to them | 0.95 to 1.0; 0.97 |
+| Through their mount | 1.0 or more |
+| One huge file from data servers of 2.5 GB/s; of 100 MB/s | 0.86; 0.87 |
+| CephFS by `ceph-fuse`, which has no counters that we read | 1.0: 3.8 to 3.9 s, for 3.6 to 4.2 |
+| NFS 3 and 4.2 in an emulated guest that is its own server | 0.43 and 0.47. The counters steered. The server shares the walkers' cores, so its delay does rise with every call. |
+
+### Quick servers: speed won
+
+The aim was a p99 of at most 6 times on servers of 150 µs, and nine tenths of the speed with no users. We did not reach both. Where the cores are the limit, a walker takes 4 to 8 ms for one round of its fibers, and a short queue means small batches.
+
+| Floor of quick servers | Users' p99 | Speed with no users |
+|---|---|---|
+| 1 ms | 16 times; 10 to 13 on a machine with a busy host | 0.6 to 0.8 |
+| 2 ms | 22 to 40 | 0.8 |
+| 4 ms, but the quick start ends at 1 ms; with an aim of 0.7 too | 25; 14 | 0.9; 0.85 |
+| 4 ms | 36 | 0.95 to 1.0 |
+
+The trial had 4.3 times with a floor of 1 ms, which we could not repeat. It applied the floor to each request and not to the mean, so it felt the tail; that is the next thing to try. Sending only when a quarter or half of the share is free gained nothing.
+Such users now wait about 8 ms at worst, which is about as before. `--no-greedy` is for them: 1.8 times and 0.87 in virtual time.
 
 ## On several machines
 
 **The question.** The tight window passed on one machine and collapsed on several. One machine has one steady clock, and its uneven link is a model. Does this one keep its share and spare users when the walkers are on machines whose clocks differ, behind a network with uneven delays?
+
+One machine had the servers, the users and the store. Three more had 16 walkers each, with clocks 0.23 s ahead and 47 s behind, and round trips of 3 to 6 ms. They were virtual machines that lost up to a third of their time to their hosts, and traffic used their cores. Each figure is of one run, 12 to 20 s after its start.
+
+| Scene | At first | Now | `--greedy` |
+|---|---|---|---|
+| `simfs://`, users take a quarter | 2.7; 0.83 | 3.1; 0.81 | |
+| The mount, the same | 5.9; 0.73, and **5.0; 0.14** | 4.9; 0.56, and 6.3; 0.84 | 32; 0.90 |
+| Servers of 150 µs: the share | **0.20** | 0.70 | 0.84 |
+
+The clocks did no harm, but stalls did. They ended the quick start at a window of 16, and a mount's window is judged only once a second, so the brake's cuts took back what it gained. Now:
+
+- The start tolerates three times the delay's own spread, and a long streak of room doubles the steps.
+- No cut lasts while the swing keeps finding room.
+- The ceiling waits for a phase, since a queue stands and a stall passes. This came after the runs above, as did phases of three calls for four.
+
+With gusts of up to 30 ms in virtual time, the share was 0.15 at first, 0.19 with the first two, and 0.46 with all (means of 4 to 40 seeds).
