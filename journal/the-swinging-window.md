@@ -68,6 +68,9 @@ So an idle slow server gives 0.87 of its capacity, and the deadline rule makes u
 The driving command knows an expected end only where an earlier snapshot tells the work, and a night by the log may be five times the last. So the steps also have latest times, which the lead keeps without any driver.
 At shares of 0.7, 0.89 and 0.97, the times of 0.2, 0.35 and 0.8 lose 0.06 + 0.017 + 0.014 of a night at most. Steps are never taken back: a run that has been late once has no estimate to trust.
 
+With users at half and no earlier snapshot, a backup through the mount that took 9.2 s with `--greedy` was complete after 9.9 s, in a window of 13 s whose closing begins at 10.5. On `simfs://`, one that took 9.8 s was not.
+So a night that fits with less than a tenth to spare can still miss its end.
+
 ## Both sides, in virtual time
 
 One server, of 9 slots of 1.5 ms unless the scene says otherwise. `Window.DISABLED_Figures` prints this, of one seed. The users arrive all at once, so their p99 includes the controller's reaction.
