@@ -51,7 +51,7 @@ The old release was not run again, and the two stores differ.
 
 **The goal of 1.25 times the source's floor is missed.** The floor is 7.3 s on average, and the night 2.4 to 3.0 times that. The share alone takes 9.5 s, or 1.3 times, with the servers and the store on the same cores; 13.7 s on the night
 that also had to merge a scratch table, which we take to be that of the directory of 3 million entries. The other 7.6 s are the night from the log, which asks almost nothing of the source, and in which most of the time is round trips to the store. Only running the share beside those stages would
-hide them, and it must come after the refresh, or each of the day's changes would look like a miss. At a site where the share takes hours, they do not count.
+hide them, and it must come after the refresh, or each of the day's changes would look like a miss. At a site where the share takes hours, they do not count. It was later [moved there](the-sweep-beside-the-night.md), and need not come after the refresh.
 
 ## What is left
 

@@ -91,5 +91,14 @@ The trial of the plan had given the batched captures 4.3 µs an object for 6.8. 
 | 16 calls for each batch and not 64, so that a walker has four times the stretches | 1.51 |
 | **Both** | 1.37 |
 
-Both were kept, since the servers' loads were then even but for the last seconds. The differences are within the noise of that machine, and with the swinging window it showed none. The price is larger checkpoints: 0.45 catalogs written for 0.2. A batch that
+Both were kept, since the servers' loads were then even but for the last seconds. The differences are within the noise of that machine. The price is larger checkpoints: 0.45 catalogs written for 0.2. A batch that
 mixes stretches would be even by itself, but needs pieces of many stretches in memory, or much smaller reads.
+
+**The result,** with default settings and that day's other changes, two nights each, both sites at once on those cores. The judge agreed with each site's last snapshot.
+
+| | Floors | Catalogs read | Store reads |
+|---|---|---|---|
+| An even churn | 1.37, 1.40 | 0.75, 0.81 | 3,500, 4,600 |
+| By Zipf's law | 1.37, 1.59 | 1.40, 1.49 | 3,000, 4,100 |
+
+The goal of 1.25 is missed. The busiest server's work is 1.13 floors, and in the runs before, planning and concluding took another 3 to 4 s.
