@@ -103,6 +103,7 @@ All are single runs on six cores of a crowded machine, which also lengthens the 
 |---|---|
 | `simfs://`: users take half; the same of 64 slots of 6 ms; far | 1.4; 0.82. 1.5; 0.87. 4.7; 0.76 |
 | The mount: half; 3%; wide; three runs; far | 1.5; 0.73. 2.6; 0.73. 2.2; 0.94. 1.6; 0.94. 4.2; 0.63 |
+| Users take half, with the last form and a quieter baseline: `simfs://`; the mount | 2.6; 0.79. 2.1; 0.78 |
 | 1,000 jobs of one walker, users take a quarter | 2.7 to 3.2; 0.77 to 0.79, from half a minute after the start |
 | Servers of 150 µs | 36; 0.97 |
 
@@ -110,6 +111,7 @@ All are single runs on six cores of a crowded machine, which also lengthens the 
 |---|---|
 | A backup from default servers; a restore to them | 0.95 to 1.0; 0.97 |
 | Through their mount | 1.0 or more |
+| A walk of 8 servers with 2 slots of 177 µs; with 1 of 710 µs | 1.02 and 1.08 floors, where 0.6.0 takes about 1.05 |
 | One huge file from data servers of 2.5 GB/s; of 100 MB/s | 0.86; 0.87 |
 | CephFS by `ceph-fuse`, which has no counters that we read | 1.0: 3.8 to 3.9 s, for 3.6 to 4.2 |
 | NFS 3 and 4.2 in an emulated guest that is its own server | 0.43 and 0.47. The counters steered. The server shares the walkers' cores, so its delay does rise with every call. |
