@@ -75,6 +75,7 @@ class Membership {
   // Never ends.
   void serve();
   const std::list<Member*>& members() const { return members_; }
+  Instant began() const { return began_; }
   // The run's, as the jobs are told it.
   Time time() const { return clock_.read(); }
   // Those that may be given work. Impaired ones may if none is healthy, and those that back off if they are most.

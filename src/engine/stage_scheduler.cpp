@@ -50,7 +50,7 @@ StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Gove
       plan_(fresh ? planToSend(plan.stage, jobs.members().size()) : Bytes()),
       shards_(fresh ? ShardTracker(plan.stage.stamp, plan.shards, true) : ShardTracker::load(records, plan)),
       are_writes_dear_(records.workspace().store.requestCostBytes() >= kMiB),
-      fence_after_(now() + (fresh ? 0s : kRollCall)),
+      fence_after_(fresh ? now() : jobs.began() + kRollCall),
       fencer_(records, lead, [this](const Fencer::Outcome& outcome) { noteFence(outcome); }) {}
 
 void StageScheduler::enclose(std::map<std::string, Bytes> checkpoints) {
