@@ -49,6 +49,9 @@ constexpr double kCeilingSeconds = 10e-3;
 // So few requests make no queue worth the name.
 constexpr double kLeastWindowAtCeiling = 32;
 constexpr double kMostStepAtCeiling = 1.15;
+// A greedy window grows by this part of a step in each tick, since a step shows only some ticks later.
+constexpr double kGreedyGain = 0.25;
+constexpr double kLeastDelaysInStall = 3;
 // In a second.
 constexpr double kRiseOfLeast = 1.1;
 
@@ -168,7 +171,11 @@ void WindowControl::keepUnderCeiling() {
   }
   // A queue stands, while a stall of the network passes.
   if (height <= 1) under_ceiling_at_ = now();
-  if (height > 1 && now() - under_ceiling_at_ < phase_slices_ * kWindowTick) return;
+  // A greedy run's own queue makes the phases long, so it goes by the least delay. That of a call says too little.
+  const bool by_least = terms_.pace == Pace::kGreedy && own_ != DelayKind::kCalls;
+  const double stall =
+      by_least ? kLeastDelaysInStall * dials_.at(indexOf(own_)).least : toSeconds(phase_slices_ * kWindowTick);
+  if (height > 1 && toSeconds(now() - under_ceiling_at_) < stall) return;
   if (is_open_ && height < 2) return;
   // By Little's law. Unlike the delay, this is right while an old queue drains.
   const double fitting = std::max(in_flight_ / height, kLeastWindowAtCeiling);
@@ -177,7 +184,7 @@ void WindowControl::keepUnderCeiling() {
   if (height > 1) {
     window_ = std::min(window_, std::max(fitting, window_ / std::min(height, kMostStepAtCeiling)));
   } else if (terms_.pace == Pace::kGreedy && terms_.held_back > 0) {
-    window_ *= std::min(1 / std::sqrt(height), kMostStepAtCeiling);
+    window_ *= std::pow(std::min(1 / std::sqrt(height), kMostStepAtCeiling), kGreedyGain);
   }
 }
 

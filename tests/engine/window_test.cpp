@@ -20,9 +20,11 @@ struct Scene {
   size_t walkers = 16;
   size_t wanted = 256;  // requests of all walkers at once
   double load = 0.5;    // the users' share of the capacity. They all arrive once the run has warmed up.
+  bool surges = false;  // or they are there from the start, with 1.6 and 0.4 times that for a second each
   size_t slots = 9;
   Duration service = 1500us;
   Duration network = 50us;  // the walkers' least round trip. It is up to twice that, and now and then ten times.
+  int64_t spells = 23;      // of 40 ms. It is ten times in one of so many.
   Duration gusts{};         // a further delay of up to so much, which changes every 70 ms
   Pace pace = Pace::kUsual;
   bool mounted = false;  // a call then makes three requests, and each waits as long again on its own machine
@@ -66,10 +68,12 @@ class Site {
     fibers.spawn([this] {
       for (;; sleepFor(70ms)) gust_ = times(scene_.gusts, std::pow(uniform(), 3));
     });
+    if (scene_.surges) fibers.spawn([this] { useServer(); });
     sleepFor(scene_.warm_up);
     is_warm_ = true;
     walkers_served_ = 0;
-    fibers.spawn([this] { useServer(); });
+    delays_.clear();
+    if (!scene_.surges) fibers.spawn([this] { useServer(); });
     sleepFor(scene_.measured);
     std::ranges::sort(delays_);
     const auto capacity = static_cast<double>(scene_.slots * scene_.measured / service());
@@ -93,7 +97,7 @@ class Site {
 
   void ask() {
     const Instant sent = now();
-    const bool stalled = now().time_since_epoch() / 40ms % 23 == 0;
+    const bool stalled = now().time_since_epoch() / 40ms % scene_.spells == 0;
     sleepFor(book() + scene_.network * (stalled ? 10 : 1) + times(scene_.network, uniform()) + gust_);
     if (now() < runs_again_at_) sleepFor(runs_again_at_ - now());
     ++walkers_served_;
@@ -128,7 +132,8 @@ class Site {
   void useServer() {
     while (true) {
       delays_.push_back(book());
-      sleepFor(times(service(), -std::log1p(-uniform()) / (scene_.load * static_cast<double>(scene_.slots))));
+      const double surge = !scene_.surges ? 1 : now().time_since_epoch() / 1s % 2 == 0 ? 1.6 : 0.4;
+      sleepFor(times(service(), -std::log1p(-uniform()) / (surge * scene_.load * static_cast<double>(scene_.slots))));
     }
   }
 
@@ -216,6 +221,7 @@ TEST(Window, HoldsAThousandWalkersToAFewRequests) {
 
 TEST(Window, AnUnevenNetworkIsNotTakenForAQueue) {
   EXPECT_GT(play({.load = 0.25, .network = 3ms}).share, 0.7);
+  EXPECT_GT(play({.walkers = 64, .load = 0.25, .network = 3ms, .spells = 5}).share, 0.7);
   EXPECT_GT(play({.load = 0.25, .network = 3ms, .mounted = true}).share, 0.55);
 }
 
@@ -251,6 +257,26 @@ TEST(Window, AGreedyOneTakesAllAndStillKeepsTheQueueShort) {
     EXPECT_LT(seen.users_p99, 200ms);
     EXPECT_GT(seen.share, 0.95);
   }
+}
+
+TEST(Window, AGreedyOneDoesSoAmongSurgesOfUsers) {
+  for (const size_t walkers : {1, 64}) {
+    for (const Duration network : {Duration(50us), Duration(3ms)}) {
+      const Seen seen = play({.walkers = walkers,
+                              .wanted = 2048,
+                              .surges = true,
+                              .network = network,
+                              .spells = 5,
+                              .pace = Pace::kGreedy,
+                              .warm_up = 3s});
+      EXPECT_LT(seen.users_p99, 200ms) << walkers << " walkers";
+      EXPECT_GT(seen.share, 0.9) << walkers << " walkers";
+    }
+  }
+}
+
+TEST(Window, AGreedyOneKeepsASlowServerBusy) {
+  EXPECT_GT(play({.walkers = 64, .wanted = 512, .load = 0.01, .service = 30ms, .pace = Pace::kGreedy}).share, 0.9);
 }
 
 TEST(Window, AMountWithoutCountersIsSteeredByItsCalls) {
