@@ -50,7 +50,7 @@ StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Gove
       plan_(fresh ? planToSend(plan.stage, jobs.members().size()) : Bytes()),
       shards_(fresh ? ShardTracker(plan.stage.stamp, plan.shards, true) : ShardTracker::load(records, plan)),
       are_writes_dear_(records.workspace().store.requestCostBytes() >= kMiB),
-      fence_after_(fresh ? now() : jobs.began() + kRollCall),
+      fence_after_(fresh ? now() : std::max(now(), jobs.began() + kRollCall)),
       fencer_(records, lead, [this](const Fencer::Outcome& outcome) { noteFence(outcome); }) {}
 
 void StageScheduler::enclose(std::map<std::string, Bytes> checkpoints) {
@@ -125,7 +125,8 @@ void StageScheduler::noteFence(const Fencer::Outcome& outcome) {
   if (const auto shard = shards_.open().find(outcome.before.id); shard != shards_.open().end()) {
     shard->second.free = true;
     shard->second.origin = WorkPeriod::kTakenOver;
-    shard->second.free_since = now();
+    // One that the roll call has left over has waited for a lead already.
+    shard->second.free_since = now() < fence_after_ + kOrphanPatience ? jobs_.began() : now();
   }
   announce({.kind = Notice::kTakeover, .shard = outcome.before.id, .job = outcome.before.record.writer});
 }
