@@ -35,3 +35,20 @@ The census's new check first had no exceptions, and met two. A file without cont
 | Modes in storms, seasons and mounts | No closed mode passes. The seasons' check is new and coarse: a directory may have any directory's rights, and root's 0700. |
 | Tests on the clock | The limits are the same numbers. A hurried clock might meet a least duration by itself, so the five cases that measure a cap were run with none, or a higher one. All failed. |
 | `test_a_rescan_under_churn` | More seeds, but **slightly eased**: no test has both the full rests and a base that was saved under churn. That took 517 s. |
+
+## The second reading: nights, users and filesystems
+
+Another reader took the changes that came with errands, the swinging window and the new rules for Lustre and `~lost`.
+
+| Check | Verdict |
+|---|---|
+| `Window.*`, rewritten | **Eased, and restored.** Surging users, a slow server under `--greedy`, and a network that stalls a fifth of the time had gone. The first [failed](the-swinging-window.md#a-greedy-run-among-surges). `Width.*` went with its class. |
+| `LostOracle::isGivenUp`; two `Lost` tests that now keep files for ever | The new promise. The oracle fails both ways: a file that goes early, and one that stays. Like the product, it counts [no old mount point](when-a-lost-file-counts-as-deleted.md) as blind. No test has the count begin at an upgrade. |
+| The erasure model's sharers | As strict. It demands exactly the versions that the manual names. |
+| The storms' `missed_changes`, and two refusals | Each needs evidence in the record. The first and `forget`'s have a plant. An unlogged change is owed only once a night itself says that it has looked, so the simulator alone shows a rescan that never advances. |
+| The plant of a miscount | It now picks a snapshot in which it can show. |
+| `simulate nights`: late rescans, and a walk after an unlogged name | Only in the new scenes, with their cause shown. One Lustre site in nine now has 0.6.0's mask and no list of open files. A second seal is no longer a required event, but a planted bug needs one. |
+| `MemorySource::parentOf` | True to both real sources. It never fails, so no seed has the guard without that answer. |
+| `Churn.RareSeedsOfLustre` | The same seeds, but their calls are dealt anew, so they may miss their scenes. |
+| A migrated tree on real Lustre, whose test now drops caches | The client's own fault, which the manual names. |
+| Twins under `seal/audit`; rows named `sweep`; a missing checkpoint; a lost record in a log that was left behind | The same demands, in the new places. |

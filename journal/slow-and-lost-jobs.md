@@ -74,3 +74,12 @@ store is the limit. Four of the six ran while the machine's load was above 250.
 A successor must read the shard's checkpoint and write its own, one after the other, and a new lead must read the stage before that. So no design keeps a fixed
 number of seconds on a store that is slow without bound. `simulate takeover` loses a machine while each request to the store waits for up to a second, and
 requires a commit for each of its shards within 10 s. Its first form queued requests without the real client's window, and the run drowned in its own repeats, long after the takeover.
+
+New seeds later failed, 3 of 1,100. Each had lost the lead's machine, with the store 0.7 to 0.9 s behind. A new lead takes 5 s. It then read the plan, began its roll call of 1.5 s, fenced the shard, and waited 1 s for an idle job, before the successor's two requests.
+
+| Change | Seeds that take over 10 s |
+|---|---|
+| The roll call runs while the plan is read | 2 of 4,000 |
+| A shard that it leaves over waits for no idle job | None of the same |
+
+That workload keeps no resume points. A backup's new lead also lists and reads those before it fences, which is two more requests in a row. So by the sum it may need a little over 10 s on a store that is a whole second behind. That was not measured.

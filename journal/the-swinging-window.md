@@ -149,3 +149,16 @@ The clocks did no harm, but stalls did. They ended the quick start at a window o
 - The ceiling waits for a phase, since a queue stands and a stall passes. This came after the runs above, as did phases of three calls for four.
 
 With gusts of up to 30 ms in virtual time, the share was 0.15 at first, 0.19 with the first two, and 0.46 with all (means of 4 to 40 seeds).
+
+## A greedy run among surges
+
+The loose window's test had users whose load changed between 0.2 and 0.8 each second, and allowed them a p99 of 200 ms. It went with that window. Put back, it failed. In virtual time, with 1 and 64 walkers on a quick and an uneven network:
+
+| | Users' p99, ms | Share |
+|---|---|---|
+| As built | 547 to 656 | 0.83 to 0.98 |
+| The ceiling waits for no phase, which the run's own queue had made seconds long | 118 to 307 | 0.95 to 1.04 |
+| That, and the least delay fades as it did in the loose window | 116 to 296; not kept | 1.0 |
+| It waits for three least delays, and the window grows a quarter as fast (chosen) | 74 to 150 | 0.96 to 1.01 |
+
+On a mount the short wait cost a starved machine a quarter of its speed, so calls keep the phase. None of this was timed on real processes.

@@ -115,6 +115,8 @@ TEST(Simulator, ALeadBehindAFirewallKeepsNoMachineIdle) {
 
 TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
   EXPECT_TRUE(sweep(takeoverWorkload, "takeover", 30).contains("successor"));
+  // These lose the lead's machine, with the store nearly a second behind.
+  for (const uint64_t seed : {670000059, 670000772, 670001133, 670003116}) sweep(takeoverWorkload, "takeover", 1, seed);
 }
 
 TEST(Simulator, ANightWaitsOnceForAServerThatIsDown) {
