@@ -280,9 +280,9 @@ TEST(Log, KeepsRecordsForItsSlowestReaderUntilItLagsTooFar) {
     EXPECT_NE(after.hash, before.hash);
 
     ASSERT_EQ(client.logPoint(0, "quick", std::nullopt, after), 0);
-    cluster.set([](Settings& settings) { settings.mutes_log = true; });
+    cluster.set([](Settings& settings) { settings.change_log = LogMode::kMute; });
     change(2);
-    cluster.set([](Settings& settings) { settings.mutes_log = false; });
+    cluster.set([](Settings& settings) { settings.change_log = LogMode::kOn; });
     cluster.start(0);
     ASSERT_EQ(client.logPoint(0, "quick", std::nullopt, before), 0);
     EXPECT_EQ(before, after);
@@ -291,9 +291,15 @@ TEST(Log, KeepsRecordsForItsSlowestReaderUntilItLagsTooFar) {
     change(1);
     ASSERT_EQ(client.registerReader(0, "quick"), 0);
     EXPECT_EQ(client.logPoint(0, "quick", after.index, after), ERANGE);
-    cluster.set([](Settings& settings) { settings.change_log = false; });
+    cluster.set([](Settings& settings) { settings.change_log = LogMode::kOff; });
     EXPECT_EQ(client.registerReader(0, "r"), ENOTSUP);
   });
+}
+
+// Clients of earlier releases are measured against today's servers.
+TEST(Settings, KeepTheirFormInTheGreeting) {
+  constexpr std::array<uint8_t, 17> kAsIn060{12, 0, 0, 0, 0, 0, 0, 0, 63, 1, 0x80, 0x94, 0xeb, 0xdc, 3, 0, 0};
+  EXPECT_EQ(encode(Settings{}), Bytes(kAsIn060.begin(), kAsIn060.end()));
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ void compareCounts(Findings& findings, const char* what, Counts found, const Sna
 bool logsWereSound(Client& client, const Trial& trial) {
   for (size_t server = 0; server < client.cluster().metadata_servers.size(); ++server) {
     const Settings settings = client.channel(server).ask<Welcome>(Hello{}).settings;
-    if (!settings.change_log || settings.log_limit != Settings().log_limit) return false;
+    if (!settings.hasLog() || settings.log_limit != Settings().log_limit) return false;
   }
   return !trial.history.logUpsetSince(trial.window.from);
 }

@@ -94,8 +94,8 @@ void SettingsOptions::applyTo(Settings& settings, bool metadata_server) const {
   settings.in_flight = in_flight_.value_or(settings.in_flight);
   if (cookies_) settings.opaque_cookies = *cookies_ == "opaque";
   settings.hash_bits = hash_bits_.value_or(settings.hash_bits);
-  if (change_log_) settings.change_log = *change_log_ != "off";
-  if (change_log_) settings.mutes_log = *change_log_ == "mute";
+  if (change_log_)
+    settings.change_log = *change_log_ == "on" ? LogMode::kOn : *change_log_ == "off" ? LogMode::kOff : LogMode::kMute;
   settings.log_limit = log_limit_.value_or(settings.log_limit);
 }
 

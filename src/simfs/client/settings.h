@@ -10,7 +10,11 @@ struct FailedStripe {
   bool operator==(const FailedStripe&) const = default;
 };
 
+// While the log is mute, changes get no record, and no reader can tell.
+enum class LogMode : uint8_t { kOff, kOn, kMute };
+
 // One server's speed and bad-day switches. All can be changed while it runs, and survive a restart.
+// They are in its greeting, which a client of an earlier release refuses if it has a further field.
 struct Settings {
   uint64_t latency_ns = 0;        // how long an operation holds a slot
   uint32_t slots = 0;             // how many operations run at once
@@ -21,11 +25,12 @@ struct Settings {
   bool opaque_cookies = false;  // they can't be computed, and go stale when the epoch changes
   uint32_t cookie_epoch = 0;
   uint32_t hash_bits = 63;  // of a cookie; few make names collide
-  bool change_log = true;
+  LogMode change_log = LogMode::kOn;
   uint64_t log_limit = 1'000'000'000;  // a reader that lags by more records loses its registration
   std::vector<Id> failed_files;        // reading their data gives EIO
   std::vector<FailedStripe> failed_stripes;
-  bool mutes_log = false;  // changes get no record, and no reader can tell
+
+  bool hasLog() const { return change_log != LogMode::kOff; }
 };
 
 constexpr uint64_t kMetadataLatencyNs = 150'000;

@@ -93,8 +93,8 @@ void ChangeLog::loseTail(uint64_t records) {
 }
 
 void ChangeLog::adopt(const Settings& settings) {
-  enabled_ = settings.change_log;
-  muted_ = settings.mutes_log;
+  enabled_ = settings.hasLog();
+  muted_ = settings.change_log == LogMode::kMute;
   limit_ = settings.log_limit;
   if (!enabled_) readers_.clear();
   trim();

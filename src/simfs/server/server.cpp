@@ -175,7 +175,7 @@ Errno Server::control(Request& request, Bytes& out) {
       if (wanted.slots - 1 >= kMaxSlots || wanted.hash_bits - 1 >= 63 || wanted.latency_ns > kMaxLatencyNs)
         return EINVAL;
       journal_.add(Note::kSettings, wanted);
-      const bool upsets_log = wanted.change_log != settings_.change_log || wanted.log_limit != settings_.log_limit;
+      const bool upsets_log = wanted.hasLog() != settings_.hasLog() || wanted.log_limit != settings_.log_limit;
       adopt(std::move(wanted));
       noteFaults(upsets_log);
       return 0;
