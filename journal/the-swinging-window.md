@@ -116,6 +116,17 @@ All are single runs on six cores of a crowded machine, which also lengthens the 
 | CephFS by `ceph-fuse`, which has no counters that we read | 1.0: 3.8 to 3.9 s, for 3.6 to 4.2 |
 | NFS 3 and 4.2 in an emulated guest that is its own server | 0.43 and 0.47. The counters steered. The server shares the walkers' cores, so its delay does rise with every call. |
 
+### Idle slow servers
+
+Restores lose more than the table above suggests. These are seconds of single runs on a crowded machine, with no users. Backups from slow servers took 1.0 to 1.5 times as long as with 0.6.0.
+
+| A restore of tiny files to | 0.6.0 | Default | `--greedy` |
+|---|---|---|---|
+| Servers of 2 ms, with `--in-flight 8` | 12 | 70 | 13 |
+| 128 slots of 5 ms | 55 | 86 | 66 |
+| 4 slots of 1.5 ms, by 24 walkers | 34 | 48 | |
+| The simfs mount, 8 slots of 3 ms | 35 | 62 | |
+
 ### Quick servers: speed won
 
 The aim was a p99 of at most 6 times on servers of 150 µs, and nine tenths of the speed with no users. We did not reach both. Where the cores are the limit, a walker takes 4 to 8 ms for one round of its fibers, and a short queue means small batches.
