@@ -20,7 +20,7 @@ class Night final : public Program {
   SnapshotInfo run(const std::function<void()>& between_calls) {
     const std::unique_ptr<Source> source = site_.make_source(site_.filesystem);
     SegmentCache cache(*site_.store, site_.repository.sealer());
-    Services services{randomName(), site_.repository.sealer(), cache};
+    Services services{randomName(), site_.repository.sealer(), cache, site_.leads_clock};
     BackupParameters parameters = site_.parameters;
     parameters.started = wallClock();
     parameters.has_deadline = plan_.begin != UINT64_MAX;

@@ -221,6 +221,37 @@ TEST(Rolling, FindsAWriteThatMovesNoTimeWithinFourPeriods) {
   });
 }
 
+// A client has written files, and has not come back after the servers' restart.
+TEST(Rolling, StillOwesItsCheckAfterAShortNightWhoseClockWasBehind) {
+  onSite(1, {.misses_opens = true, .logs_only_closes = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = 1000 * kHour;
+    const auto pass = [&](Duration time) {
+      sleepFor(time);
+      site.parameters.open_files = packOpenFiles({}, wallClock());
+    };
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 50);
+    // So every log has records to clear.
+    for (const auto& [name, id] : filesystem.find(directory)->children) filesystem.chgrp(id);
+    for (MemoryFilesystem::Log& log : filesystem.logs) log.life = 1;
+    for (int night = 0; night < 3; ++night) {
+      pass(1min);
+      backUp(site);
+    }
+    for (const auto& [name, id] : filesystem.find(directory)->children)
+      unlogged(filesystem, [&, id = id] { filesystem.write(id); });
+    for (MemoryFilesystem::Log& log : filesystem.logs) ++log.life;
+    site.leads_clock = [] { return Time{wallClock().seconds - 5 * kHour}; };
+    Night cut(site, {.begin = 1'000'000});
+    const SnapshotInfo info = cut.run([&] {
+      if (cut.row == "catch-up/share") cut.closeNow();
+    });
+    EXPECT_NE(info.verdict, Verdict::kComplete);
+    site.leads_clock = wallClock;
+    pass(1min);
+    EXPECT_EQ(site.backUp().broken, "");
+  });
+}
+
 // The rows of the next runs' stages.
 std::shared_ptr<std::multiset<std::string>> watchRows(MemorySite& site) {
   auto rows = std::make_shared<std::multiset<std::string>>();
