@@ -28,3 +28,5 @@
 **A fault of the fix.** With small steps, all open files shared a slow link evenly, and a deadline dropped them together. At 3 MB/s, two nights of 30 s with 8 walkers saved 2 to 16 of 120 files. Reads whose answers are late now take turns, two at a time and the oldest first, and a second reading goes ahead of them (`posix/read_turns.h`). Those nights then saved 33 and 50 files. Without the second rule they saved as few as 2 in a night. The turns end if they make no answer quicker, as with a far or busy server, or if the first in line hangs. They begin only after four late answers in a row: when one was enough, a jittery link saved 7 to 10 files in the place of 21.
 
 **A night that outlasted its wait.** With a dead data server behind a soft mount, one walker took 97 s where the wait is 40 s. A call that had been left behind failed in the end, and its fiber tried again. That new call counted as a busy thread. So 224 such calls took all threads, the question to the root got none, and nothing could be given up. All later calls of such a fiber are now left behind too. Test: `BlockingCalls.AllLaterCallsOfAFiberThatIsLeftBehindAreLeftToo`.
+
+**The step grew too soon.** The sound link of 10 MB/s was still called down in 5 of 47 runs, one of those with release 0.6.0. Answers that the kernel has read ahead come at once, so five of them can take the step to 4 MiB before any queue has shown, and 32 such reads then wait 13 s. The step now doubles at most once in the 500 ms that a late answer needs. After that, none of 36 runs failed; with eight walkers it was 0 of 16 against 3 of 16. The cause is inferred from that, and no test shows it every time. A quick mount now takes 2.5 s to reach its longest step.

@@ -22,6 +22,8 @@ constexpr Duration kLateAnswer = 500ms;
 
 bool readFromServer(const Node& file, Span range, char* out) {
   static std::atomic<uint64_t> shared_step = kFirstStep;
+  // What was read ahead comes at once, and a queue shows only with a late answer. So the step waits for one to come.
+  static std::atomic<Instant> grows_from = Instant();
   ReadTurn turn;
   for (uint64_t done = 0; done < range.size;) {
     const uint64_t step = shared_step;
@@ -30,7 +32,9 @@ bool readFromServer(const Node& file, Span range, char* out) {
     if (!file.readAt(range.offset + done, out + done, size)) return false;
     const Duration took = now() - asked;
     if (took > kLateAnswer) shared_step = std::max(step / 2, kLeastStep);
-    if (took < kLateAnswer / 4 && size == step) shared_step = std::min(2 * step, kLongestStep);
+    const bool grows = took < kLateAnswer / 4 && size == step && asked >= grows_from.load();
+    if (grows) shared_step = std::min(2 * step, kLongestStep);
+    if (grows || took > kLateAnswer) grows_from = now() + kLateAnswer;
     done += size;
     if (done < range.size) turn.await(took);
   }
