@@ -43,7 +43,7 @@ Another reader took the changes that came with errands, the swinging window and 
 | Check | Verdict |
 |---|---|
 | `Window.*`, rewritten | **Eased, and restored.** Surging users, a slow server under `--greedy`, and a network that stalls a fifth of the time had gone. The first [failed](the-swinging-window.md#a-greedy-run-among-surges). `Width.*` went with its class. |
-| `LostOracle::isGivenUp`; two `Lost` tests that now keep files for ever | The new promise. The oracle fails both ways: a file that goes early, and one that stays. Like the product, it counts [no old mount point](when-a-lost-file-counts-as-deleted.md) as blind. No test has the count begin at an upgrade. |
+| `LostOracle::isGivenUp`; two `Lost` tests that now keep files for ever | The new promise. The oracle objects to a file that goes early, and to one that stays. But no seed of `EqualNights` lasted long enough for the rule, so only the scenes of `Lost` hold it. Like the product, it counts [no old mount point](when-a-lost-file-counts-as-deleted.md) as blind. No test has the count begin at an upgrade. |
 | The erasure model's sharers | As strict. It demands exactly the versions that the manual names. |
 | The storms' `missed_changes`, and two refusals | Each needs evidence in the record. The first and `forget`'s have a plant. An unlogged change is owed only once a night itself says that it has looked, so the simulator alone shows a rescan that never advances. |
 | The plant of a miscount | It now picks a snapshot in which it can show. |
