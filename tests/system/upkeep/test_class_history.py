@@ -139,6 +139,31 @@ def test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_f
     assert witness in [line["id"] for line in site.forget("--json").lines() if line.get("action") == "forget"]
 
 
+class NotExtracted(AssertionError):
+    pass
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=NotExtracted, reason="an extract takes its part of ~lost by old paths alone")
+def test_a_directory_that_has_left_the_class_unlisted_is_extracted_from_lost(site):
+    site.repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    site.nights("01-01")
+    thesis = write(site.path / "trial-a/old/thesis", b"years of work")
+    (site.path / "trial-a/closed").mkdir(mode=0)
+    site.repo("backup", "--time", "2020-01-20", *SMALL, code=3)
+    thesis.rename(site.path / "trial-a/closed/thesis")
+    (old := thesis.parent.rename(site.path / "other/old")).chmod(0)
+    site.repo("backup", "--time", "2020-01-21", *SMALL, code=3)
+    old.rmdir()
+    for day in ("01-22", "02-01"):
+        site.repo("backup", "--time", f"2020-{day}", *SMALL, code=3)
+    site.forget()
+    assert b"years of work" in site.repo("dump", "latest", ".", "--with-lost", "--source", "site", code=None).out
+    extracts = [site.repo("dump", extract, ".", "--with-lost", code=None).out for extract in site.ids("site.long")]
+    if not any(b"years of work" in extract for extract in extracts):
+        raise NotExtracted
+
+
 def test_a_snapshot_is_forgotten_by_its_id_only_while_another_can_stand_for_its_month(site):
     site.nights("01-29", "01-30", "01-31", "02-01", "02-02")
     ids = site.ids()
