@@ -87,3 +87,8 @@ Two short storms on 2b1337c8, after the last mends, hold too.
 
 Two more records, of 70 faults, came from the earlier script, which also judges layouts, xattrs and hard links, and has four members of MinIO. Its checker does not know that files may be closed, and objected to three.
 Each had been written, had then left its name during a short night, and was listed as pending. That is [the rule](../docs/churn.md#rights-and-private-bytes).
+
+## The check after errands and the swinging window
+
+Five storms of 240 s ran side by side, two of them on S3. Four held, and one found [an open bug of extracts](bugs/a-lost-directory-that-had-left-the-class.md).
+The checker had not ended on one record after six minutes: it followed each way up from a file anew. It now visits each directory once, takes seconds, and gives the same counts and findings for the other four.

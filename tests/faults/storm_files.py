@@ -5,7 +5,7 @@ import collections
 import functools
 from datetime import datetime
 from operator import itemgetter
-from typing import Collection, Iterator
+from typing import Iterator
 
 from programs import Line
 from storm_users import Found, mode_of
@@ -72,11 +72,18 @@ class History:
             members |= more
         return {change["name"] for change in changes if change["serial"] in members}
 
-    def stayed_in(self, serial: int, project: str, start: float, end: float, asked: Collection[int] = ()) -> bool:
-        if path := self.fixed_path(serial, start, end):
-            return lies_in(path, project)
-        parents = {change["parent"] for change in self.states(serial, start, end)} - {*asked}
-        return all(self.stayed_in(parent, project, start, end, {*asked, *parents}) for parent in parents)
+    def stayed_in(self, serial: int, project: str, start: float, end: float) -> bool:
+        """Whether every way up that it may have had leads into the project."""
+        met, left = {serial}, [serial]
+        while left:
+            if path := self.fixed_path(serial := left.pop(), start, end):
+                if not lies_in(path, project):
+                    return False
+                continue
+            parents = {change["parent"] for change in self.states(serial, start, end)} - met
+            met |= parents
+            left += parents
+        return True
 
 
 class Files:
