@@ -52,3 +52,5 @@ Another reader took the changes that came with errands, the swinging window and 
 | `Churn.RareSeedsOfLustre` | The same seeds, but their calls are dealt anew, so they may miss their scenes. |
 | A migrated tree on real Lustre, whose test now drops caches | The client's own fault, which the manual names. |
 | Twins under `seal/audit`; rows named `sweep`; a missing checkpoint; a lost record in a log that was left behind | The same demands, in the new places. |
+
+The storms' `stayed_in` now visits each directory once. A second reader found that both forms ask the same: whether every fixed path that can be reached by the file's parents lies in the project.

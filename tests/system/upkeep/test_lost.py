@@ -106,3 +106,18 @@ def test_an_erasure_finds_it_by_its_old_path(repo, tree):
     repo("prune", *SMALL)
     repo("check", *SMALL)
     assert sum(map(os.path.getsize, (repo.path / "packs").glob("*/*"))) < len(THESIS) / 10
+
+
+def test_keep_lost_lengthens_the_wait_and_cannot_shorten_it(repo, tmp_path):
+    tree = tmp_path / "tree"
+    write(tree / "project/thesis", b"text")
+    (tree / "closed").mkdir(0)
+    repo.prefix = PLAIN_USER
+    for wrong in ("29d", "0", "1m", "forever"):
+        assert "30d or more" in repo("backup", tree, "--keep-lost", wrong, code=2).stderr
+
+    def lost_on(day):
+        return repo.backup(tree, "--time", f"2020-{day}", "--keep-lost", "10w", *SMALL, code=3)["lost"]
+    assert lost_on("01-01") == 0
+    (tree / "project/thesis").rename(tree / "closed/thesis")
+    assert [lost_on(day) for day in ("01-02", "03-01", "03-20")] == [1, 1, 0]
