@@ -93,6 +93,18 @@ TEST(Timing, ClientsShareAServersSlots) {
   });
 }
 
+TEST(Timing, ARequestUnderItsClientsLimitWaitsForNoEarlierOne) {
+  VirtualCluster::run({}, [](VirtualCluster& cluster) {
+    cluster.set([](Settings& settings) { settings = {.latency_ns = 10'000'000, .slots = 32, .in_flight = 8}; });
+    timeOfBatch(*cluster.client, 1);
+    parallelFor(8, 8, [&](size_t index) {
+      sleepFor(static_cast<int64_t>(index) * 1ms);
+      EXPECT_LT(timeOfBatch(*cluster.client, 1), 11ms);
+    });
+    EXPECT_GE(timeOfBatch(*cluster.client, 9), 20ms);
+  });
+}
+
 TEST(Timing, SwitchesSlowAServerAndAClient) {
   VirtualCluster::run({.files = 1, .huge_file_bytes = 64 * kMiB}, [](VirtualCluster& cluster) {
     Client& client = *cluster.client;

@@ -13,9 +13,8 @@ void Outbox::added(Instant due) {
   ++replies_;
 }
 
-Instant Outbox::seal() {
-  const Instant due = open_.due;
-  if (std::exchange(replies_, 0) == 0) return due;
+void Outbox::seal() {
+  if (std::exchange(replies_, 0) == 0) return;
   sealed_bytes_ += open_.bytes.size();
   sealed_.push_back(std::exchange(open_, {}));
   if (!spare_.empty()) {
@@ -23,7 +22,6 @@ Instant Outbox::seal() {
     spare_.pop_back();
   }
   filled_.notifyOne();
-  return due;
 }
 
 void Outbox::awaitRoom() {

@@ -15,8 +15,8 @@ class Outbox {
   // Where the next reply is appended. Each is followed by added().
   Bytes& open() { return open_.bytes; }
   void added(Instant due);
-  // Lets the replies so far go once they are due, and returns when that is.
-  Instant seal();
+  // Lets the replies so far go once they are due.
+  void seal();
   size_t unsealed() const { return replies_; }
 
   // Waits while the client is slow to take its replies.

@@ -1,6 +1,7 @@
 #include "simfs/server/server.h"
 
 #include <ctime>
+#include <queue>
 
 namespace sheaf::simfs {
 namespace {
@@ -65,6 +66,7 @@ void Server::serve(Stream& stream) {
 void Server::receive(Stream& stream, const std::shared_ptr<Outbox>& outbox, Connection& connection) {
   MessageReader reader(stream);
   Request request{.outbox = outbox};
+  std::priority_queue<Instant, std::vector<Instant>, std::greater<>> dues;  // of the requests that count as in flight
   while (true) {
     reader.fill();
     ++stats_.receives;
@@ -87,15 +89,16 @@ void Server::receive(Stream& stream, const std::shared_ptr<Outbox>& outbox, Conn
       outbox->added(request.due);
       journal_.flushIfFull();
 
-      const bool at_limit = settings_.in_flight > 0 && outbox->unsealed() >= settings_.in_flight;
+      if (settings_.in_flight > 0) dues.push(request.due);
+      const bool at_limit = settings_.in_flight > 0 && dues.size() >= settings_.in_flight;
       if (!at_limit && outbox->unsealed() < kParcelReplies && out.size() < kParcelBytes) continue;
-      const Instant due = outbox->seal();
-      at_limit ? sleepFor(due - now()) : yield();
+      outbox->seal();
+      at_limit ? sleepFor(dues.top() - now()) : yield();
       outbox->awaitRoom();
       if (at_limit) request.arrival = now();
+      while (!dues.empty() && dues.top() <= now()) dues.pop();
     }
-    const Instant due = outbox->seal();
-    if (settings_.in_flight > 0) sleepFor(due - now());
+    outbox->seal();
     outbox->awaitRoom();
   }
 }
