@@ -30,8 +30,11 @@ constexpr double kGain = 0.3;
 constexpr double kMostGrowth = 0.25;
 // After so many pairs in a row with room, twice that.
 constexpr int kLongStreak = 4;
+constexpr int kStreakForANewStart = 2;
 // From pair to pair, the room strays by up to this much even on a quiet machine.
 constexpr double kUsualNoise = 0.3;
+// Up to this factor over the least delay, hardly a request has waited.
+constexpr double kNoQueue = 1.1;
 // The swing is to arrive at the servers by at least this part.
 constexpr double kLeastReach = 0.2;
 
@@ -206,6 +209,7 @@ void WindowControl::start() {
   if (late_ < kLastingTicks) return;
   late_ = 0;
   starting_ = false;
+  start_ended_at_ = window_;
   window_ *= std::clamp(1 / rise, kHardestBrake, kNarrowShare);
   for (Dial& dial : dials_) dial.usual = std::max(dial.delay, floor());
 }
@@ -241,6 +245,11 @@ double WindowControl::reachBy(DelayKind kind, const Pair& pair) const {
   return std::clamp(std::log(many.count / few.count * wide.mean() / narrow.mean()) / swing(), 0.0, 2.0);
 }
 
+bool WindowControl::hasNoQueue(DelayKind kind, const Pair& pair) const {
+  const auto& [narrow, wide] = pair.sums.at(indexOf(kind));
+  return wide.mean() < kNoQueue * dials_.at(indexOf(kind)).least;
+}
+
 // How far the elasticity is below the aim. With no swing at the server it is 0, so a window cannot run away.
 std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) const {
   const auto& [narrow, wide] = pair.sums.at(indexOf(kind));
@@ -248,7 +257,9 @@ std::optional<double> WindowControl::roomBy(DelayKind kind, const Pair& pair) co
   if (kind != own_ && kind == DelayKind::kData && steers(DelayKind::kMetadata) && wide.mean() < floor())
     return std::nullopt;
   const double free = freeDelay(terms_.pace, floor());
-  const double slower = std::log(std::max(wide.mean(), free) / std::max(narrow.mean(), free));
+  // With no queue, the phases differ only in what sorts of request they happen to have.
+  const double slower =
+      hasNoQueue(kind, pair) ? 0 : std::log(std::max(wide.mean(), free) / std::max(narrow.mean(), free));
   const bool is_unnoticed = std::sqrt(narrow.mean() * wide.mean()) < floor();
   const double aim = std::max(this->aim(kind), is_unnoticed ? kLeastAimUnnoticed : 0);
   return std::clamp(aim * reachBy(kind, pair) - slower / swing(), -kMostRoom, kMostRoom);
@@ -298,6 +309,9 @@ void WindowControl::judge(const Pair& pair) {
   const double haste = (room > 0 && room_ > aim * 2 / 3 ? 2.5 : 1) + std::max(streak_ - 2, 0);
   const double step = std::min(kGain * room * haste, (streak_ < kLongStreak ? 1 : 2) * kMostGrowth);
   if (step < 0 || mayGrow(room_ > aim / 2 ? kMostUnusedProved : kMostUnusedUnproved)) window_ *= std::exp(step);
+  // No queue stands where the start saw one, so what ended it was a stall, or requests of a slower sort.
+  if (streak_ >= kStreakForANewStart && window_ > start_ended_at_ && hasNoQueue(kind, pair))
+    std::tie(starting_, late_, brake_) = std::tuple(true, 0, 1.0);
   if (room_ < aim / 2 && reach_ > 0.5) congested_until_ = now() + kCongestionMemory;
 }
 

@@ -87,6 +87,7 @@ class WindowControl {
   void start();
   void brake();
   double reachBy(DelayKind kind, const Pair& pair) const;
+  bool hasNoQueue(DelayKind kind, const Pair& pair) const;
   std::optional<double> roomBy(DelayKind kind, const Pair& pair) const;
   std::optional<std::pair<DelayKind, double>> worstOf(const Pair& pair);
   void judge(const Pair& pair);
@@ -97,10 +98,11 @@ class WindowControl {
   DelayKind own_ = DelayKind::kMetadata;
   bool is_used_ = false;
   double window_ = 16;
-  double brake_ = 1;      // for the moment only
-  bool is_open_ = false;  // a greedy window holds nothing back until a queue has shown
-  bool starting_ = true;  // it grows fast, until a queue shows
-  int late_ = 0;          // ticks in a row with too long a delay
+  double brake_ = 1;           // for the moment only
+  bool is_open_ = false;       // a greedy window holds nothing back until a queue has shown
+  bool starting_ = true;       // it grows fast, until a queue shows
+  double start_ended_at_ = 0;  // the window then
+  int late_ = 0;               // ticks in a row with too long a delay
   std::array<Dial, kKinds> dials_;
 
   double busy_ = 0;  // since the last reading of the own kind

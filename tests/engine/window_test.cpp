@@ -31,6 +31,8 @@ struct Scene {
   bool has_counters = true;
   Duration skew{};      // of each further machine's clock, after the lead has told it the time
   Duration lateness{};  // a starved server stands still for up to so long, again and again
+  // Soon after the start and until then, requests take half as long again with no queue, as new directories do.
+  Duration slow_opening{};
   // From the users' arrival on:
   int slowdown = 1;
   size_t hung_calls = 0;
@@ -99,6 +101,7 @@ class Site {
     const Instant sent = now();
     const bool stalled = now().time_since_epoch() / 40ms % scene_.spells == 0;
     sleepFor(book() + scene_.network * (stalled ? 10 : 1) + times(scene_.network, uniform()) + gust_);
+    if (sent > began_ + 100ms && sent < began_ + scene_.slow_opening) sleepFor(scene_.service / 2);
     if (now() < runs_again_at_) sleepFor(runs_again_at_ - now());
     ++walkers_served_;
     ++counters_.metadata[0].count;
@@ -176,6 +179,7 @@ class Site {
   std::deque<Walker> walkers_;
   std::vector<Instant> slots_;
   size_t next_slot_ = 0;
+  Instant began_ = now();
   Instant runs_again_at_;
   Duration gust_{};
   ClientCounters counters_{std::vector<RoundTrips>(1)};
@@ -232,6 +236,21 @@ TEST(Window, GustsOfDelayDoNotKeepItSmall) {
     share +=
         play({.load = 0.25, .network = 10ms, .gusts = 30ms, .mounted = true, .warm_up = 15s, .seed = seed}).share / 4;
   EXPECT_GT(share, 0.4);
+}
+
+TEST(Window, AStartThatSlowerRequestsHaveEndedIsTakenUpAgain) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const Scene scene{.walkers = 6,
+                      .wanted = 2048,
+                      .load = 0.01,
+                      .slots = 1024,
+                      .service = 10ms,
+                      .slow_opening = 300ms,
+                      .warm_up = 3s,
+                      .measured = 500ms,
+                      .seed = seed};
+    EXPECT_GT(play(scene).share, 0.75) << "seed " << seed;
+  }
 }
 
 TEST(Window, AQuickServerIsKeptFullUnlessTheRunIsGentle) {
