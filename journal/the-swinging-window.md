@@ -127,6 +127,32 @@ Restores lose more than the table above suggests. These are seconds of single ru
 | 4 slots of 1.5 ms, by 24 walkers | 34 | 48 | |
 | The simfs mount, 8 slots of 3 ms | 35 | 62 | |
 
+Traces of the windows showed three causes, which are mended:
+
+- **simfs's `--in-flight` did not slide.** Any request waited for its client's last batch, so a second request doubled the delay, and the window sank to 3.
+- **The quick start ended falsely.** A restore begins with directories, and one that spans servers takes twice as long. One server's window so left its start at 16, and took 6 s to reach 256. The start is now taken up again once the window has passed that size, two pairs have had room, and no queue stands.
+- **The mix of requests passed for elasticity**, of 0.1 to 0.2, with a delay within a tenth of the least. Such a pair now counts as no slower.
+
+| Seconds, side by side on a crowded machine | 0.6.0 | Default | `--greedy` |
+|---|---|---|---|
+| 2 ms with `--in-flight 8`, two runs | 6.8, 7.7 | 11.3, 15.1 | 7.1, 8.3 |
+| 128 slots of 5 ms | 47 | 63 | 50 |
+| 256 slots of 5 ms, 60,000 files, two runs | 7.5, 9.2 | 12.9, 16.7 | 8.2, 11.1 |
+
+So only the first scene has clearly gained. The last had taken 12.5 s for 6.3 before, and its runs differ by as much as the changes do. The scenes with 24 walkers and with the mount were not run again.
+
+| Users' p99 and the share, in virtual time; means of 48 seeds | Before | Now |
+|---|---|---|
+| Half | 2.05; 0.79 | 2.07; 0.80 |
+| Mount | 2.33; 0.73 | 2.34; 0.73 |
+| Wide, with users who surge each second | 2.2; 0.36 | 2.6; 0.40 |
+| A mount with gusts | 5.7; 0.46 | 5.1; 0.42 |
+
+After a false end, 1,024 slots of 10 ms were 0.04 to 0.08 full at 3 s, and now are over 0.75. Neither rule does that alone on all three seeds.
+Ignoring all delay below 1.1 times the least in every pair gave shares 0.04 higher, but users' p99 rose by a twentieth, so it was not kept.
+
+What is left: the window stays small for as long as a restore makes directories, since their delays vary by themselves. The narrow phases and a restore's lulls leave a full server idle. And on `simfs://`, a wait at the client's own `--in-flight` limit still counts as the server's. The client should hold such requests back before it times them, as Lustre's does.
+
 ### Quick servers: speed won
 
 The aim was a p99 of at most 6 times on servers of 150 µs, and nine tenths of the speed with no users. We did not reach both. Where the cores are the limit, a walker takes 4 to 8 ms for one round of its fibers, and a short queue means small batches.
